@@ -1,0 +1,49 @@
+package io.seatlog.command;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * An immutable sequence of encoded commands. The same bytes go to peers, to disk and to the executor.
+ *
+ * <p>Each command is: request ID (16 bytes), key count (varint), each key as a zigzag varint difference from the
+ * previous key, payload length (varint), payload. Commands are self-contained, so batches concatenate bytewise.
+ */
+public record Batch(byte[] data, int commandCount) {
+    /** The largest encoded command, in bytes. */
+    public static final int MAX_COMMAND_BYTES = 64 * 1024;
+
+    public static Batch concatenate(List<Batch> batches) {
+        if (batches.size() == 1) {
+            return batches.getFirst();
+        }
+        byte[] data = new byte[batches.stream().mapToInt(Batch::getByteCount).sum()];
+        int offset = 0;
+        int commandCount = 0;
+        for (Batch batch : batches) {
+            System.arraycopy(batch.data, 0, data, offset, batch.data.length);
+            offset += batch.data.length;
+            commandCount += batch.commandCount;
+        }
+        return new Batch(data, commandCount);
+    }
+
+    public int getByteCount() {
+        return data.length;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Batch batch && commandCount == batch.commandCount && Arrays.equals(data, batch.data);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(data);
+    }
+
+    @Override
+    public String toString() {
+        return "Batch[" + commandCount + " commands, " + data.length + " bytes]";
+    }
+}

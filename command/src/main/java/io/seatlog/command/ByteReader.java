@@ -1,0 +1,85 @@
+package io.seatlog.command;
+
+import java.util.Arrays;
+
+/** A reusable cursor over the encodings of {@link ByteWriter}. Malformed input throws IllegalArgumentException. */
+public final class ByteReader {
+    private byte[] data = {};
+    private int position;
+    private int limit;
+
+    public static ByteReader wrap(byte[] data) {
+        return new ByteReader().reset(data, 0, data.length);
+    }
+
+    /** Points this reader at {@code source} from {@code start} to {@code end}, exclusive. */
+    public ByteReader reset(byte[] source, int start, int end) {
+        // The comparison avoids a garbage collector write barrier per command.
+        if (data != source) {
+            data = source;
+        }
+        position = start;
+        limit = end;
+        return this;
+    }
+
+    /** Returns the next byte, unsigned. */
+    public int readByte() {
+        return data[skipBytes(1)] & 0xFF;
+    }
+
+    public long readLong() {
+        return (long) ByteWriter.LONG_VIEW.get(data, skipBytes(Long.BYTES));
+    }
+
+    public long readVarint() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            int next = readByte();
+            value |= (long) (next & 0x7F) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw new IllegalArgumentException("varint before offset " + position + " is longer than 10 bytes");
+    }
+
+    public long readSignedVarint() {
+        long value = readVarint();
+        return (value >>> 1) ^ -(value & 1);
+    }
+
+    /** Reads the count of elements that follow. Each takes at least one byte, so the count is safe to allocate. */
+    public int readCount() {
+        long count = readVarint();
+        if (count < 0 || count > getRemaining()) {
+            throw new IllegalArgumentException(
+                    "count " + count + " exceeds the remaining " + getRemaining() + " bytes");
+        }
+        return (int) count;
+    }
+
+    public byte[] readBytes(int byteCount) {
+        int start = skipBytes(byteCount);
+        return Arrays.copyOfRange(data, start, position);
+    }
+
+    /** Advances by {@code byteCount} and returns the previous position. */
+    public int skipBytes(int byteCount) {
+        int start = position;
+        if (byteCount > limit - start) {
+            throw new IllegalArgumentException(
+                    "expected " + byteCount + " bytes at offset " + start + ", but the input ends at " + limit);
+        }
+        position = start + byteCount;
+        return start;
+    }
+
+    public int getPosition() {
+        return position;
+    }
+
+    public int getRemaining() {
+        return limit - position;
+    }
+}

@@ -1,0 +1,74 @@
+package io.seatlog.command;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growable, reusable byte buffer. Fixed-width values are big-endian; varints are unsigned LEB128. */
+public final class ByteWriter {
+    static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int MAX_VARINT_BYTES = 10;
+
+    private byte[] data;
+    private int length;
+
+    public ByteWriter(int initialCapacity) {
+        data = new byte[initialCapacity];
+    }
+
+    public void writeByte(int value) {
+        ensureCapacity(1);
+        data[length++] = (byte) value;
+    }
+
+    public void writeLong(long value) {
+        ensureCapacity(Long.BYTES);
+        LONG_VIEW.set(data, length, value);
+        length += Long.BYTES;
+    }
+
+    public void writeVarint(long value) {
+        ensureCapacity(MAX_VARINT_BYTES);
+        while ((value & ~0x7FL) != 0) {
+            data[length++] = (byte) (value | 0x80);
+            value >>>= 7;
+        }
+        data[length++] = (byte) value;
+    }
+
+    /** Writes a zigzag varint, which is short for small values of either sign. */
+    public void writeSignedVarint(long value) {
+        writeVarint((value << 1) ^ (value >> 63));
+    }
+
+    public void writeBytes(byte[] source, int offset, int byteCount) {
+        ensureCapacity(byteCount);
+        System.arraycopy(source, offset, data, length, byteCount);
+        length += byteCount;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    /** Returns the backing array, which is valid up to {@link #getLength} and until the next write. */
+    public byte[] getArray() {
+        return data;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(data, length);
+    }
+
+    /** Discards the bytes from {@code newLength} on. */
+    public void truncate(int newLength) {
+        length = Math.min(length, newLength);
+    }
+
+    private void ensureCapacity(int byteCount) {
+        if (data.length - length < byteCount) {
+            data = Arrays.copyOf(data, Math.max(2 * data.length, length + byteCount));
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package io.seatlog.command;
+
+/** Observes everything that one replica executes, in order. Called on the executor thread, so it must not block. */
+public interface ExecutionListener {
+    /**
+     * Reports executed commands of the instance ({@code coordinator}, {@code timestampMicros}). An instance is reported
+     * in one call, or in two if its coordinator executed some commands early. The arguments are immutable.
+     */
+    default void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {}
+
+    /** Reports that every instance through {@code watermarkMicros} has executed. */
+    default void onWatermarkAdvanced(long watermarkMicros) {}
+
+    /**
+     * Reports that a snapshot replaced the state. It reflects every instance through {@code watermarkMicros} and some
+     * later commands, which are not reported. Commands that it does not reflect are reported, even if they were before.
+     */
+    default void onSnapshotRestored(long watermarkMicros) {}
+}

@@ -1,0 +1,35 @@
+package io.seatlog.command;
+
+/** What a replica measures. A name that ends in {@code _TOTAL} is a counter since process start; others are gauges. */
+public enum Metric {
+    FAST_PATH_COMMANDS_TOTAL("Commands coordinated here that committed in one round trip"),
+    SLOW_PATH_COMMANDS_TOTAL("Commands coordinated here that needed a second round trip or recovery"),
+    PROPOSED_INSTANCES_TOTAL("Instances coordinated here"),
+    EXECUTED_COMMANDS_TOTAL("Commands of all coordinators that the executor has processed"),
+    REFUSED_COMMANDS_TOTAL("Commands refused with OVERLOADED or NO_QUORUM"),
+    UNKNOWN_COMMANDS_TOTAL("Commands answered with OUTCOME_UNKNOWN"),
+    RECOVERIES_TOTAL("Recovery ballots started here"),
+    RECOVERED_INSTANCES_TOTAL("Instances learned here to be decided by a recovery ballot"),
+    RECOVERED_COMMANDS_TOTAL("Commands in the instances learned here to be decided by a recovery ballot"),
+    SUSPICIONS_TOTAL("Times that this replica began to suspect a peer"),
+    SNAPSHOTS_SAVED_TOTAL("Snapshots written to disk"),
+    SNAPSHOTS_INSTALLED_TOTAL("Snapshots received from a peer and installed"),
+    IN_FLIGHT_COMMANDS("Commands admitted here and not yet answered"),
+    EXECUTION_LAG_MICROS("Cluster time minus the executed watermark"),
+    EXECUTED_WATERMARK_MICROS("Timestamp through which every instance has executed here"),
+    DECIDED_WATERMARK_MICROS("Timestamp through which every instance is known here to be decided"),
+    GRAPH_INSTANCES("Instances in the dependency graph"),
+    LARGEST_COMPONENT_INSTANCES("Instances in the largest strongly connected component since process start"),
+    RETAINED_BYTES("Memory of the instances that the protocol retains"),
+    DEDUPLICATION_BYTES("Memory of the deduplication table");
+
+    private final String description;
+
+    Metric(String description) {
+        this.description = description;
+    }
+
+    public String getDescription() {
+        return description;
+    }
+}

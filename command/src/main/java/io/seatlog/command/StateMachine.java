@@ -1,0 +1,38 @@
+package io.seatlog.command;
+
+import java.util.List;
+
+/**
+ * The application that the log replicates. One thread calls all methods.
+ *
+ * <p>Commands that share a key execute in the same order on every replica; other commands may not. A command must
+ * therefore read and write only the state of its own keys, and depend on nothing but its arguments.
+ */
+public interface StateMachine {
+    /** The largest part of a snapshot, in bytes. */
+    int MAX_SNAPSHOT_PART_BYTES = 1 << 20;
+
+    /** The largest result of one command, in bytes. */
+    int MAX_RESULT_BYTES = 64 * 1024;
+
+    /**
+     * Executes a command and appends its result to {@code result}. An exception stops the replica, so report invalid
+     * input in the result.
+     *
+     * @param timestampMicros Unix time of the command, the same on every replica; it can decrease between calls
+     */
+    void execute(Command command, long timestampMicros, ByteWriter result);
+
+    /** Announces the keys of the next commands, so that their cache misses can overlap. Must change no state. */
+    default void prefetchKeys(long[] keys, int keyCount) {}
+
+    /**
+     * Returns the whole state in parts of at most {@link #MAX_SNAPSHOT_PART_BYTES}. Execution waits for this call, and
+     * other threads read the parts afterwards: never modify them. An array that the previous snapshot also held is
+     * not written to disk again, so copy-on-write pages make snapshots cheap.
+     */
+    List<byte[]> captureSnapshot();
+
+    /** Replaces the whole state with the parts of a snapshot, which must not be modified. */
+    void restoreSnapshot(List<byte[]> parts);
+}

@@ -1,0 +1,5 @@
+/** Commands, batches, results and the StateMachine interface. */
+@NullMarked
+package io.seatlog.command;
+
+import org.jspecify.annotations.NullMarked;

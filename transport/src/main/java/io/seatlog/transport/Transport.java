@@ -1,0 +1,32 @@
+package io.seatlog.transport;
+
+/**
+ * Best-effort messages between the replicas of one cluster, which are numbered from 0. A message arrives intact or not
+ * at all. The protocol stays safe under loss, duplication and reordering, but is fastest without them.
+ */
+public interface Transport extends AutoCloseable {
+    int MAX_MESSAGE_BYTES = 16 << 20;
+
+    /** Independent queues, so that catch-up traffic does not delay consensus. */
+    enum Lane {
+        CONSENSUS,
+        BULK
+    }
+
+    /** Called on the transport's threads. */
+    interface Receiver {
+        /** Takes ownership of {@code message} and must not block. IllegalArgumentException marks it as malformed. */
+        void onMessage(int peer, byte[] message);
+    }
+
+    void start(Receiver receiver);
+
+    /**
+     * Queues {@code message}, which the caller must not modify afterwards. Thread-safe and non-blocking: it drops the
+     * message if the peer is unreachable or the lane's queue is full.
+     */
+    void send(int peer, Lane lane, byte[] message);
+
+    @Override
+    void close();
+}
