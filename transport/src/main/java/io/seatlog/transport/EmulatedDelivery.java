@@ -1,0 +1,101 @@
+package io.seatlog.transport;
+
+import io.seatlog.transport.Transport.Lane;
+import java.util.Arrays;
+import java.util.concurrent.DelayQueue;
+import java.util.concurrent.Delayed;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Holds each frame until its emulated arrival time. The delay is at the receiver, so frames in flight outlive their
+ * sender, and it counts from the send time, so a receiver that was paused does not add it twice.
+ */
+final class EmulatedDelivery implements Delivery {
+    /** Per peer and lane. Frames beyond it are dropped. */
+    private static final long MAX_IN_FLIGHT_BYTES = 96 << 20;
+
+    private static final int PACKET_PAYLOAD_BYTES = 1448;
+
+    private final int self;
+    private final NetworkEmulation emulation;
+    private final Delivery next;
+    private final Link[][] links;
+    private final DelayQueue<Arrival> arrivals = new DelayQueue<>();
+    private final Thread thread;
+
+    private static final class Link {
+        final AtomicLong inFlightBytes = new AtomicLong();
+        long lastArrivalNanos = System.nanoTime();
+    }
+
+    private record Arrival(long dueNanos, Link link, Source source, Frame frame) implements Delayed {
+        @Override
+        public long getDelay(TimeUnit unit) {
+            return unit.convert(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+
+        @Override
+        public int compareTo(Delayed other) {
+            return Long.signum(dueNanos - ((Arrival) other).dueNanos);
+        }
+    }
+
+    EmulatedDelivery(int self, NetworkEmulation emulation, Delivery next) {
+        this.self = self;
+        this.emulation = emulation;
+        this.next = next;
+        links = new Link[emulation.getReplicaCount()][Lane.values().length];
+        for (Link[] peerLinks : links) {
+            Arrays.setAll(peerLinks, lane -> new Link());
+        }
+        thread = Thread.ofPlatform().daemon().name("transport-delay-" + self).start(this::deliverArrivals);
+    }
+
+    @Override
+    public void deliver(Source source, Frame frame) {
+        Link link = links[source.peer()][source.lane().ordinal()];
+        if (emulation.isBlocked(source.peer())
+                || emulation.getLossRatio() == 1
+                || link.inFlightBytes.get() + frame.getHeapBytes() > MAX_IN_FLIGHT_BYTES) {
+            return;
+        }
+        ThreadLocalRandom random = ThreadLocalRandom.current();
+        long delayNanos = emulation.getDelayNanos(source.peer(), self);
+        long dueNanos = Math.min(frame.sendNanos(), System.nanoTime())
+                + delayNanos
+                + random.nextLong(emulation.getJitterNanos() + 1);
+        int packetCount = Math.ceilDiv(frame.message().length + Frame.HEADER_BYTES, PACKET_PAYLOAD_BYTES);
+        if (random.nextDouble() >= Math.pow(1 - emulation.getLossRatio(), packetCount)) {
+            dueNanos += 2 * delayNanos;
+        }
+        link.lastArrivalNanos = Math.max(link.lastArrivalNanos + 1, dueNanos);
+        link.inFlightBytes.addAndGet(frame.getHeapBytes());
+        arrivals.add(new Arrival(link.lastArrivalNanos, link, source, frame));
+    }
+
+    private void deliverArrivals() {
+        try {
+            while (true) {
+                Arrival arrival = arrivals.take();
+                arrival.link.inFlightBytes.addAndGet(-arrival.frame.getHeapBytes());
+                if (!emulation.isBlocked(arrival.source.peer())) {
+                    next.deliver(arrival.source, arrival.frame);
+                }
+            }
+        } catch (InterruptedException e) {
+            arrivals.clear();
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

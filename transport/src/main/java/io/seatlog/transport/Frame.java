@@ -1,0 +1,16 @@
+package io.seatlog.transport;
+
+/**
+ * A message on its way to a peer.
+ *
+ * @param sendNanos the sender's {@link System#nanoTime} at {@link Transport#send}
+ */
+record Frame(long sendNanos, byte[] message) {
+    /** The message length (4 bytes) and {@code sendNanos} (8 bytes), big-endian. */
+    static final int HEADER_BYTES = 12;
+
+    /** What the frame counts toward a queue's bound, so that empty messages are bounded too. */
+    int getHeapBytes() {
+        return message.length + 96;
+    }
+}
