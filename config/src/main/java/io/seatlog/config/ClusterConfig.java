@@ -1,0 +1,149 @@
+package io.seatlog.config;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The content of {@code cluster.toml}. Every instance is valid; invalid values throw IllegalArgumentException.
+ *
+ * @param replicas the members, whose order defines the replica indexes
+ * @param settings omitted settings take their default values
+ * @param emulation if present, enables WAN emulation and fault injection
+ */
+public record ClusterConfig(
+        UUID clusterId,
+        List<ReplicaConfig> replicas,
+        FaultThresholds thresholds,
+        Map<Setting, Long> settings,
+        Optional<EmulationConfig> emulation) {
+    public static final int MAX_REPLICA_COUNT = 15;
+
+    public ClusterConfig {
+        replicas = List.copyOf(replicas);
+        checkReplicas(replicas);
+        thresholds.checkLegal(replicas.size());
+        var allSettings = new EnumMap<Setting, Long>(Setting.class);
+        for (Setting setting : Setting.values()) {
+            long value = settings.getOrDefault(setting, setting.getDefaultValue());
+            setting.checkValue(value);
+            allSettings.put(setting, value);
+        }
+        settings = Collections.unmodifiableMap(allSettings);
+        if (emulation.isPresent()) {
+            emulation.get().checkReplicas(replicas);
+        }
+    }
+
+    /** Returns a new cluster with a random ID, default settings and no emulation. */
+    public static ClusterConfig create(List<ReplicaConfig> replicas) {
+        var thresholds = FaultThresholds.resolve(replicas.size(), null, null);
+        return new ClusterConfig(UUID.randomUUID(), replicas, thresholds, Map.of(), Optional.empty());
+    }
+
+    /** @throws IllegalArgumentException if the content is invalid; the message names the file, the key and the value */
+    public static ClusterConfig load(Path file) throws IOException {
+        return ConfigParser.parseFile(file);
+    }
+
+    public void save(Path file) throws IOException {
+        Files.writeString(file, ConfigFormatter.formatConfig(this));
+    }
+
+    public ClusterConfig withSetting(Setting setting, long value) {
+        var newSettings = new EnumMap<>(settings);
+        newSettings.put(setting, value);
+        return new ClusterConfig(clusterId, replicas, thresholds, newSettings, emulation);
+    }
+
+    public ClusterConfig withThresholds(FaultThresholds newThresholds) {
+        return new ClusterConfig(clusterId, replicas, newThresholds, settings, emulation);
+    }
+
+    public ClusterConfig withEmulation(EmulationConfig newEmulation) {
+        return new ClusterConfig(clusterId, replicas, thresholds, settings, Optional.of(newEmulation));
+    }
+
+    public long getSetting(Setting setting) {
+        return settings.getOrDefault(setting, setting.getDefaultValue());
+    }
+
+    public int getSeatCount() {
+        return (int) getSetting(Setting.SEAT_COUNT);
+    }
+
+    public Duration getRetryWindow() {
+        return Duration.ofMillis(getSetting(Setting.RETRY_WINDOW_MS));
+    }
+
+    public int getMaxBatchCommands() {
+        return (int) getSetting(Setting.MAX_BATCH_COMMANDS);
+    }
+
+    public List<String> getReplicaNames() {
+        return replicas.stream().map(ReplicaConfig::name).toList();
+    }
+
+    /** @throws IllegalArgumentException if no replica has that name */
+    public int getReplicaIndex(String name) {
+        int index = getReplicaNames().indexOf(name);
+        if (index < 0) {
+            throw Checks.createError("replica name", name, "one of " + getReplicaNames());
+        }
+        return index;
+    }
+
+    /** @throws IllegalArgumentException if no replica has that name */
+    public ReplicaConfig getReplica(String name) {
+        return replicas.get(getReplicaIndex(name));
+    }
+
+    /** Returns a hash of everything on which replicas must agree. Addresses and tuning may differ between them. */
+    public long computeFingerprint() {
+        var text = new StringBuilder(getReplicaNames() + " f=" + thresholds.f() + " e=" + thresholds.e());
+        settings.forEach((setting, value) -> {
+            if (setting.isAgreementRequired()) {
+                text.append(' ').append(setting.getKey()).append('=').append(value);
+            }
+        });
+        return UUID.nameUUIDFromBytes(text.toString().getBytes(StandardCharsets.UTF_8))
+                .getMostSignificantBits();
+    }
+
+    private static void checkReplicas(List<ReplicaConfig> replicas) {
+        if (replicas.isEmpty() || replicas.size() > MAX_REPLICA_COUNT) {
+            throw new IllegalArgumentException(
+                    "replicas has " + replicas.size() + " entries: expected 1 to " + MAX_REPLICA_COUNT);
+        }
+        var names = new HashSet<String>();
+        var keysByAddress = new HashMap<String, String>();
+        for (ReplicaConfig replica : replicas) {
+            if (!names.add(replica.name().toLowerCase(Locale.ROOT))) {
+                throw Checks.createError("replicas.name", replica.name(), "a name that no other replica has");
+            }
+            reservePort(keysByAddress, replica, "peer_port", replica.peerPort());
+            reservePort(keysByAddress, replica, "grpc_port", replica.grpcPort());
+            reservePort(keysByAddress, replica, "http_port", replica.httpPort());
+        }
+    }
+
+    private static void reservePort(
+            Map<String, String> keysByAddress, ReplicaConfig replica, String portKey, int port) {
+        String key = "replicas." + replica.name() + "." + portKey;
+        String previousKey = keysByAddress.putIfAbsent(replica.host().toLowerCase(Locale.ROOT) + ":" + port, key);
+        if (previousKey != null) {
+            throw Checks.createError(key, port, "a port other than that of " + previousKey);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.seatlog.config;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import tools.jackson.core.JacksonException;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/** Reads {@code cluster.toml}. */
+final class ConfigParser {
+    private static final int MAX_FILE_BYTES = 1 << 20;
+
+    private ConfigParser() {}
+
+    static ClusterConfig parseFile(Path file) throws IOException {
+        if (Files.size(file) > MAX_FILE_BYTES) {
+            throw new IllegalArgumentException(
+                    file + " has " + Files.size(file) + " bytes: expected at most " + MAX_FILE_BYTES);
+        }
+        String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        if (text.indexOf('\0') >= 0) {
+            throw new IllegalArgumentException(file + " contains NUL bytes, as UTF-16 does: save it as UTF-8");
+        }
+        try {
+            return parseCluster(new TomlTable(new TomlMapper().readTree(text.replaceFirst("^\uFEFF", "")), ""));
+        } catch (JacksonException exception) {
+            throw new IllegalArgumentException(file + ": " + describeSyntaxError(exception, text), exception);
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException(file + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    private static String describeSyntaxError(JacksonException exception, String text) {
+        int lineNumber =
+                exception.getLocation() == null ? 0 : exception.getLocation().getLineNr();
+        String line = text.lines().skip(Math.max(0, lineNumber - 1)).findFirst().orElse("");
+        return "invalid TOML at line " + lineNumber + " (" + line.strip() + "): " + exception.getOriginalMessage();
+    }
+
+    private static ClusterConfig parseCluster(TomlTable table) {
+        Optional<String> clusterId = table.findString("cluster_id");
+        Integer f = table.findInt("f").orElse(null);
+        Integer e = table.findInt("e").orElse(null);
+        var settings = new EnumMap<Setting, Long>(Setting.class);
+        for (Setting setting : Setting.values()) {
+            table.findLong(setting.getKey()).ifPresent(value -> settings.put(setting, value));
+        }
+        List<TomlTable> replicaTables = table.findTables("replicas");
+        Optional<TomlTable> emulationTable = table.findTable("emulation");
+        table.rejectUnknownKeys();
+        var config = new ClusterConfig(
+                parseClusterId(table.requireValue("cluster_id", clusterId)),
+                replicaTables.stream().map(ConfigParser::parseReplica).toList(),
+                FaultThresholds.resolve(replicaTables.size(), f, e),
+                settings,
+                Optional.empty());
+        return emulationTable
+                .map(emulation -> config.withEmulation(parseEmulation(emulation, config.getReplicaNames())))
+                .orElse(config);
+    }
+
+    private static UUID parseClusterId(String text) {
+        // UUID.fromString also accepts truncated groups, which would hide a typing error.
+        if (!text.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}")) {
+            throw Checks.createError("cluster_id", text, "a UUID");
+        }
+        return UUID.fromString(text);
+    }
+
+    private static ReplicaConfig parseReplica(TomlTable table) {
+        Optional<String> name = table.findString("name");
+        String host = table.findString("host").orElse(ReplicaConfig.DEFAULT_HOST);
+        Optional<Integer> peerPort = table.findInt("peer_port");
+        Optional<Integer> grpcPort = table.findInt("grpc_port");
+        Optional<Integer> httpPort = table.findInt("http_port");
+        table.rejectUnknownKeys();
+        return new ReplicaConfig(
+                table.requireValue("name", name),
+                host,
+                table.requireValue("peer_port", peerPort),
+                table.requireValue("grpc_port", grpcPort),
+                table.requireValue("http_port", httpPort));
+    }
+
+    private static EmulationConfig parseEmulation(TomlTable table, List<String> names) {
+        double lossRatio = table.findDouble("loss_ratio").orElse(0.0);
+        int jitterMillis = table.findInt("jitter_ms").orElse(0);
+        Optional<TomlTable> rttTable = table.findTable("rtt_ms");
+        table.rejectUnknownKeys();
+        int[][] rttMillis = rttTable.map(matrix -> parseRttMatrix(matrix, names))
+                .orElseGet(() -> new int[names.size()][names.size()]);
+        return new EmulationConfig(rttMillis, lossRatio, jitterMillis);
+    }
+
+    /** Requires each pair in at least one direction. */
+    private static int[][] parseRttMatrix(TomlTable table, List<String> names) {
+        int count = names.size();
+        Integer[][] givenMillis = new Integer[count][count];
+        for (int row = 0; row < count; row++) {
+            Optional<TomlTable> rowTable = table.findTable(names.get(row));
+            if (rowTable.isPresent()) {
+                givenMillis[row] = names.stream()
+                        .map(name -> rowTable.get().findInt(name).orElse(null))
+                        .toArray(Integer[]::new);
+                rowTable.get().rejectUnknownKeys();
+            }
+        }
+        table.rejectUnknownKeys();
+        int[][] rttMillis = new int[count][count];
+        for (int row = 0; row < count; row++) {
+            for (int column = 0; column < count; column++) {
+                Integer value = givenMillis[row][column] != null ? givenMillis[row][column] : givenMillis[column][row];
+                if (value != null) {
+                    rttMillis[row][column] = value;
+                } else if (row != column) {
+                    throw new IllegalArgumentException(
+                            EmulationConfig.getRttKey(names.get(row), names.get(column)) + " is missing");
+                }
+            }
+        }
+        return rttMillis;
+    }
+}

@@ -1,0 +1,70 @@
+package io.seatlog.config;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The emulated network of a cluster on one machine.
+ *
+ * @param rttMillis a symmetric matrix of round-trip times by replica index
+ * @param lossRatio the share of peer packets that is lost
+ * @param jitterMillis the largest random addition to a one-way delay
+ */
+public record EmulationConfig(int[][] rttMillis, double lossRatio, int jitterMillis) {
+    private static final int MAX_DELAY_MILLIS = 10_000;
+
+    public EmulationConfig {
+        if (!(lossRatio >= 0 && lossRatio <= 1)) {
+            throw Checks.createError("emulation.loss_ratio", lossRatio, "a number from 0 to 1");
+        }
+        Checks.checkRange("emulation.jitter_ms", jitterMillis, 0, MAX_DELAY_MILLIS);
+    }
+
+    /** Returns a network that permits fault injection but has no delay or loss. */
+    public static EmulationConfig createWithoutDelay(int replicaCount) {
+        return new EmulationConfig(new int[replicaCount][replicaCount], 0, 0);
+    }
+
+    static String getRttKey(String firstName, String secondName) {
+        return "emulation.rtt_ms." + firstName + "." + secondName;
+    }
+
+    void checkReplicas(List<ReplicaConfig> replicas) {
+        int count = replicas.size();
+        if (rttMillis.length != count || Arrays.stream(rttMillis).anyMatch(row -> row.length != count)) {
+            throw Checks.createError(
+                    "emulation.rtt_ms", Arrays.deepToString(rttMillis), "a matrix of " + count + " by " + count);
+        }
+        for (int row = 0; row < count; row++) {
+            ReplicaConfig replica = replicas.get(row);
+            if (!replica.isLoopback()) {
+                throw Checks.createError(
+                        "replicas." + replica.name() + ".host",
+                        replica.host(),
+                        "a loopback address, because [emulation] lets any client inject faults");
+            }
+            for (int column = 0; column < count; column++) {
+                String key = getRttKey(replica.name(), replicas.get(column).name());
+                int value = rttMillis[row][column];
+                Checks.checkRange(key, value, 0, row == column ? 0 : MAX_DELAY_MILLIS);
+                if (column < row && value != rttMillis[column][row]) {
+                    throw Checks.createError(key, value, rttMillis[column][row] + ", as in the other direction");
+                }
+            }
+        }
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof EmulationConfig config
+                && Arrays.deepEquals(rttMillis, config.rttMillis)
+                && Double.compare(lossRatio, config.lossRatio) == 0
+                && jitterMillis == config.jitterMillis;
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(Arrays.deepHashCode(rttMillis), lossRatio, jitterMillis);
+    }
+}

@@ -1,0 +1,49 @@
+package io.seatlog.config;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.regex.Pattern;
+
+/** One member of a cluster. It listens on {@code host}, and peers and clients connect to it there. */
+public record ReplicaConfig(String name, String host, int peerPort, int grpcPort, int httpPort) {
+    public static final String DEFAULT_HOST = "127.0.0.1";
+    private static final int MAX_PORT = 65_535;
+    // A name is also a directory name and a bare TOML key.
+    private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,62}");
+    private static final Pattern HOST_PATTERN =
+            Pattern.compile("[A-Za-z0-9._-]{1,253}|[0-9A-Fa-f]*(:[0-9A-Fa-f.]*){2,7}");
+
+    public ReplicaConfig {
+        if (!NAME_PATTERN.matcher(name).matches()) {
+            throw Checks.createError("replicas.name", name, "1 to 63 letters, digits, hyphens or underscores");
+        }
+        String prefix = "replicas." + name + ".";
+        if (!HOST_PATTERN.matcher(host).matches()) {
+            throw Checks.createError(prefix + "host", host, "a host name or an IP address, without a port");
+        }
+        Checks.checkRange(prefix + "peer_port", peerPort, 1, MAX_PORT);
+        Checks.checkRange(prefix + "grpc_port", grpcPort, 1, MAX_PORT);
+        Checks.checkRange(prefix + "http_port", httpPort, 1, MAX_PORT);
+    }
+
+    public InetSocketAddress getPeerAddress() {
+        return new InetSocketAddress(host, peerPort);
+    }
+
+    public InetSocketAddress getGrpcAddress() {
+        return new InetSocketAddress(host, grpcPort);
+    }
+
+    public InetSocketAddress getHttpAddress() {
+        return new InetSocketAddress(host, httpPort);
+    }
+
+    /** Decides without DNS, whose answers can change after the check. */
+    boolean isLoopback() {
+        try {
+            return InetAddress.ofLiteral(host).isLoopbackAddress();
+        } catch (IllegalArgumentException notLiteral) {
+            return host.equalsIgnoreCase("localhost");
+        }
+    }
+}

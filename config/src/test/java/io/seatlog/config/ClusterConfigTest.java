@@ -1,0 +1,166 @@
+package io.seatlog.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterConfigTest {
+    private static final String SAMPLE = """
+            cluster_id = "0b8f6c1e-52a4-4c57-9d0e-3f1a7b2c9d44"
+            # settings
+            [[replicas]]
+            name = "sydney"
+            peer_port = 7200
+            grpc_port = 7100
+            http_port = 7000
+            [[replicas]]
+            name = "tokyo"
+            host = "localhost"
+            peer_port = 7201
+            grpc_port = 7101
+            http_port = 7001
+            [[replicas]]
+            name = "sao-paulo"
+            host = "::1"
+            peer_port = 7202
+            grpc_port = 7102
+            http_port = 7002
+            [emulation]
+            loss_ratio = 0.01
+            [emulation.rtt_ms]
+            sydney = { tokyo = 105, sao-paulo = 250 }
+            sao-paulo = { tokyo = 240 }
+            """;
+
+    @TempDir
+    Path directory;
+
+    private ClusterConfig loadText(String text) throws IOException {
+        return ClusterConfig.load(Files.writeString(directory.resolve("cluster.toml"), text));
+    }
+
+    private static List<ReplicaConfig> createReplicas(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new ReplicaConfig("r" + index, "127.0.0.1", 100 + index, 200 + index, 300 + index))
+                .toList();
+    }
+
+    @Test
+    void appliesDefaultsAndMirrorsRttMatrix() throws IOException {
+        ClusterConfig config = loadText(SAMPLE);
+        assertThat(config.getReplica("sydney")).isEqualTo(new ReplicaConfig("sydney", "127.0.0.1", 7200, 7100, 7000));
+        assertThat(config.thresholds()).isEqualTo(new FaultThresholds(1, 1));
+        assertThat(config.getSeatCount()).isEqualTo(3_000_000);
+        assertThat(config.getRetryWindow()).isEqualTo(Duration.ofSeconds(60));
+        assertThat(config.getMaxBatchCommands()).isEqualTo(8192);
+        int[][] expectedRtt = {{0, 105, 250}, {105, 0, 240}, {250, 240, 0}};
+        assertThat(config.emulation()).contains(new EmulationConfig(expectedRtt, 0.01, 0));
+    }
+
+    @Test
+    void enablesEmulationByPresenceOfTable() throws IOException {
+        String prefix = SAMPLE.substring(0, SAMPLE.indexOf("[emulation]"));
+        assertThat(loadText(prefix).emulation()).isEmpty();
+        assertThat(loadText(prefix + "[emulation]").emulation()).contains(EmulationConfig.createWithoutDelay(3));
+    }
+
+    @Test
+    void acceptsByteOrderMarkAndCrlf() throws IOException {
+        assertThat(loadText("\uFEFF" + SAMPLE.replace("\n", "\r\n"))).isEqualTo(loadText(SAMPLE));
+    }
+
+    @Test
+    void namesEncodingOfUtf16File() throws IOException {
+        Path file = Files.writeString(directory.resolve("cluster.toml"), SAMPLE, StandardCharsets.UTF_16);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> ClusterConfig.load(file))
+                .withMessageContaining("UTF-16");
+    }
+
+    @Test
+    void loadsWhatItSaved() throws IOException {
+        Path file = directory.resolve("saved.toml");
+        for (ClusterConfig config : List.of(
+                loadText(SAMPLE).withSetting(Setting.SEAT_COUNT, 10),
+                ClusterConfig.create(createReplicas(15)).withThresholds(new FaultThresholds(3, 2)),
+                ClusterConfig.create(createReplicas(1)).withEmulation(EmulationConfig.createWithoutDelay(1)))) {
+            config.save(file);
+            assertThat(ClusterConfig.load(file)).isEqualTo(config);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0,0", "2,0,0", "3,1,1", "4,1,1", "5,2,2", "7,3,2", "8,3,3", "9,4,3", "15,7,4"})
+    void choosesLargestThresholds(int replicaCount, int expectedF, int expectedE) {
+        assertThat(ClusterConfig.create(createReplicas(replicaCount)).thresholds())
+                .isEqualTo(new FaultThresholds(expectedF, expectedE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,0,0,replicas has 0", "16,1,1,replicas has 16", "7,3,3,e = 3", "5,1,2,e = 2", "4,2,1,f = 2"})
+    void rejectsIllegalThresholds(int replicaCount, int f, int e, String expectedMessage) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() ->
+                        ClusterConfig.create(createReplicas(replicaCount)).withThresholds(new FaultThresholds(f, e)))
+                .withMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '# settings'      | seats = 5             | unknown key seats = 5
+            '# settings'      | seat_count = 0        | seat_count = 0: expected an integer from 1
+            '# settings'      | seat_count = "9"      | seat_count = "9": expected an integer
+            '# settings'      | seat_count = 1.5      | seat_count = 1.5
+            '# settings'      | f = -1                | f = -1
+            '# settings'      | f 1                   | line 2 (f 1)
+            9d44"             | 9d4"                  | cluster_id = "0b8f6c1e-52a4-4c57-9d0e-3f1a7b2c9d4"
+            peer_port = 7201  | peerport = 7201       | unknown key replicas[1].peerport = 7201
+            peer_port = 7201  | ''                    | replicas[1].peer_port is missing
+            peer_port = 7201  | peer_port = 70000     | replicas.tokyo.peer_port = 70000
+            http_port = 7000  | http_port = 7100      | replicas.sydney.http_port = 7100
+            "tokyo"           | "Sydney"              | replicas.name = "Sydney"
+            "tokyo"           | "../tokyo"            | replicas.name = "../tokyo"
+            "localhost"       | "localhost:80"        | replicas.tokyo.host = "localhost:80": expected a host name
+            "localhost"       | "192.0.2.1"           | replicas.tokyo.host = "192.0.2.1": expected a loopback
+            "localhost"       | "0.0.0.0"             | replicas.tokyo.host = "0.0.0.0": expected a loopback
+            0.01              | 1.5                   | emulation.loss_ratio = 1.5
+            0.01              | nan                   | emulation.loss_ratio = NaN
+            tokyo = 105       | osaka = 105           | unknown key emulation.rtt_ms.sydney.osaka = 105
+            tokyo = 105       | tokyo = -1            | emulation.rtt_ms.sydney.tokyo = -1
+            'tokyo = 105,'    | ''                    | emulation.rtt_ms.sydney.tokyo is missing
+            tokyo = 240       | tokyo = 1, sydney = 9 | emulation.rtt_ms.sao-paulo.sydney = 9: expected 250
+            """)
+    void namesFileKeyAndValueInErrors(String original, String replacement, String expectedMessage) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> loadText(SAMPLE.replace(original, replacement)))
+                .withMessageStartingWith(directory.resolve("cluster.toml").toString())
+                .withMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void fingerprintCoversOnlyAgreedValues() throws IOException {
+        ClusterConfig config = loadText(SAMPLE);
+        assertThat(List.of(
+                        config,
+                        config.withSetting(Setting.SEAT_COUNT, 10),
+                        config.withSetting(Setting.RETRY_WINDOW_MS, 5000),
+                        config.withThresholds(new FaultThresholds(1, 0)),
+                        config.withThresholds(new FaultThresholds(0, 0)),
+                        loadText(SAMPLE.replace("tokyo", "osaka"))))
+                .extracting(ClusterConfig::computeFingerprint)
+                .doesNotHaveDuplicates();
+        ClusterConfig retuned = loadText(SAMPLE.replace("7200", "9200")).withSetting(Setting.MAX_BATCH_COMMANDS, 1);
+        assertThat(retuned.computeFingerprint()).isEqualTo(config.computeFingerprint());
+    }
+}
