@@ -1,0 +1,13 @@
+package io.seatlog.cli;
+
+/** Process exit codes. Scripts rely on the values. */
+final class ExitCode {
+    static final int OK = 0;
+    static final int ERROR = 1;
+    static final int INVALID_INPUT = 2;
+    static final int EXECUTED_WITH_FAILURE = 3;
+    static final int REFUSED = 4;
+    static final int OUTCOME_UNKNOWN = 5;
+
+    private ExitCode() {}
+}
