@@ -32,6 +32,21 @@ public final class ByteReader {
         return (long) ByteWriter.LONG_VIEW.get(data, skipBytes(Long.BYTES));
     }
 
+    /** Reads a value of {@code byteCount} bytes, from 0 to 8. */
+    public long readUnsigned(int byteCount) {
+        int start = skipBytes(byteCount);
+        if (position >= Long.BYTES) {
+            // One masked load has no branch that depends on byteCount. Two shifts, because Java ignores a shift by 64.
+            long mask = ~(-1L << (4 * byteCount) << (4 * byteCount));
+            return (long) ByteWriter.LONG_VIEW.get(data, position - Long.BYTES) & mask;
+        }
+        long value = 0;
+        for (int offset = start; offset < position; offset++) {
+            value = value << Byte.SIZE | (data[offset] & 0xFF);
+        }
+        return value;
+    }
+
     public long readVarint() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {

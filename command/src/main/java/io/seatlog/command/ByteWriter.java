@@ -28,6 +28,18 @@ public final class ByteWriter {
         length += Long.BYTES;
     }
 
+    /** Returns the fewest bytes, from 0 to 8, in which {@link #writeUnsigned} can write {@code value}. */
+    public static int countUnsignedBytes(long value) {
+        return Long.BYTES - (Long.numberOfLeadingZeros(value) >>> 3);
+    }
+
+    /** Writes the low {@code byteCount} bytes of {@code value}, from 0 to 8. */
+    public void writeUnsigned(long value, int byteCount) {
+        ensureCapacity(Long.BYTES);
+        LONG_VIEW.set(data, length, value << (Long.SIZE - Byte.SIZE * byteCount));
+        length += byteCount;
+    }
+
     public void writeVarint(long value) {
         ensureCapacity(MAX_VARINT_BYTES);
         while ((value & ~0x7FL) != 0) {

@@ -1,0 +1,116 @@
+package io.seatlog.seats;
+
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Two little-endian longs per seat, the ownership and the expiry, in copy-on-write pages. Both are initially 0.
+ *
+ * <p>A snapshot is a header (version byte, seat count as a varint, bit set of the written pages), then those pages.
+ */
+final class SeatPages {
+    private static final int FORMAT_VERSION = 1;
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int SEAT_BYTES = 2 * Long.BYTES;
+    // Small pages spread the copying after a snapshot over many commands; see journal/seat-pages.md.
+    private static final int PAGE_SHIFT = 9;
+    private static final int SEATS_PER_PAGE = 1 << PAGE_SHIFT;
+    private static final byte[] UNWRITTEN_PAGE = new byte[SEATS_PER_PAGE * SEAT_BYTES];
+
+    private final int seatCount;
+    private final byte[][] pages;
+    // False for a page that a snapshot references, and for UNWRITTEN_PAGE.
+    private final boolean[] writable;
+
+    SeatPages(int seatCount) {
+        this.seatCount = seatCount;
+        pages = new byte[Math.ceilDiv(seatCount, SEATS_PER_PAGE)][];
+        writable = new boolean[pages.length];
+        Arrays.fill(pages, UNWRITTEN_PAGE);
+    }
+
+    long getOwnership(int seat) {
+        return (long) LONG_VIEW.get(pages[seat >>> PAGE_SHIFT], getOffset(seat));
+    }
+
+    long getExpiry(int seat) {
+        return (long) LONG_VIEW.get(pages[seat >>> PAGE_SHIFT], getOffset(seat) + Long.BYTES);
+    }
+
+    void setSeat(int seat, long ownership, long expiry) {
+        int pageIndex = seat >>> PAGE_SHIFT;
+        if (!writable[pageIndex]) {
+            pages[pageIndex] = Arrays.copyOf(pages[pageIndex], getPageBytes(pageIndex));
+            writable[pageIndex] = true;
+        }
+        byte[] page = pages[pageIndex];
+        LONG_VIEW.set(page, getOffset(seat), ownership);
+        LONG_VIEW.set(page, getOffset(seat) + Long.BYTES, expiry);
+    }
+
+    private static int getOffset(int seat) {
+        return (seat & (SEATS_PER_PAGE - 1)) * SEAT_BYTES;
+    }
+
+    private int getPageBytes(int pageIndex) {
+        return Math.min(SEATS_PER_PAGE, seatCount - (pageIndex << PAGE_SHIFT)) * SEAT_BYTES;
+    }
+
+    List<byte[]> captureSnapshot() {
+        Arrays.fill(writable, false);
+        List<byte[]> parts = new ArrayList<>(1 + pages.length);
+        parts.add(UNWRITTEN_PAGE); // Reserves the index of the header.
+        var writtenPages = new BitSet(pages.length);
+        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+            if (pages[pageIndex] != UNWRITTEN_PAGE) {
+                writtenPages.set(pageIndex);
+                parts.add(pages[pageIndex]);
+            }
+        }
+        byte[] bitmap = writtenPages.toByteArray();
+        var header = new ByteWriter(16 + bitmap.length);
+        header.writeByte(FORMAT_VERSION);
+        header.writeVarint(seatCount);
+        header.writeBytes(bitmap, 0, bitmap.length);
+        parts.set(0, header.toByteArray());
+        return parts;
+    }
+
+    void restoreSnapshot(List<byte[]> parts) {
+        if (parts.isEmpty()) {
+            throw new IllegalArgumentException("seat snapshot has no header");
+        }
+        ByteReader header = ByteReader.wrap(parts.getFirst());
+        checkField("format version", header.readByte(), FORMAT_VERSION);
+        checkField("seatCount", header.readVarint(), seatCount);
+        BitSet writtenPages = BitSet.valueOf(header.readBytes(header.getRemaining()));
+        checkField("page count", parts.size() - 1, writtenPages.cardinality());
+        byte[][] restoredPages = new byte[pages.length][];
+        int partIndex = 1;
+        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+            restoredPages[pageIndex] = UNWRITTEN_PAGE;
+            if (writtenPages.get(pageIndex)) {
+                restoredPages[pageIndex] = parts.get(partIndex++);
+                checkField("page length", restoredPages[pageIndex].length, getPageBytes(pageIndex));
+            }
+        }
+        checkField("part count", parts.size(), partIndex);
+        System.arraycopy(restoredPages, 0, pages, 0, pages.length);
+        Arrays.fill(writable, false);
+    }
+
+    private static void checkField(String fieldName, long actual, long expected) {
+        if (actual != expected) {
+            throw new IllegalArgumentException(
+                    "seat snapshot has " + fieldName + " " + actual + "; expected " + expected);
+        }
+    }
+}
