@@ -1,0 +1,84 @@
+package io.seatlog.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One fault, or the end of one.
+ *
+ * @param offsetMs when to apply it, from the start of the run
+ * @param targets replica names; empty means every replica, for the actions that allow it
+ * @param value a ratio for {@code LOSS}, milliseconds for {@code DISK_DELAY} and {@code CLOCK_OFFSET}, otherwise 0
+ */
+public record Fault(long offsetMs, Action action, List<String> targets, double value) {
+    public enum Action {
+        /** Sends SIGKILL. */
+        KILL,
+        /** Starts the replica, after killing it if it runs. */
+        RESTART,
+        /** Kills the replica if it runs, and empties its directory. */
+        WIPE,
+        /** Sends SIGSTOP. */
+        PAUSE,
+        /** Sends SIGCONT. */
+        RESUME,
+        /** Drops all messages between the targets and the other replicas. */
+        PARTITION,
+        /** Drops what the first target sends to the second. */
+        CUT,
+        /** Ends the partitions and cuts that involve a target. */
+        HEAL,
+        /** Sets the ratio of packets that are lost among those that the targets send. */
+        LOSS,
+        /** Sets the delay added to each fsync. */
+        DISK_DELAY,
+        /** Sets the offset of the wall clock. */
+        CLOCK_OFFSET;
+
+        boolean hasValue() {
+            return this == LOSS || this == DISK_DELAY || this == CLOCK_OFFSET;
+        }
+
+        /** Describes the targets that this action needs, or returns an empty string if {@code targets} are valid. */
+        String describeExpectedTargets(List<String> targets) {
+            return switch (this) {
+                case CUT ->
+                    targets.size() == 2 && !targets.get(0).equals(targets.get(1))
+                            ? ""
+                            : "two different replica names, as sender;receiver";
+                case KILL, RESTART, WIPE, PAUSE, RESUME, PARTITION ->
+                    targets.isEmpty() ? "one or more replica names, joined by ;" : "";
+                case HEAL, LOSS, DISK_DELAY, CLOCK_OFFSET -> "";
+            };
+        }
+
+        /** Returns the name used in a fault file. */
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public Fault {
+        targets = List.copyOf(targets);
+        String expected = action.describeExpectedTargets(targets);
+        checkArgument(expected.isEmpty(), "targets of %s are %s, expected %s", action, targets, expected);
+    }
+
+    /** Returns a fault without an offset or a value, to apply at once. */
+    public static Fault of(Action action, String... targets) {
+        return new Fault(0, action, List.of(targets), 0);
+    }
+
+    /** Returns the action, targets and value, such as {@code disk_delay tokyo 50}. */
+    @Override
+    public String toString() {
+        String text = (action + " " + String.join(";", targets)).strip();
+        return action.hasValue()
+                ? text + " " + BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
+                : text;
+    }
+}
