@@ -1,0 +1,73 @@
+package io.seatlog.client;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Settings of a {@link BatchClient} or {@link SeatClient}.
+ *
+ * <p>With the default timeouts, a command whose first two replicas fail reaches the third after at most 3.6 s, which
+ * leaves 1.4 s of the 5 s promise for the round trip and the execution.
+ *
+ * @param endpoints the replicas, nearest first
+ * @param requestTimeout the time after which a command gets its final status, executed or not
+ * @param silenceTimeout a replica that executes none of the outstanding commands for this long is suspected
+ * @param attemptTimeout a command that has no answer for this long is also sent to the next replica
+ * @param maxAttempts how often one command is sent at most
+ * @param maxInFlight the limit on commands that the client holds; a batch counts in full until its last result
+ */
+public record ClientOptions(
+        List<Endpoint> endpoints,
+        Duration requestTimeout,
+        Duration silenceTimeout,
+        Duration attemptTimeout,
+        int maxAttempts,
+        int maxInFlight) {
+
+    public ClientOptions {
+        endpoints = List.copyOf(endpoints);
+        checkRange("the number of endpoints", endpoints.size(), Long.SIZE);
+        checkTimeout("requestTimeout", requestTimeout);
+        checkTimeout("silenceTimeout", silenceTimeout);
+        checkTimeout("attemptTimeout", attemptTimeout);
+        checkRange("maxAttempts", maxAttempts, 100);
+        checkRange("maxInFlight", maxInFlight, Integer.MAX_VALUE);
+    }
+
+    /** Creates the default settings for {@code endpoints}, nearest first. */
+    public ClientOptions(List<Endpoint> endpoints) {
+        this(endpoints, Duration.ofSeconds(10), Duration.ofSeconds(1), Duration.ofMillis(1_800), 6, 2_000_000);
+    }
+
+    public ClientOptions withRequestTimeout(Duration timeout) {
+        return new ClientOptions(endpoints, timeout, silenceTimeout, attemptTimeout, maxAttempts, maxInFlight);
+    }
+
+    public ClientOptions withSilenceTimeout(Duration timeout) {
+        return new ClientOptions(endpoints, requestTimeout, timeout, attemptTimeout, maxAttempts, maxInFlight);
+    }
+
+    public ClientOptions withAttemptTimeout(Duration timeout) {
+        return new ClientOptions(endpoints, requestTimeout, silenceTimeout, timeout, maxAttempts, maxInFlight);
+    }
+
+    public ClientOptions withMaxAttempts(int count) {
+        return new ClientOptions(endpoints, requestTimeout, silenceTimeout, attemptTimeout, count, maxInFlight);
+    }
+
+    public ClientOptions withMaxInFlight(int count) {
+        return new ClientOptions(endpoints, requestTimeout, silenceTimeout, attemptTimeout, maxAttempts, count);
+    }
+
+    private static void checkRange(String name, int value, int max) {
+        if (value < 1 || value > max) {
+            throw new IllegalArgumentException(name + " must be from 1 to " + max + ", got " + value);
+        }
+    }
+
+    private static void checkTimeout(String name, Duration value) {
+        if (value.isNegative() || value.isZero() || value.compareTo(Duration.ofDays(1)) > 0) {
+            throw new IllegalArgumentException(name + " must be positive and at most one day, got " + value);
+        }
+    }
+}

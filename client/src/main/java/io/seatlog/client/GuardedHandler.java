@@ -1,0 +1,33 @@
+package io.seatlog.client;
+
+import io.seatlog.api.Status;
+import java.lang.System.Logger.Level;
+
+/** Serializes the calls to the application's handler, and keeps its exceptions from losing other results. */
+final class GuardedHandler implements ResultHandler {
+    private static final System.Logger LOGGER = System.getLogger(BatchClient.class.getName());
+
+    private final ResultHandler delegate;
+
+    GuardedHandler(ResultHandler delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    public synchronized void onResult(long tag, Status status, long detail, int attemptCount) {
+        try {
+            delegate.onResult(tag, status, detail, attemptCount);
+        } catch (RuntimeException e) {
+            LOGGER.log(Level.ERROR, "ResultHandler.onResult failed for tag " + tag, e);
+        }
+    }
+
+    @Override
+    public synchronized void onInvalid(long tag, String message, int attemptCount) {
+        try {
+            delegate.onInvalid(tag, message, attemptCount);
+        } catch (RuntimeException e) {
+            LOGGER.log(Level.ERROR, "ResultHandler.onInvalid failed for tag " + tag, e);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.seatlog.client;
+
+import static io.seatlog.client.CommandBuffer.REQUEST_ID_BYTES;
+
+import com.google.protobuf.ByteString;
+import io.seatlog.api.CommandBatch;
+import io.seatlog.api.Status;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The commands of one flush, and what is known about the attempts of each, until all have a final status. */
+final class PendingBatch {
+    /** The retry delay that goes with a refusal by the client itself. */
+    static final int LOCAL_RETRY_DELAY_MILLIS = 100;
+
+    final long deadlineNanos;
+    final List<Attempt> attempts = new ArrayList<>(1);
+
+    private final CommandBatch commands;
+    private final long[] tags;
+    private final boolean[] completed;
+    private final byte[] attemptCounts;
+    private final byte[] refusalCounts;
+    /** Whether the last refusal was OVERLOADED, as opposed to NO_QUORUM. */
+    private final boolean[] overloaded;
+
+    private long retryDelayMillis = LOCAL_RETRY_DELAY_MILLIS;
+    private int remainingCount;
+
+    PendingBatch(CommandBatch commands, long[] tags, long deadlineNanos) {
+        this.commands = commands;
+        this.tags = tags;
+        this.deadlineNanos = deadlineNanos;
+        completed = new boolean[tags.length];
+        attemptCounts = new byte[tags.length];
+        refusalCounts = new byte[tags.length];
+        overloaded = new boolean[tags.length];
+        remainingCount = tags.length;
+    }
+
+    int getCommandCount() {
+        return tags.length;
+    }
+
+    long getTag(int index) {
+        return tags[index];
+    }
+
+    int getAttemptCount(int index) {
+        return attemptCounts[index];
+    }
+
+    boolean isCompleted(int index) {
+        return completed[index];
+    }
+
+    boolean isCompleted() {
+        return remainingCount == 0;
+    }
+
+    /** Returns true if an attempt was sent and not refused, so that the command may execute. */
+    boolean isUnresolved(int index) {
+        return attemptCounts[index] > refusalCounts[index];
+    }
+
+    /** Returns the final status of a command that has no executed answer. */
+    Status getFailureStatus(int index) {
+        if (isUnresolved(index)) {
+            return Status.OUTCOME_UNKNOWN;
+        }
+        return overloaded[index] ? Status.OVERLOADED : Status.NO_QUORUM;
+    }
+
+    long getFailureDetail(int index) {
+        return isUnresolved(index) ? 0 : retryDelayMillis;
+    }
+
+    void recordAttempt(int index) {
+        attemptCounts[index]++;
+    }
+
+    void recordRefusal(int index, Status status, long delayMillis) {
+        refusalCounts[index]++;
+        overloaded[index] = status == Status.OVERLOADED;
+        retryDelayMillis = delayMillis;
+    }
+
+    void markCompleted(int index) {
+        completed[index] = true;
+        remainingCount--;
+    }
+
+    /** Returns the commands at {@code indexes}, which must ascend. */
+    CommandBatch.Builder selectCommands(int[] indexes) {
+        if (indexes.length == tags.length) {
+            return commands.toBuilder();
+        }
+        CommandBatch.Builder selection = CommandBatch.newBuilder();
+        byte[] allRequestIds = commands.getRequestIds().toByteArray();
+        byte[] requestIds = new byte[indexes.length * REQUEST_ID_BYTES];
+        int seatOffset = 0;
+        int selectedCount = 0;
+        for (int index = 0; selectedCount < indexes.length; index++) {
+            int seatCount = commands.getSeatCounts(index);
+            if (index == indexes[selectedCount]) {
+                System.arraycopy(
+                        allRequestIds,
+                        index * REQUEST_ID_BYTES,
+                        requestIds,
+                        selectedCount++ * REQUEST_ID_BYTES,
+                        REQUEST_ID_BYTES);
+                selection
+                        .addOperationsValue(commands.getOperationsValue(index))
+                        .addSeatCounts(seatCount)
+                        .addOwners(commands.getOwners(index))
+                        .addTtlsMs(commands.getTtlsMs(index));
+                for (int i = 0; i < seatCount; i++) {
+                    selection.addSeats(commands.getSeats(seatOffset + i));
+                }
+            }
+            seatOffset += seatCount;
+        }
+        return selection.setRequestIds(ByteString.copyFrom(requestIds));
+    }
+}

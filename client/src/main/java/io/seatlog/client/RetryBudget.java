@@ -1,0 +1,32 @@
+package io.seatlog.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps retries from multiplying an overload. Only a retry that is itself refused with OVERLOADED is charged, so one
+ * overloaded replica can shed all its load to the others, while an overloaded cluster gets about 10% extra.
+ */
+final class RetryBudget {
+    private static final int SUBMISSIONS_PER_REFUSED_RETRY = 10;
+    private static final long MAX_BALANCE = 1_000L * SUBMISSIONS_PER_REFUSED_RETRY;
+    private static final long RESET_AFTER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private long balance = MAX_BALANCE;
+    private long lastRefusalNanos;
+
+    void recordSubmissions(int commandCount) {
+        balance = Math.min(MAX_BALANCE, balance + commandCount);
+    }
+
+    /** Records an OVERLOADED answer and returns true if its command may be retried. */
+    boolean recordOverload(boolean wasRetry, long nowNanos) {
+        if (nowNanos - lastRefusalNanos > RESET_AFTER_NANOS) {
+            balance = MAX_BALANCE;
+        }
+        lastRefusalNanos = nowNanos;
+        if (wasRetry) {
+            balance -= SUBMISSIONS_PER_REFUSED_RETRY;
+        }
+        return balance > 0;
+    }
+}

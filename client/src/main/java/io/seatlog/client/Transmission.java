@@ -1,0 +1,35 @@
+package io.seatlog.client;
+
+import java.util.BitSet;
+
+/** Commands of one batch that wait to be sent, for the first time or again. */
+final class Transmission {
+    final PendingBatch batch;
+    final BitSet indexes = new BitSet();
+    /** One bit per replica that these commands were sent to before. */
+    final long triedReplicas;
+
+    long dueNanos;
+
+    Transmission(PendingBatch batch, long triedReplicas, long dueNanos) {
+        this.batch = batch;
+        this.triedReplicas = triedReplicas;
+        this.dueNanos = dueNanos;
+    }
+
+    /** Returns the ascending indexes of the commands that still have no final status. */
+    int[] getIncompleteIndexes() {
+        for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+            if (batch.isCompleted(index)) {
+                indexes.clear(index);
+            }
+        }
+        int[] result = new int[indexes.cardinality()];
+        int index = -1;
+        for (int i = 0; i < result.length; i++) {
+            index = indexes.nextSetBit(index + 1);
+            result[i] = index;
+        }
+        return result;
+    }
+}

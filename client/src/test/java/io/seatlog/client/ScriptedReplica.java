@@ -1,0 +1,167 @@
+package io.seatlog.client;
+
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.seatlog.api.CommandBatch;
+import io.seatlog.api.GetSeatRequest;
+import io.seatlog.api.GetStatusRequest;
+import io.seatlog.api.Operation;
+import io.seatlog.api.ReplicaStatus;
+import io.seatlog.api.ResultBatch;
+import io.seatlog.api.Seat;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.SeatState;
+import io.seatlog.api.Status;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A gRPC server on loopback whose answers the test controls. By default it answers OK, with the owner as detail. */
+final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoCloseable {
+    record Payload(UUID requestId, Operation operation, List<Integer> seats, long owner, long ttlMillis) {}
+
+    record Request(Payload payload, long sequence, long receivedNanos, StreamObserver<ResultBatch> stream) {
+        void sendResult(Status status, long detail) {
+            sendBatch(buildResult(status, detail).build());
+        }
+
+        void sendInvalid(String message) {
+            sendBatch(buildResult(Status.INVALID, 0).addErrors(message).build());
+        }
+
+        void sendBatch(ResultBatch results) {
+            synchronized (stream) {
+                stream.onNext(results);
+            }
+        }
+
+        private ResultBatch.Builder buildResult(Status status, long detail) {
+            return ResultBatch.newBuilder()
+                    .addSequences(sequence)
+                    .addStatuses(status)
+                    .addDetails(detail);
+        }
+    }
+
+    static final Consumer<Request> EXECUTE =
+            request -> request.sendResult(Status.OK, request.payload().owner());
+    static final Consumer<Request> IGNORE = request -> {};
+
+    final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+    final AtomicInteger batchCount = new AtomicInteger();
+    final AtomicInteger streamCount = new AtomicInteger();
+    volatile Consumer<Request> script = EXECUTE;
+    volatile BiConsumer<Integer, StreamObserver<Seat>> readScript = (seat, response) -> {
+        response.onNext(Seat.newBuilder().setSeat(seat).setState(SeatState.FREE).build());
+        response.onCompleted();
+    };
+    volatile boolean ready = true;
+    volatile boolean answersProbes = true;
+
+    private final int port;
+    private Server server;
+
+    ScriptedReplica() {
+        server = startServer(0);
+        port = server.getPort();
+    }
+
+    static Consumer<Request> answerWith(Status status, long detail) {
+        return request -> request.sendResult(status, detail);
+    }
+
+    Endpoint getEndpoint() {
+        return new Endpoint("127.0.0.1", port);
+    }
+
+    List<Payload> getPayloads() {
+        return requests.stream().map(Request::payload).toList();
+    }
+
+    /** Stops all answers and keeps the connection open, as SIGSTOP does. */
+    void pauseServer() {
+        script = IGNORE;
+        answersProbes = false;
+    }
+
+    void restartServer() {
+        server = startServer(port);
+    }
+
+    @Override
+    public void close() {
+        try {
+            server.shutdownNow().awaitTermination();
+        } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
+        if (answersProbes) {
+            response.onNext(ReplicaStatus.newBuilder().setReady(ready).build());
+            response.onCompleted();
+        }
+    }
+
+    @Override
+    public void getSeat(GetSeatRequest request, StreamObserver<Seat> response) {
+        readScript.accept(request.getSeat(), response);
+    }
+
+    @Override
+    public StreamObserver<CommandBatch> submitStream(StreamObserver<ResultBatch> results) {
+        ((ServerCallStreamObserver<ResultBatch>) results).setOnCancelHandler(() -> {});
+        streamCount.incrementAndGet();
+        return new StreamObserver<>() {
+            @Override
+            public void onNext(CommandBatch batch) {
+                batchCount.incrementAndGet();
+                ByteBuffer requestIds = batch.getRequestIds().asReadOnlyByteBuffer();
+                int seatOffset = 0;
+                for (int i = 0; i < batch.getOperationsCount(); i++) {
+                    Payload payload = new Payload(
+                            new UUID(requestIds.getLong(), requestIds.getLong()),
+                            batch.getOperations(i),
+                            batch.getSeatsList().subList(seatOffset, seatOffset + batch.getSeatCounts(i)),
+                            batch.getOwners(i),
+                            batch.getTtlsMs(i));
+                    seatOffset += batch.getSeatCounts(i);
+                    Request request = new Request(payload, batch.getFirstSequence() + i, System.nanoTime(), results);
+                    Consumer<Request> currentScript = script;
+                    requests.add(request);
+                    currentScript.accept(request);
+                }
+            }
+
+            @Override
+            public void onError(Throwable error) {}
+
+            @Override
+            public void onCompleted() {}
+        };
+    }
+
+    private Server startServer(int requestedPort) {
+        try {
+            return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), requestedPort))
+                    .addService(this)
+                    .build()
+                    .start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
