@@ -1,0 +1,282 @@
+package io.seatlog.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.MoreExecutors;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A directory of the real file system, locked against other users until {@link #close}.
+ *
+ * <p>I/O bypasses the page cache. It uses {@link AsynchronousFileChannel} on the calling thread, because an interrupt
+ * closes a {@code FileChannel} but has no effect on this one.
+ */
+public final class FileDisk implements Disk, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+    private static final String LOCK_FILE = "storage.lock";
+    private static final OpenOption DIRECT = findDirectOption();
+    private static final int BLOCK_BYTES = 4096;
+    private static final int TRANSFER_BYTES = 1 << 20;
+    private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocateDirect(TRANSFER_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+
+    // Closing any descriptor of a file releases the process's POSIX lock, so a second opener must be stopped earlier.
+    private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+    private final Path directory;
+    private final AsynchronousFileChannel lockChannel;
+    private final boolean directIo;
+    private final Map<String, AsynchronousFileChannel> channels = new ConcurrentHashMap<>();
+
+    /** Creates {@code directory} if necessary and locks it. Throws {@link StorageException} if it is in use. */
+    public FileDisk(Path directory) {
+        try {
+            createDirectoryDurably(directory.toAbsolutePath());
+            this.directory = directory.toRealPath();
+            if (!LOCKED_DIRECTORIES.add(this.directory)) {
+                throw new StorageException("data directory " + directory + " is in use by this process");
+            }
+            this.directIo = supportsDirectIo(this.directory);
+            this.lockChannel = lockDirectory(this.directory);
+        } catch (IOException e) {
+            throw new StorageException("cannot open data directory " + directory + ": " + e, e);
+        }
+    }
+
+    // The class is exported by jdk.unsupported, but naming it raises a javac warning that cannot be suppressed.
+    private static OpenOption findDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("the Java runtime lacks the module jdk.unsupported", e);
+        }
+    }
+
+    private static void createDirectoryDurably(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent != null && !Files.isDirectory(directory)) {
+            createDirectoryDurably(parent);
+            Files.createDirectories(directory);
+            forceDirectory(parent);
+        }
+    }
+
+    private static AsynchronousFileChannel lockDirectory(Path directory) throws IOException {
+        AsynchronousFileChannel channel = null;
+        boolean locked = false;
+        try {
+            channel = openChannel(directory.resolve(LOCK_FILE), CREATE, WRITE);
+            locked = channel.tryLock() != null;
+            if (!locked) {
+                throw new StorageException("data directory " + directory + " is in use by another process");
+            }
+            return channel;
+        } finally {
+            if (!locked) {
+                if (channel != null) {
+                    channel.close();
+                }
+                LOCKED_DIRECTORIES.remove(directory);
+            }
+        }
+    }
+
+    private static boolean supportsDirectIo(Path directory) {
+        try {
+            openChannel(directory.resolve(LOCK_FILE), CREATE, WRITE, DIRECT).close();
+            return true;
+        } catch (IOException | UnsupportedOperationException e) {
+            LOG.warn("Direct I/O is unavailable in {}; using the page cache: {}", directory, e.toString());
+            return false;
+        }
+    }
+
+    private static AsynchronousFileChannel openChannel(Path path, OpenOption... options) throws IOException {
+        return AsynchronousFileChannel.open(path, Set.of(options), MoreExecutors.newDirectExecutorService());
+    }
+
+    private static void forceDirectory(Path directory) throws IOException {
+        try (var channel = openChannel(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public int getBlockBytes() {
+        return BLOCK_BYTES;
+    }
+
+    @Override
+    public List<String> listFiles() {
+        try (var paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+        } catch (IOException e) {
+            throw describeFailure("list", directory, e);
+        }
+    }
+
+    @Override
+    public void create(String name) {
+        runOperation("create", name, path -> openChannel(path, CREATE, WRITE).close());
+    }
+
+    @Override
+    public long getSize(String name) {
+        Path path = directory.resolve(name);
+        try {
+            return Files.size(path);
+        } catch (IOException e) {
+            throw describeFailure("stat", path, e);
+        }
+    }
+
+    @Override
+    public void setSize(String name, long sizeBytes) {
+        runOperation("resize", name, path -> {
+            // RandomAccessFile would create a missing file.
+            try (var file = new RandomAccessFile(path.toRealPath().toFile(), "rw")) {
+                file.setLength(sizeBytes);
+            }
+        });
+    }
+
+    @Override
+    public void read(String name, long offset, byte[] target, int targetIndex, int length) {
+        runOperation("read", name, _ -> {
+            ByteBuffer buffer = TRANSFER_BUFFER.get();
+            for (int done = 0; done < length; ) {
+                long position = offset + done;
+                int skipped = (int) (position % BLOCK_BYTES);
+                int expected = Math.min(length - done, TRANSFER_BYTES - skipped);
+                buffer.clear().limit(Blocks.roundUp(skipped + expected, BLOCK_BYTES));
+                int received = Futures.getUnchecked(getChannel(name).read(buffer, position - skipped)) - skipped;
+                if (received <= 0) {
+                    throw new EOFException("end of file at offset " + position);
+                }
+                int copied = Math.min(expected, received);
+                buffer.get(skipped, target, targetIndex + done, copied);
+                done += copied;
+            }
+        });
+    }
+
+    @Override
+    public void write(String name, long offset, byte[] source, int length) {
+        Blocks.checkAligned(offset, length, BLOCK_BYTES);
+        runOperation("write", name, _ -> {
+            ByteBuffer buffer = TRANSFER_BUFFER.get();
+            for (int done = 0; done < length; ) {
+                buffer.clear()
+                        .put(source, done, Math.min(length - done, TRANSFER_BYTES))
+                        .flip();
+                done += Futures.getUnchecked(getChannel(name).write(buffer, offset + done));
+            }
+        });
+    }
+
+    @Override
+    public void sync(String name) {
+        runOperation("sync", name, _ -> getChannel(name).force(false));
+    }
+
+    @Override
+    public void rename(String sourceName, String targetName) {
+        runOperation("rename", sourceName, path -> {
+            closeChannel(sourceName);
+            closeChannel(targetName);
+            Files.move(path, directory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
+        });
+    }
+
+    @Override
+    public void delete(String name) {
+        runOperation("delete", name, path -> {
+            closeChannel(name);
+            Files.delete(path);
+        });
+    }
+
+    @Override
+    public void syncDirectory() {
+        runOperation("sync", "", FileDisk::forceDirectory);
+    }
+
+    /** Closes all files and releases the lock. It syncs nothing. */
+    @Override
+    public synchronized void close() {
+        if (!lockChannel.isOpen()) {
+            return;
+        }
+        try (lockChannel) {
+            for (String name : channels.keySet()) {
+                closeChannel(name);
+            }
+        } catch (IOException e) {
+            throw describeFailure("close", directory, e);
+        } finally {
+            LOCKED_DIRECTORIES.remove(directory);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return directory.toString();
+    }
+
+    private AsynchronousFileChannel getChannel(String name) throws IOException {
+        AsynchronousFileChannel channel = channels.get(name);
+        if (channel == null) {
+            Path path = directory.resolve(name);
+            channel = directIo ? openChannel(path, READ, WRITE, DIRECT) : openChannel(path, READ, WRITE);
+            channels.put(name, channel);
+        }
+        return channel;
+    }
+
+    private void closeChannel(String name) throws IOException {
+        AsynchronousFileChannel channel = channels.remove(name);
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private interface FileOperation {
+        void run(Path path) throws IOException;
+    }
+
+    private void runOperation(String verb, String name, FileOperation operation) {
+        Path path = directory.resolve(name);
+        if (!lockChannel.isOpen()) {
+            throw new StorageException("cannot " + verb + " " + path + ": the disk is closed");
+        }
+        try {
+            operation.run(path);
+        } catch (IOException | UncheckedExecutionException e) {
+            throw describeFailure(verb, path, e);
+        }
+    }
+
+    private static StorageException describeFailure(String verb, Path path, Exception cause) {
+        return new StorageException("cannot " + verb + " " + path + ": " + cause.getMessage(), cause);
+    }
+}

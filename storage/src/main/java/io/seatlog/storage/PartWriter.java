@@ -1,0 +1,68 @@
+package io.seatlog.storage;
+
+import static io.seatlog.storage.StorageFiles.SNAPSHOT_DATA;
+
+import io.seatlog.storage.StoredPart.Extent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Writes the new parts of one snapshot into the lowest blocks of the data file that the previous one does not use. */
+final class PartWriter {
+    // A log write that arrives during a snapshot waits for at most one step.
+    private static final int STEP_BYTES = 256 << 10;
+
+    private final Disk disk;
+    private final int blockBytes;
+    private final BitSet usedBlocks = new BitSet();
+    private final byte[] buffer;
+    private int bufferedBytes;
+    private long bufferOffset;
+    private int nextBlock;
+
+    PartWriter(Disk disk, List<StoredPart> previousParts, long snapshotBytes) {
+        this.disk = disk;
+        this.blockBytes = disk.getBlockBytes();
+        this.buffer = new byte[(int) Math.min(STEP_BYTES, snapshotBytes)];
+        for (StoredPart part : previousParts) {
+            for (Extent extent : part.extents()) {
+                usedBlocks.set((int) (extent.offset() / blockBytes), (int) Math.ceilDiv(extent.getEnd(), blockBytes));
+            }
+        }
+    }
+
+    StoredPart writePart(byte[] part) {
+        List<Extent> extents = new ArrayList<>(1);
+        for (int done = 0; done < part.length; ) {
+            nextBlock = usedBlocks.nextClearBit(nextBlock);
+            long offset = (long) nextBlock * blockBytes;
+            if (offset != bufferOffset + bufferedBytes || bufferedBytes == buffer.length) {
+                flush();
+                bufferOffset = offset;
+            }
+            int length = Math.min(blockBytes, part.length - done);
+            System.arraycopy(part, done, buffer, bufferedBytes, length);
+            Arrays.fill(buffer, bufferedBytes + length, bufferedBytes + blockBytes, (byte) 0);
+            bufferedBytes += blockBytes;
+            nextBlock++;
+            done += length;
+            if (!extents.isEmpty() && extents.getLast().getEnd() == offset) {
+                Extent last = extents.removeLast();
+                extents.add(new Extent(last.offset(), last.length() + length));
+            } else {
+                extents.add(new Extent(offset, length));
+            }
+        }
+        return new StoredPart(StoredPart.computeChecksum(part), extents);
+    }
+
+    /** Makes all parts written so far durable. */
+    void flush() {
+        if (bufferedBytes > 0) {
+            disk.write(SNAPSHOT_DATA, bufferOffset, buffer, bufferedBytes);
+            disk.sync(SNAPSHOT_DATA);
+            bufferedBytes = 0;
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.seatlog.storage;
+
+import static io.seatlog.storage.Sectors.PAYLOAD_BYTES;
+import static io.seatlog.storage.Sectors.PAYLOAD_INDEX;
+import static io.seatlog.storage.Sectors.SECTOR_BYTES;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/** Verifies and replays one segment, and tells a torn tail from damage. */
+final class SegmentReader {
+    private final Disk disk;
+    private final Segment segment;
+    private final Sectors sectors = new Sectors();
+
+    SegmentReader(Disk disk, Segment segment) {
+        this.disk = disk;
+        this.segment = segment;
+    }
+
+    /** Replays every complete group, and sets the segment's {@code usedBytes} and {@code retainUntil}. */
+    void replay(boolean isLast, Consumer<byte[]> consumer) {
+        long fileBytes = disk.getSize(segment.getFileName());
+        if (fileBytes < segment.capacityBytes) {
+            throw describeDamage("is truncated to %d of %d bytes".formatted(fileBytes, segment.capacityBytes));
+        }
+        ByteBuffer content = ByteBuffer.allocate(isLast ? segment.capacityBytes : segment.usedBytes);
+        disk.read(segment.getFileName(), 0, content.array(), 0, content.capacity());
+
+        int validEnd = 0;
+        while (validEnd < content.capacity()
+                && sectors.classify(content, validEnd, segment.tag) == Sectors.State.VALID) {
+            validEnd += SECTOR_BYTES;
+        }
+        int offset = 0;
+        while (offset < validEnd && getGroupBytes(content, offset) <= validEnd - offset) {
+            replayGroup(content, offset, consumer);
+            offset += getGroupBytes(content, offset);
+        }
+        if (offset < segment.usedBytes || !isTornTail(content, offset)) {
+            throw describeDamage("has damaged data at or after offset " + validEnd);
+        }
+        segment.usedBytes = offset;
+    }
+
+    /** A group is written only after its predecessor was synced, so only the newest group can be incomplete. */
+    private boolean isTornTail(ByteBuffer content, int groupOffset) {
+        for (int offset = groupOffset; offset < content.capacity(); offset += SECTOR_BYTES) {
+            Sectors.State state = sectors.classify(content, offset, segment.tag);
+            if (state == Sectors.State.DAMAGED
+                    || (state == Sectors.State.VALID && Sectors.getGroupOffset(content, offset) != groupOffset)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private int getGroupBytes(ByteBuffer content, int offset) {
+        int groupBytes = content.getInt(offset + PAYLOAD_INDEX);
+        if (groupBytes <= 0 || groupBytes % SECTOR_BYTES != 0) {
+            throw describeDamage("has the invalid group size %d at offset %d".formatted(groupBytes, offset));
+        }
+        return groupBytes;
+    }
+
+    private void replayGroup(ByteBuffer content, int groupOffset, Consumer<byte[]> consumer) {
+        int sectorCount = getGroupBytes(content, groupOffset) / SECTOR_BYTES;
+        ByteBuffer payload = ByteBuffer.allocate(sectorCount * PAYLOAD_BYTES);
+        for (int index = 0; index < sectorCount; index++) {
+            payload.put(content.slice(groupOffset + index * SECTOR_BYTES + PAYLOAD_INDEX, PAYLOAD_BYTES));
+        }
+        int recordCount = payload.position(Integer.BYTES).getInt();
+        segment.retainUntil = Math.max(segment.retainUntil, payload.getLong());
+        for (int index = 0; index < recordCount; index++) {
+            int length = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
+            if (length < 0 || length > payload.remaining()) {
+                throw describeDamage("has the invalid record length %d at offset %d".formatted(length, groupOffset));
+            }
+            byte[] record = new byte[length];
+            payload.get(record);
+            consumer.accept(record);
+        }
+    }
+
+    private CorruptedStorageException describeDamage(String problem) {
+        return new CorruptedStorageException(disk + ": " + segment.getFileName() + " " + problem);
+    }
+}

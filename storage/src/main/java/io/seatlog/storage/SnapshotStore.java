@@ -1,0 +1,147 @@
+package io.seatlog.storage;
+
+import static io.seatlog.storage.StorageFiles.SNAPSHOT_DATA;
+
+import com.google.common.collect.MapMaker;
+import io.seatlog.storage.StoredPart.Extent;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds one snapshot, a list of immutable byte arrays, and replaces it atomically. One thread uses it, which may differ from
+ * the log's. After a failed save every later save throws {@link StorageException}.
+ *
+ * <p>New parts go into free blocks of one data file, and a manifest then switches to them (journal/snapshot-layout.md).
+ */
+public final class SnapshotStore {
+    // Old and new snapshot together need at most twice the size of one. Beyond three times, the file shrinks.
+    private static final int MAX_SIZE_FACTOR = 3;
+    private static final long SHRINK_STEP_BYTES = 4 << 20;
+    private static final long MAX_SHRINK_BYTES_PER_SAVE = 256 << 20;
+
+    private final Disk disk;
+    private final Manifest manifest;
+    private final FailureLatch failureLatch = new FailureLatch("the snapshot store");
+    private boolean opened;
+    private List<StoredPart> storedParts = List.of();
+    private Map<byte[], StoredPart> locations = createLocationMap();
+
+    public SnapshotStore(Disk disk) {
+        this.disk = disk;
+        this.manifest = new Manifest(disk, StorageFiles.SNAPSHOT_PREFIX);
+    }
+
+    /**
+     * Returns the parts of the last saved snapshot, or null if none was saved.
+     *
+     * @throws CorruptedStorageException if the snapshot is damaged
+     * @throws UnsupportedFormatException if a newer release wrote the snapshot
+     */
+    public @Nullable List<byte[]> load() {
+        if (!readManifest()) {
+            return null;
+        }
+        List<byte[]> parts = new ArrayList<>();
+        for (StoredPart storedPart : storedParts) {
+            byte[] part = readPart(storedPart, parts.size());
+            locations.put(part, storedPart);
+            parts.add(part);
+        }
+        return parts;
+    }
+
+    /**
+     * Replaces the snapshot, durably on return. An array that the previous {@code save} or {@link #load} also had, by
+     * identity, is not written again, so arrays must never be modified.
+     */
+    public void save(List<byte[]> parts) {
+        failureLatch.runGuarded(() -> replaceSnapshot(parts));
+    }
+
+    private void replaceSnapshot(List<byte[]> parts) {
+        if (!opened) {
+            readManifest();
+        }
+        if (storedParts.isEmpty()) {
+            disk.create(SNAPSHOT_DATA);
+            disk.syncDirectory();
+        }
+        long snapshotBytes = parts.stream()
+                .mapToLong(part -> Blocks.roundUp(part.length, disk.getBlockBytes()))
+                .sum();
+        long maxFileBytes = MAX_SIZE_FACTOR * snapshotBytes;
+        var writer = new PartWriter(disk, storedParts, snapshotBytes);
+        List<StoredPart> newParts = new ArrayList<>(parts.size());
+        Map<byte[], StoredPart> newLocations = createLocationMap();
+        for (byte[] part : parts) {
+            StoredPart location = locations.get(part);
+            // A part near the end of a mostly free file is rewritten, so that the file can shrink.
+            if (location == null || location.getEnd() > maxFileBytes) {
+                location = writer.writePart(part);
+            }
+            newParts.add(location);
+            newLocations.put(part, location);
+        }
+        writer.flush();
+        manifest.write(StoredPart.encodeAll(newParts));
+        storedParts = newParts;
+        locations = newLocations;
+        shrinkDataFile(Math.max(maxFileBytes, getRequiredFileBytes()));
+    }
+
+    private void shrinkDataFile(long targetBytes) {
+        long size = disk.getSize(SNAPSHOT_DATA);
+        long finalSize = Math.max(targetBytes, size - MAX_SHRINK_BYTES_PER_SAVE);
+        while (size > finalSize) {
+            size = Math.max(finalSize, size - SHRINK_STEP_BYTES);
+            disk.setSize(SNAPSHOT_DATA, size);
+            disk.sync(SNAPSHOT_DATA);
+        }
+    }
+
+    /** Returns whether a snapshot exists. */
+    private boolean readManifest() {
+        ByteBuffer content = manifest.open();
+        boolean exists = content.hasRemaining();
+        storedParts = exists ? StoredPart.decodeAll(content) : List.of();
+        locations = createLocationMap();
+        if (exists && !disk.listFiles().contains(SNAPSHOT_DATA)) {
+            throw describeDamage("is missing");
+        }
+        if (exists && disk.getSize(SNAPSHOT_DATA) < getRequiredFileBytes()) {
+            throw describeDamage(
+                    "is truncated to %d of %d bytes".formatted(disk.getSize(SNAPSHOT_DATA), getRequiredFileBytes()));
+        }
+        opened = true;
+        return exists;
+    }
+
+    private byte[] readPart(StoredPart storedPart, int partIndex) {
+        byte[] part = new byte[storedPart.getLength()];
+        int done = 0;
+        for (Extent extent : storedPart.extents()) {
+            disk.read(SNAPSHOT_DATA, extent.offset(), part, done, extent.length());
+            done += extent.length();
+        }
+        if (StoredPart.computeChecksum(part) != storedPart.checksum()) {
+            throw describeDamage("has a wrong checksum in part " + partIndex);
+        }
+        return part;
+    }
+
+    private long getRequiredFileBytes() {
+        return storedParts.stream().mapToLong(StoredPart::getEnd).max().orElse(0);
+    }
+
+    private CorruptedStorageException describeDamage(String problem) {
+        return new CorruptedStorageException(disk + ": " + SNAPSHOT_DATA + " " + problem);
+    }
+
+    // Weak keys compare by identity, and do not keep arrays in memory that the caller has replaced.
+    private static Map<byte[], StoredPart> createLocationMap() {
+        return new MapMaker().concurrencyLevel(1).weakKeys().makeMap();
+    }
+}

@@ -1,0 +1,55 @@
+package io.seatlog.storage;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** The location of one snapshot part in the data file, and its checksum. */
+record StoredPart(int checksum, List<Extent> extents) {
+    record Extent(long offset, int length) {
+        long getEnd() {
+            return offset + length;
+        }
+    }
+
+    static int computeChecksum(byte[] part) {
+        var crc = new CRC32C();
+        crc.update(part);
+        return (int) crc.getValue();
+    }
+
+    static byte[] encodeAll(List<StoredPart> parts) {
+        int extentCount = parts.stream().mapToInt(part -> part.extents.size()).sum();
+        ByteBuffer target = ByteBuffer.allocate(
+                Integer.BYTES + parts.size() * 2 * Integer.BYTES + extentCount * (Long.BYTES + Integer.BYTES));
+        target.putInt(parts.size());
+        for (StoredPart part : parts) {
+            target.putInt(part.checksum).putInt(part.extents.size());
+            part.extents.forEach(extent -> target.putLong(extent.offset).putInt(extent.length));
+        }
+        return target.array();
+    }
+
+    static List<StoredPart> decodeAll(ByteBuffer source) {
+        List<StoredPart> parts = new ArrayList<>();
+        for (int partCount = source.getInt(); partCount > 0; partCount--) {
+            int checksum = source.getInt();
+            List<Extent> extents = new ArrayList<>();
+            for (int extentCount = source.getInt(); extentCount > 0; extentCount--) {
+                extents.add(new Extent(source.getLong(), source.getInt()));
+            }
+            parts.add(new StoredPart(checksum, extents));
+        }
+        return parts;
+    }
+
+    int getLength() {
+        return extents.stream().mapToInt(Extent::length).sum();
+    }
+
+    /** Returns the smallest file size that contains this part. */
+    long getEnd() {
+        return extents.stream().mapToLong(Extent::getEnd).max().orElse(0);
+    }
+}
