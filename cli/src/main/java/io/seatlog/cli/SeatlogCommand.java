@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         usageHelpAutoWidth = true,
         subcommands = {
+            ClusterCommand.class,
             HelpCommand.class,
         })
 public final class SeatlogCommand {

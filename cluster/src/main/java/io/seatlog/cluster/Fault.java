@@ -31,12 +31,17 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         CUT,
         /** Ends the partitions and cuts that involve a target. */
         HEAL,
-        /** Sets the ratio of packets that are lost among those that the targets send. */
+        /** Sets the ratio of packets that are lost among those that the targets receive. */
         LOSS,
         /** Sets the delay added to each fsync. */
         DISK_DELAY,
         /** Sets the offset of the wall clock. */
         CLOCK_OFFSET;
+
+        /** Returns true if the action works through the OS, and false if through the replica's fault service. */
+        boolean isProcessFault() {
+            return this == KILL || this == RESTART || this == WIPE || this == PAUSE || this == RESUME;
+        }
 
         boolean hasValue() {
             return this == LOSS || this == DISK_DELAY || this == CLOCK_OFFSET;

@@ -1,0 +1,126 @@
+package io.seatlog.cli;
+
+import io.seatlog.cluster.LocalCluster;
+import io.seatlog.cluster.LocalClusterOptions;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.Setting;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "cluster",
+        description = {
+            "Create or reopen a cluster on this machine, and run it until SIGINT or SIGTERM.",
+            "For an existing cluster, an omitted option keeps its stored value."
+        })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class ClusterCommand implements Callable<Integer> {
+    private static final Duration MONITOR_INTERVAL = Duration.ofMillis(500);
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(
+            names = "--data-dir",
+            required = true,
+            paramLabel = "D",
+            description = "Holds cluster.toml, and a directory and a log per replica.")
+    private Path dataDirectory;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Default: 5, or every region of the WAN file.")
+    private @Nullable Integer replicaCount;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "Replica i serves HTTP on P+i, gRPC on P+100+i and peers on P+200+i. Default: free ports.")
+    private @Nullable Integer basePort;
+
+    @Option(
+            names = "--wan",
+            paramLabel = "five-regions|none|FILE",
+            description = "The emulated round-trip times. FILE is CSV: from,to,rtt_ms. Default: five-regions.")
+    private @Nullable String wan;
+
+    @Option(names = "--loss", paramLabel = "RATIO", description = "The share of peer packets that is lost. Default: 0.")
+    private @Nullable Double lossRatio;
+
+    @Option(names = "--seats", paramLabel = "N", description = "The number of seats. Default: 3000000.")
+    private @Nullable Long seatCount;
+
+    @Option(names = "--max-batch-commands", paramLabel = "N", description = "The most commands in one proposal.")
+    private @Nullable Long maxBatchCommands;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (LocalCluster cluster = LocalCluster.open(dataDirectory, createOptions());
+                var _ = new ShutdownHandler(cluster)) {
+            printAddresses(cluster);
+            logProcessChanges(cluster);
+        }
+        return ExitCode.OK;
+    }
+
+    private LocalClusterOptions createOptions() {
+        LocalClusterOptions options = LocalClusterOptions.DEFAULTS
+                .withReplicaCount(replicaCount)
+                .withBasePort(basePort)
+                .withWan(wan)
+                .withLossRatio(lossRatio);
+        if (seatCount != null) {
+            options = options.withSetting(Setting.SEAT_COUNT, seatCount);
+        }
+        return maxBatchCommands == null ? options : options.withSetting(Setting.MAX_BATCH_COMMANDS, maxBatchCommands);
+    }
+
+    private void printAddresses(LocalCluster cluster) {
+        var table = new TextTable("REPLICA", "HTTP", "GRPC", "LOG");
+        for (ReplicaConfig replica : cluster.getConfig().replicas()) {
+            table.addRow(
+                    replica.name(),
+                    "http://" + replica.host() + ":" + replica.httpPort(),
+                    replica.host() + ":" + replica.grpcPort(),
+                    cluster.getLogFile(replica.name()));
+        }
+        PrintWriter output = spec.commandLine().getOut();
+        table.print(output);
+        output.println("For the client commands: export SEATLOG_CONFIG=" + cluster.getConfigFile());
+        output.println("cluster ready");
+    }
+
+    /** Runs until a signal ends the process. */
+    private static void logProcessChanges(LocalCluster cluster) throws InterruptedException {
+        Logger log = LoggerFactory.getLogger(ClusterCommand.class);
+        Set<String> stoppedNames = new HashSet<>();
+        while (!cluster.isClosed()) {
+            for (String name : cluster.getConfig().getReplicaNames()) {
+                if (cluster.isRunning(name)) {
+                    if (stoppedNames.remove(name)) {
+                        log.info("Replica {} is running again", name);
+                    }
+                } else if (!cluster.isClosed() && stoppedNames.add(name)) {
+                    Path configFile = cluster.getConfigFile();
+                    log.warn(
+                            "Replica {} has exited. To restart it: seatlog server --config {} --name {} --data-dir {}",
+                            name,
+                            configFile,
+                            name,
+                            configFile.resolveSibling(name));
+                }
+            }
+            Thread.sleep(MONITOR_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.seatlog.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.seatlog.config.ClusterConfig;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The files of a local cluster. A new cluster's configuration has a provisional name until every replica's directory is
+ * initialized, so {@code cluster.toml} exists only for a complete cluster.
+ */
+record ClusterDirectory(Path path) {
+    ClusterDirectory {
+        path = path.toAbsolutePath().normalize();
+    }
+
+    Path getConfigFile() {
+        return path.resolve(LocalCluster.CONFIG_FILE_NAME);
+    }
+
+    Path getProvisionalConfigFile() {
+        return path.resolve(LocalCluster.CONFIG_FILE_NAME + ".creating");
+    }
+
+    Path getReplicaDirectory(String name) {
+        return path.resolve(name);
+    }
+
+    /** The log is outside the replica's directory, so that it survives a wipe. */
+    Path getLogFile(String name) {
+        return path.resolve(name + ".log");
+    }
+
+    /** Creates the directory if necessary, and excludes other owners until the result is closed. */
+    Closeable acquireLock() throws IOException {
+        Files.createDirectories(path);
+        FileChannel channel = FileChannel.open(path.resolve("cluster.lock"), CREATE, WRITE);
+        try {
+            if (channel.tryLock() != null) {
+                return channel;
+            }
+        } catch (OverlappingFileLockException _) {
+            // This process holds the lock; reported below.
+        }
+        channel.close();
+        throw new IOException("the cluster in " + path + " is already running");
+    }
+
+    /** Discards an interrupted creation, whose replicas never ran, and starts a new one. */
+    void beginCreation(ClusterConfig config) throws IOException {
+        if (Files.exists(getProvisionalConfigFile())) {
+            for (String name : ClusterConfig.load(getProvisionalConfigFile()).getReplicaNames()) {
+                emptyReplicaDirectory(name);
+            }
+        }
+        for (String name : config.getReplicaNames()) {
+            Path directory = getReplicaDirectory(name);
+            checkArgument(
+                    !Files.exists(directory) || MoreFiles.listFiles(directory).isEmpty(),
+                    "%s is not empty, but %s is missing: restore that file or choose another data directory",
+                    directory,
+                    getConfigFile());
+        }
+        saveConfig(config, getProvisionalConfigFile());
+    }
+
+    void finishCreation() throws IOException {
+        renameDurably(getProvisionalConfigFile(), getConfigFile());
+    }
+
+    void saveConfig(ClusterConfig config, Path file) throws IOException {
+        Path temporaryFile = path.resolve(LocalCluster.CONFIG_FILE_NAME + ".tmp");
+        config.save(temporaryFile);
+        syncFile(temporaryFile);
+        renameDurably(temporaryFile, file);
+    }
+
+    void emptyReplicaDirectory(String name) throws IOException {
+        if (Files.exists(getReplicaDirectory(name))) {
+            MoreFiles.deleteDirectoryContents(getReplicaDirectory(name), RecursiveDeleteOption.ALLOW_INSECURE);
+        }
+    }
+
+    long measureDiskBytes(String name) {
+        // java.io.File reports a file that the replica has just deleted as empty, where Files throws.
+        long byteCount = 0;
+        for (var file : com.google.common.io.Files.fileTraverser()
+                .breadthFirst(getReplicaDirectory(name).toFile())) {
+            byteCount += file.isFile() ? file.length() : 0;
+        }
+        return byteCount;
+    }
+
+    private void renameDurably(Path source, Path target) throws IOException {
+        Files.move(source, target, ATOMIC_MOVE);
+        syncFile(path);
+    }
+
+    private static void syncFile(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.seatlog.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.seatlog.config.ReplicaConfig;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Assigns the loopback ports of a local cluster. */
+final class PortLayout {
+    private static final int GRPC_OFFSET = 100;
+    private static final int PEER_OFFSET = 200;
+    private static final int MAX_PORT = 65_535;
+    // Below the ephemeral range, so that no outgoing connection takes the port of a replica that is down.
+    private static final int MIN_AUTOMATIC_PORT = 10_000;
+    private static final int MAX_AUTOMATIC_PORT = 32_000;
+    private static final int MAX_ATTEMPT_COUNT = 100;
+
+    private PortLayout() {}
+
+    static List<ReplicaConfig> assignPorts(List<String> names, int basePort) {
+        int maxBasePort = MAX_PORT - PEER_OFFSET - names.size() + 1;
+        checkArgument(
+                basePort >= 1 && basePort <= maxBasePort, "base port is %s, expected 1 to %s", basePort, maxBasePort);
+        return IntStream.range(0, names.size())
+                .mapToObj(index -> new ReplicaConfig(
+                        names.get(index),
+                        ReplicaConfig.DEFAULT_HOST,
+                        basePort + PEER_OFFSET + index,
+                        basePort + GRPC_OFFSET + index,
+                        basePort + index))
+                .toList();
+    }
+
+    static List<ReplicaConfig> assignFreePorts(List<String> names) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            List<ReplicaConfig> replicas =
+                    assignPorts(names, ThreadLocalRandom.current().nextInt(MIN_AUTOMATIC_PORT, MAX_AUTOMATIC_PORT));
+            try {
+                checkPortsFree(replicas);
+                return replicas;
+            } catch (BindException e) {
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** Without this check, another cluster on the same ports could answer the readiness probe. */
+    static void checkPortsFree(List<ReplicaConfig> replicas) throws IOException {
+        for (ReplicaConfig replica : replicas) {
+            for (InetSocketAddress address :
+                    List.of(replica.getHttpAddress(), replica.getGrpcAddress(), replica.getPeerAddress())) {
+                try (var socket = new ServerSocket()) {
+                    socket.bind(address);
+                } catch (BindException e) {
+                    throw new BindException("replica %s cannot listen on port %d (%s): choose another --base-port"
+                            .formatted(replica.name(), address.getPort(), e.getMessage()));
+                }
+            }
+        }
+    }
+}

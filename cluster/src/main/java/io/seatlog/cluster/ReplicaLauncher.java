@@ -1,0 +1,103 @@
+package io.seatlog.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Starts the JVMs of a local cluster, with their output appended to the replicas' logs. */
+final class ReplicaLauncher {
+    private static final int MAX_QUOTED_LOG_BYTES = 2000;
+
+    /** @param logOffset where this process's output begins in {@code logFile} */
+    record Child(String name, Process process, Path logFile, long logOffset) {
+        /** Describes the exit of the process, with the end of its output. */
+        IOException createExitError(String phase) throws IOException {
+            try (InputStream log = Files.newInputStream(logFile)) {
+                log.skipNBytes(Math.max(logOffset, Files.size(logFile) - MAX_QUOTED_LOG_BYTES));
+                return new IOException("replica %s exited with code %d during %s; %s ends with:%n%s"
+                        .formatted(
+                                name,
+                                process.exitValue(),
+                                phase,
+                                logFile,
+                                new String(log.readAllBytes(), UTF_8).strip()));
+            }
+        }
+    }
+
+    private final ClusterDirectory directory;
+    private final ReplicaProgram program;
+    private final List<String> javaCommand = new ArrayList<>();
+
+    /** @param isOwner whether the replicas are to exit with this process */
+    ReplicaLauncher(ClusterDirectory directory, LocalClusterOptions options, boolean isOwner) throws IOException {
+        this.directory = directory;
+        this.program = options.program();
+        javaCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        for (String optionsFile : List.of("common.options", "replica.options")) {
+            Resources.readText(optionsFile)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .forEach(javaCommand::add);
+        }
+        Splitter.on(CharMatcher.whitespace())
+                .omitEmptyStrings()
+                .split(System.getenv().getOrDefault("SEATLOG_JAVA_OPTS", ""))
+                .forEach(javaCommand::add);
+        javaCommand.addAll(options.jvmOptions());
+        if (isOwner) {
+            javaCommand.add(ReplicaProgram.HAS_OWNER_OPTION);
+        }
+        javaCommand.add(program.mainClass());
+    }
+
+    /** Initializes the directories of a new cluster, in parallel. */
+    void initializeReplicas(List<String> names) throws IOException, InterruptedException {
+        if (program.initializeArguments().isEmpty()) {
+            return;
+        }
+        List<Child> children = new ArrayList<>();
+        try {
+            for (String name : names) {
+                children.add(startChild(name, program.initializeArguments(), directory.getProvisionalConfigFile()));
+            }
+            for (Child child : children) {
+                if (child.process().waitFor() != 0) {
+                    throw child.createExitError("initialization");
+                }
+            }
+        } finally {
+            for (Child child : children) {
+                child.process().destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    Child startReplica(String name, Path configFile) throws IOException {
+        return startChild(name, program.startArguments(), configFile);
+    }
+
+    private Child startChild(String name, List<String> arguments, Path configFile) throws IOException {
+        Path replicaDirectory = directory.getReplicaDirectory(name);
+        Files.createDirectories(replicaDirectory);
+        List<String> command = new ArrayList<>(javaCommand);
+        command.addAll(arguments);
+        command.addAll(
+                List.of("--config", configFile.toString(), "--name", name, "--data-dir", replicaDirectory.toString()));
+        Path logFile = directory.getLogFile(name);
+        long logOffset = logFile.toFile().length();
+        var builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+        // PidFile needs the end of the command line, and ProcessHandle reads only its first 4 KiB.
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return new Child(name, builder.start(), logFile, logOffset);
+    }
+}
