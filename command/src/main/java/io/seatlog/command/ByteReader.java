@@ -59,6 +59,14 @@ public final class ByteReader {
         throw new IllegalArgumentException("varint before offset " + position + " is longer than 10 bytes");
     }
 
+    /** Reads a varint that must equal {@code expected}, such as a format version. */
+    public void expectVarint(String fieldName, long expected) {
+        long actual = readVarint();
+        if (actual != expected) {
+            throw new IllegalArgumentException(fieldName + " is " + actual + "; expected " + expected);
+        }
+    }
+
     public long readSignedVarint() {
         long value = readVarint();
         return (value >>> 1) ^ -(value & 1);

@@ -89,8 +89,8 @@ final class SeatPages {
             throw new IllegalArgumentException("seat snapshot has no header");
         }
         ByteReader header = ByteReader.wrap(parts.getFirst());
-        checkField("format version", header.readByte(), FORMAT_VERSION);
-        checkField("seatCount", header.readVarint(), seatCount);
+        header.expectVarint("seat snapshot format version", FORMAT_VERSION);
+        header.expectVarint("seat snapshot seatCount", seatCount);
         BitSet writtenPages = BitSet.valueOf(header.readBytes(header.getRemaining()));
         checkField("page count", parts.size() - 1, writtenPages.cardinality());
         byte[][] restoredPages = new byte[pages.length][];

@@ -1,0 +1,112 @@
+package io.seatlog.applier;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The time buckets that have not expired. */
+final class DeduplicationTable {
+    // IDs reach the table up to a few hundred milliseconds late, so the newest buckets are still incomplete.
+    private static final int ESTIMATE_BUCKET_COUNT = 4;
+
+    private final long hashSeed;
+    private final NavigableMap<Long, TimeBucket> buckets = new TreeMap<>();
+    // A direct-mapped cache of the map. Its length is a power of two that grows with the bucket count.
+    private @Nullable TimeBucket[] bucketCache = new TimeBucket[4];
+    private long firstRetainedNumber;
+
+    /** Creates a table that holds {@code chunks}, which come from {@link #captureChunks}. */
+    DeduplicationTable(long hashSeed, long firstRetainedNumber, List<byte[]> chunks) {
+        this.hashSeed = hashSeed;
+        this.firstRetainedNumber = firstRetainedNumber;
+        var arenas = new TreeMap<Long, EntryArena>();
+        for (byte[] chunk : chunks) {
+            arenas.computeIfAbsent(EntryArena.readBucketNumber(chunk), EntryArena::new)
+                    .restoreChunk(chunk);
+        }
+        arenas.forEach(this::addBucket);
+    }
+
+    long hashRequestId(long idHigh, long idLow) {
+        return Hashes.hashRequestId(idHigh, idLow, hashSeed);
+    }
+
+    /** Returns the bucket of a request ID if it is in the cache. */
+    @Nullable
+    TimeBucket findCachedBucket(long idHigh) {
+        long number = TimeBucket.getNumberOfId(idHigh);
+        TimeBucket bucket = bucketCache[getCacheIndex(number)];
+        return bucket != null && bucket.number() == number ? bucket : null;
+    }
+
+    TimeBucket getOrCreateBucket(long idHigh) {
+        TimeBucket bucket = findCachedBucket(idHigh);
+        return bucket != null ? bucket : loadBucket(TimeBucket.getNumberOfId(idHigh));
+    }
+
+    private TimeBucket loadBucket(long number) {
+        if (number < firstRetainedNumber) {
+            // The ID may have executed, and its entry is gone. Stopping is better than executing it twice.
+            throw new IllegalStateException("timestampMicros is below an earlier watermarkMicros: time bucket " + number
+                    + " is in its retry window, but the buckets below " + firstRetainedNumber + " have expired");
+        }
+        TimeBucket bucket = buckets.get(number);
+        if (bucket == null) {
+            bucket = addBucket(number, new EntryArena(number));
+        }
+        bucketCache[getCacheIndex(number)] = bucket;
+        return bucket;
+    }
+
+    private TimeBucket addBucket(long number, EntryArena arena) {
+        var index = new EntryIndex(arena, () -> estimateEntryCount(number));
+        arena.visitSealedEntries(address ->
+                index.insertAddress(hashRequestId(arena.getIdHigh(address), arena.getIdLow(address)), address));
+        var bucket = new TimeBucket(number, arena, index);
+        buckets.put(number, bucket);
+        if (buckets.size() > bucketCache.length) {
+            bucketCache = new TimeBucket[2 * bucketCache.length];
+        }
+        return bucket;
+    }
+
+    private int estimateEntryCount(long number) {
+        int entryCount = 0;
+        for (TimeBucket earlier :
+                buckets.subMap(number - ESTIMATE_BUCKET_COUNT, number).values()) {
+            entryCount = Math.max(entryCount, earlier.arena().getEntryCount());
+        }
+        return entryCount;
+    }
+
+    private int getCacheIndex(long number) {
+        return (int) number & (bucketCache.length - 1);
+    }
+
+    /** Drops every bucket whose request IDs are all older than {@code limitMicros}. */
+    void expireBuckets(long limitMicros) {
+        firstRetainedNumber = Math.max(firstRetainedNumber, limitMicros / TimeBucket.DURATION_MICROS);
+        while (!buckets.isEmpty() && buckets.firstKey() < firstRetainedNumber) {
+            bucketCache[getCacheIndex(buckets.pollFirstEntry().getKey())] = null;
+        }
+    }
+
+    long getFirstRetainedNumber() {
+        return firstRetainedNumber;
+    }
+
+    long getAllocatedBytes() {
+        long byteCount = 0;
+        for (TimeBucket bucket : buckets.values()) {
+            byteCount += bucket.getAllocatedBytes();
+        }
+        return byteCount;
+    }
+
+    void captureChunks(List<byte[]> parts) {
+        for (TimeBucket bucket : buckets.values()) {
+            bucket.arena().captureChunks(parts);
+        }
+    }
+}

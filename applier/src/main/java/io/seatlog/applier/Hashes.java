@@ -1,0 +1,44 @@
+package io.seatlog.applier;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Non-cryptographic hash functions built on a 128-bit multiplication. They allocate nothing. */
+final class Hashes {
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    // The fractional parts of the golden ratio and of the square roots of 3 and 5.
+    private static final long CONSTANT_1 = 0x9E3779B97F4A7C15L;
+    private static final long CONSTANT_2 = 0xBB67AE8584CAA73BL;
+    private static final long CONSTANT_3 = 0x3C6EF372FE94F82BL;
+
+    private Hashes() {}
+
+    static long hashRequestId(long idHigh, long idLow, long seed) {
+        return mixWords(mixWords(idHigh ^ seed, idLow ^ Long.rotateLeft(seed, 29) ^ CONSTANT_3), seed);
+    }
+
+    /** Hashes {@code data} from {@code start} to {@code end}, at least 8 bytes. Snapshots store the value. */
+    static int computeFingerprint(byte[] data, int start, int end) {
+        long hash = (long) end - start;
+        // Steps of 32 bytes from the end, clamped to the start: a typical command takes one step and no branch.
+        int offset = end;
+        do {
+            hash = mixWords(readWord(data, start, offset - 8), readWord(data, start, offset - 16) ^ hash);
+            hash ^= mixWords(readWord(data, start, offset - 24) ^ hash, readWord(data, start, offset - 32));
+            offset -= 32;
+        } while (offset > start);
+        return (int) (hash ^ hash >>> 32);
+    }
+
+    private static long readWord(byte[] data, int minOffset, int offset) {
+        return (long) LONG_VIEW.get(data, Math.max(minOffset, offset));
+    }
+
+    private static long mixWords(long first, long second) {
+        long left = first ^ CONSTANT_1;
+        long right = second ^ CONSTANT_2;
+        return left * right ^ Math.multiplyHigh(left, right);
+    }
+}
