@@ -1,0 +1,104 @@
+package io.seatlog.client;
+
+import io.grpc.Status;
+import io.netty.channel.EventLoop;
+import io.seatlog.api.GetSeatRequest;
+import io.seatlog.api.Seat;
+import io.seatlog.api.SeatLogGrpc;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Runs GetSeat calls with failover. A read changes nothing, so any attempt can be repeated. */
+final class SeatReader {
+    private static final int MAX_CONCURRENT_READS = 10_000;
+    private static final Set<Status.Code> PERMANENT_FAILURES =
+            Set.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED, Status.Code.UNIMPLEMENTED);
+
+    private final ClientOptions options;
+    private final ReplicaSet replicas;
+    private final EventLoop loop;
+    private final Set<Read> pendingReads = ConcurrentHashMap.newKeySet();
+
+    SeatReader(ClientOptions options, ReplicaSet replicas, EventLoop loop) {
+        this.options = options;
+        this.replicas = replicas;
+        this.loop = loop;
+    }
+
+    /** Starts a read, from one thread at a time. The future completes on the event loop. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    CompletableFuture<Seat> readSeat(int seat) {
+        int maxReadCount = Math.min(MAX_CONCURRENT_READS, options.maxInFlight());
+        if (pendingReads.size() >= maxReadCount) {
+            return CompletableFuture.failedFuture(Status.RESOURCE_EXHAUSTED
+                    .withDescription("the limit of " + maxReadCount + " concurrent reads is reached")
+                    .asRuntimeException());
+        }
+        Read read = new Read(seat);
+        pendingReads.add(read);
+        loop.execute(read::sendAttempt);
+        return read.future.whenComplete((result, error) -> pendingReads.remove(read));
+    }
+
+    void failAllReads() {
+        for (Read read : pendingReads) {
+            read.future.completeExceptionally(
+                    Status.CANCELLED.withDescription("the client is closed").asRuntimeException());
+        }
+    }
+
+    private final class Read {
+        private final CompletableFuture<Seat> future = new CompletableFuture<>();
+        private final long deadlineNanos =
+                System.nanoTime() + options.requestTimeout().toNanos();
+        private final GetSeatRequest request;
+        private Status lastFailure = Status.UNAVAILABLE.withDescription("no replica is reachable");
+        private long triedReplicas;
+        private int attemptCount;
+
+        Read(int seat) {
+            request = GetSeatRequest.newBuilder().setSeat(seat).build();
+        }
+
+        void sendAttempt() {
+            if (future.isDone()) {
+                return;
+            }
+            long remainingNanos = deadlineNanos - System.nanoTime();
+            ReplicaConnection replica = replicas.selectReplica(triedReplicas);
+            if (remainingNanos <= 0) {
+                future.completeExceptionally(lastFailure.asRuntimeException());
+            } else if (replica == null) {
+                scheduleAttempt(Dispatcher.TICK_NANOS);
+            } else {
+                attemptCount++;
+                triedReplicas |= replica.bit;
+                replica.callUnary(
+                        SeatLogGrpc.getGetSeatMethod(),
+                        request,
+                        Math.min(remainingNanos, options.attemptTimeout().toNanos()),
+                        future::complete,
+                        this::handleFailure);
+            }
+        }
+
+        private void handleFailure(Status status) {
+            lastFailure = status;
+            if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
+                future.completeExceptionally(new IllegalArgumentException(status.getDescription()));
+            } else if (PERMANENT_FAILURES.contains(status.getCode()) || attemptCount >= options.maxAttempts()) {
+                future.completeExceptionally(status.asRuntimeException());
+            } else {
+                scheduleAttempt(Backoff.computeDelayNanos(attemptCount, 0));
+            }
+        }
+
+        @SuppressWarnings("FutureReturnValueIgnored")
+        private void scheduleAttempt(long delayNanos) {
+            loop.schedule(
+                    this::sendAttempt, Math.min(delayNanos, deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+        }
+    }
+}

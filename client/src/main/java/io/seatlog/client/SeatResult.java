@@ -1,0 +1,50 @@
+package io.seatlog.client;
+
+import io.seatlog.api.Status;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.UUID;
+
+/** How a command ended, after the client's own retries. */
+public sealed interface SeatResult {
+    /** The ID to pass to {@link SeatClient#submit(UUID, SeatCommand)} for a retry. */
+    UUID requestId();
+
+    /**
+     * The command is durable and ordered; {@code status} says whether it changed the seats.
+     *
+     * <p>A retry with the same request ID returns the same status and changes nothing. To try again after a status such
+     * as {@code SEAT_UNAVAILABLE}, use a new request ID. {@code REQUEST_EXPIRED} means that the ID is outside the retry
+     * window, and says nothing about earlier attempts: read the seats to find out.
+     *
+     * @param expiresAt after a successful hold or extension, the earliest expiry of the seats
+     * @param failedSeat after {@code SEAT_UNAVAILABLE}, {@code NOT_HELD} or {@code NOT_PURCHASED}, the first such seat
+     */
+    record Executed(UUID requestId, Status status, Optional<Instant> expiresAt, OptionalInt failedSeat)
+            implements SeatResult {
+        /** Returns true if the status is {@code OK}. */
+        public boolean isSuccessful() {
+            return status == Status.OK;
+        }
+    }
+
+    /**
+     * No attempt of this call has executed or ever will.
+     *
+     * <p>A retry after {@code retryDelay} is safe, with the same request ID or a new one. The exception is a call that
+     * itself repeated the ID of an {@link Unknown} call: that earlier call is still unknown, so keep its ID.
+     *
+     * @param status {@code OVERLOADED} or {@code NO_QUORUM}
+     */
+    record Refused(UUID requestId, Status status, Duration retryDelay) implements SeatResult {}
+
+    /**
+     * The command may have executed, and may still execute.
+     *
+     * <p>A retry with the same request ID and command, within the retry window, executes it at most once and returns
+     * its status. A retry with a new request ID can execute it twice.
+     */
+    record Unknown(UUID requestId) implements SeatResult {}
+}
