@@ -11,13 +11,14 @@ import java.util.List;
 /** Writes the new parts of one snapshot into the lowest blocks of the data file that the previous one does not use. */
 final class PartWriter {
     // A log write that arrives during a snapshot waits for at most one step.
-    private static final int STEP_BYTES = 256 << 10;
+    private static final int STEP_BYTES = 128 << 10;
 
     private final Disk disk;
     private final int blockBytes;
     private final BitSet usedBlocks = new BitSet();
     private final byte[] buffer;
     private int bufferedBytes;
+    private int unsyncedBytes;
     private long bufferOffset;
     private int nextBlock;
 
@@ -38,7 +39,7 @@ final class PartWriter {
             nextBlock = usedBlocks.nextClearBit(nextBlock);
             long offset = (long) nextBlock * blockBytes;
             if (offset != bufferOffset + bufferedBytes || bufferedBytes == buffer.length) {
-                flush();
+                writeBuffer();
                 bufferOffset = offset;
             }
             int length = Math.min(blockBytes, part.length - done);
@@ -59,10 +60,17 @@ final class PartWriter {
 
     /** Makes all parts written so far durable. */
     void flush() {
-        if (bufferedBytes > 0) {
-            disk.write(SNAPSHOT_DATA, bufferOffset, buffer, bufferedBytes);
+        writeBuffer();
+        disk.sync(SNAPSHOT_DATA);
+    }
+
+    private void writeBuffer() {
+        if (unsyncedBytes >= STEP_BYTES) {
             disk.sync(SNAPSHOT_DATA);
-            bufferedBytes = 0;
+            unsyncedBytes = 0;
         }
+        disk.write(SNAPSHOT_DATA, bufferOffset, buffer, bufferedBytes);
+        unsyncedBytes += bufferedBytes;
+        bufferedBytes = 0;
     }
 }

@@ -3,13 +3,15 @@ package io.seatlog.storage;
 import java.util.BitSet;
 import java.util.Collection;
 
-/** Hands out segment files, and reuses released ones because overwriting needs no file system journal commit. */
+/** Hands out segment files, and reuses released ones because overwriting needs no file system metadata change. */
 final class SegmentPool {
     private static final int MIN_SPARE_COUNT = 2;
+    private static final int SHRINK_STEP_BYTES = 1 << 20;
 
     private final Disk disk;
     private final BitSet existingFiles = new BitSet();
     private final BitSet spareFiles = new BitSet();
+    private final BitSet surplusFiles = new BitSet();
 
     SegmentPool(Disk disk) {
         this.disk = disk;
@@ -45,14 +47,30 @@ final class SegmentPool {
         return segment;
     }
 
-    /** Makes the files spare. If many were not needed since the last call, deletes one, which bounds the stall. */
+    /** Makes the files spare. If many spare files were not needed since the last call, one of them becomes surplus. */
     void releaseSegments(Collection<Segment> segments) {
         if (spareFiles.cardinality() > Math.max(MIN_SPARE_COUNT, segments.size())) {
             int fileIndex = spareFiles.length() - 1;
-            disk.delete(StorageFiles.SEGMENT_PREFIX + fileIndex);
             spareFiles.clear(fileIndex);
-            existingFiles.clear(fileIndex);
+            surplusFiles.set(fileIndex);
         }
         segments.forEach(segment -> spareFiles.set(segment.fileIndex));
+    }
+
+    /** Frees one step of a surplus file, if there is one. Deleting 64 MiB at once stalls the whole disk for about 10 ms. */
+    void shrinkSurplusFile() {
+        int fileIndex = surplusFiles.nextSetBit(0);
+        if (fileIndex < 0) {
+            return;
+        }
+        String name = StorageFiles.SEGMENT_PREFIX + fileIndex;
+        long remainingBytes = disk.getSize(name) - SHRINK_STEP_BYTES;
+        if (remainingBytes > 0) {
+            disk.setSize(name, remainingBytes);
+        } else {
+            disk.delete(name);
+            surplusFiles.clear(fileIndex);
+            existingFiles.clear(fileIndex);
+        }
     }
 }

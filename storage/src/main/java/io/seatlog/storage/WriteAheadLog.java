@@ -135,6 +135,7 @@ public final class WriteAheadLog implements AutoCloseable {
         segment.usedBytes += size;
         segment.retainUntil = Math.max(segment.retainUntil, group.getRetainUntil());
         group.clear();
+        pool.shrinkSurplusFile();
     }
 
     private void startSegment(int capacityBytes) {

@@ -68,6 +68,20 @@ class WriteAheadLogTest {
     }
 
     @Test
+    void freesALargeSurplusSegmentInSteps() {
+        WriteAheadLog log = WriteAheadLog.open(disk, 3 << 20, _ -> {});
+        for (int groupCount : new int[] {6, 1}) {
+            appendGroups(log, groupCount, 2 << 20);
+            log.truncateThrough(Long.MAX_VALUE);
+        }
+        for (long expectedFreedBytes : new long[] {1 << 20, 1 << 20, 1 << 20, 0}) {
+            long usedBytes = disk.getUsedBytes();
+            appendGroups(log, 1, 10);
+            assertThat(usedBytes - disk.getUsedBytes()).isEqualTo(expectedFreedBytes);
+        }
+    }
+
+    @Test
     void doesNoIoWithoutWork() {
         WriteAheadLog log = openLog(disk);
         long operationCount = disk.getOperationCount();
