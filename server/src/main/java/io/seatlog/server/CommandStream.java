@@ -1,0 +1,210 @@
+package io.seatlog.server;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import io.netty.channel.Channel;
+import io.seatlog.api.CommandBatch;
+import io.seatlog.api.ResultBatch;
+import io.seatlog.command.Results;
+import java.nio.ByteBuffer;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One SubmitStream call, confined to its event loop. It reads no commands while unsent results are queued. */
+final class CommandStream extends ServerCall.Listener<CommandBatch> {
+    private final ServerCall<CommandBatch, ResultBatch> call;
+    private final Dispatcher dispatcher;
+    private final ClientConnections connections;
+    private final Channel channel;
+    private final Set<CommandStream> openStreams;
+    private final CommandEncoder encoder;
+    private final ResultDecoder decoder = new ResultDecoder();
+    private long pendingCommandCount;
+    private boolean readingPaused;
+    private boolean closed;
+    // Set once the stream reads no more commands; sent after the last pending result.
+    private @Nullable Status finalStatus;
+
+    CommandStream(
+            ServerCall<CommandBatch, ResultBatch> call,
+            Dispatcher dispatcher,
+            ClientConnections connections,
+            Channel channel,
+            Set<CommandStream> openStreams,
+            int seatCount) {
+        this.call = call;
+        this.dispatcher = dispatcher;
+        this.connections = connections;
+        this.channel = channel;
+        this.openStreams = openStreams;
+        encoder = new CommandEncoder(seatCount);
+    }
+
+    void startStream() {
+        openStreams.add(this);
+        call.sendHeaders(new Metadata());
+        call.request(1);
+    }
+
+    /** Ends the stream after its pending results. Thread-safe. */
+    void drainStream() {
+        dispatcher
+                .getEventLoop()
+                .execute(() -> finishStream(Status.UNAVAILABLE.withDescription("the replica is stopping")));
+    }
+
+    @Override
+    public void onMessage(CommandBatch batch) {
+        if (finalStatus != null) {
+            return;
+        }
+        try {
+            checkColumns(batch);
+        } catch (InvalidInputException exception) {
+            finishStream(Status.INVALID_ARGUMENT.withDescription("in the batch with first_sequence "
+                    + batch.getFirstSequence() + ", " + exception.getProtoMessage()));
+            return;
+        }
+        int commandCount = batch.getOperationsCount();
+        int seatOffset = 0;
+        for (int start = 0; start < commandCount; start += Dispatcher.MAX_SUBMISSION_COMMANDS) {
+            int end = Math.min(commandCount, start + Dispatcher.MAX_SUBMISSION_COMMANDS);
+            seatOffset = submitCommands(batch, start, end, seatOffset);
+        }
+        readingPaused = true;
+        if (call.isReady()) {
+            onReady();
+        }
+    }
+
+    private static void checkColumns(CommandBatch batch) throws InvalidInputException {
+        int commandCount = batch.getOperationsCount();
+        String basis = commandCount + " operations";
+        checkLength("request_ids", batch.getRequestIds().size(), (long) RequestIds.BYTES * commandCount, basis);
+        checkLength("seat_counts", batch.getSeatCountsCount(), commandCount, basis);
+        checkLength("owners", batch.getOwnersCount(), commandCount, basis);
+        checkLength("ttls_ms", batch.getTtlsMsCount(), commandCount, basis);
+        long totalSeatCount = 0;
+        for (int index = 0; index < commandCount; index++) {
+            totalSeatCount += Math.max(0, batch.getSeatCounts(index));
+        }
+        checkLength("seats", batch.getSeatsCount(), totalSeatCount, "these seat_counts");
+    }
+
+    private static void checkLength(String column, int length, long expectedLength, String basis)
+            throws InvalidInputException {
+        if (length != expectedLength) {
+            throw new InvalidInputException(
+                    column, "has length " + length + "; expected " + expectedLength + " for " + basis);
+        }
+    }
+
+    /** Submits the valid commands from {@code start} to {@code end}, and returns the offset of the next one's seats. */
+    private int submitCommands(CommandBatch batch, int start, int end, int firstSeatOffset) {
+        ByteBuffer requestIds = batch.getRequestIds().asReadOnlyByteBuffer().slice();
+        IntUnaryOperator seats = batch::getSeats;
+        long firstSequence = batch.getFirstSequence();
+        int[] messageIndexes = new int[end - start];
+        ResultBatch.Builder rejections = ResultBatch.newBuilder();
+        int seatOffset = firstSeatOffset;
+        for (int index = start; index < end; index++) {
+            int seatCount = batch.getSeatCounts(index);
+            messageIndexes[encoder.getCommandCount()] = index;
+            try {
+                encoder.addCommand(
+                        requestIds.getLong(RequestIds.BYTES * index),
+                        requestIds.getLong(RequestIds.BYTES * index + Long.BYTES),
+                        batch.getOperationsValue(index),
+                        seats,
+                        seatOffset,
+                        seatCount,
+                        batch.getOwners(index),
+                        batch.getTtlsMs(index));
+            } catch (InvalidInputException exception) {
+                rejections
+                        .addSequences(firstSequence + index)
+                        .addStatuses(io.seatlog.api.Status.INVALID)
+                        .addDetails(0)
+                        .addErrors(exception.getProtoMessage());
+            }
+            seatOffset += Math.max(0, seatCount);
+        }
+        if (rejections.getSequencesCount() > 0) {
+            sendMessage(rejections.build());
+        }
+        if (encoder.getCommandCount() > 0) {
+            pendingCommandCount += encoder.getCommandCount();
+            dispatcher.submitBatch(
+                    encoder.buildBatch(), results -> sendResults(results, firstSequence, messageIndexes));
+        }
+        return seatOffset;
+    }
+
+    private void sendResults(Results results, long firstSequence, int[] messageIndexes) {
+        if (closed || results.getCount() == 0) {
+            return;
+        }
+        ResultBatch.Builder message = ResultBatch.newBuilder();
+        for (int entry = 0; entry < results.getCount(); entry++) {
+            decoder.decodeEntry(results, entry);
+            message.addSequences(firstSequence + messageIndexes[results.getCommandIndex(entry)])
+                    .addStatuses(decoder.getStatus())
+                    .addDetails(decoder.getDetail());
+        }
+        sendMessage(message.build());
+        pendingCommandCount -= results.getCount();
+        closeIfFinished();
+    }
+
+    private void sendMessage(ResultBatch message) {
+        call.sendMessage(message);
+        if (!call.isReady()) {
+            connections.addSlowReader(this, channel);
+        }
+    }
+
+    @Override
+    public void onReady() {
+        // The notification can be stale.
+        if (call.isReady()) {
+            connections.removeSlowReader(this);
+            if (readingPaused) {
+                readingPaused = false;
+                call.request(1);
+            }
+        }
+    }
+
+    @Override
+    public void onHalfClose() {
+        finishStream(Status.OK);
+    }
+
+    private void finishStream(Status status) {
+        if (finalStatus == null) {
+            finalStatus = status;
+            closeIfFinished();
+        }
+    }
+
+    private void closeIfFinished() {
+        if (finalStatus != null && pendingCommandCount == 0 && !closed) {
+            closed = true;
+            call.close(finalStatus, new Metadata());
+        }
+    }
+
+    @Override
+    public void onCancel() {
+        onComplete();
+    }
+
+    @Override
+    public void onComplete() {
+        closed = true;
+        connections.removeSlowReader(this);
+        openStreams.remove(this);
+    }
+}

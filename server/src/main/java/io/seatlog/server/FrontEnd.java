@@ -1,0 +1,204 @@
+package io.seatlog.server;
+
+import io.grpc.Server;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.services.HealthStatusManager;
+import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.LogStatus;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the seat API of any {@link CommandLog} over gRPC and HTTP. Both run on the same few event loops. */
+public final class FrontEnd implements AutoCloseable {
+    private static final int EVENT_LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+    // Half of it is in flight between window updates: 140 ms of 800,000 commands/s at 36 bytes each.
+    private static final int STREAM_WINDOW_BYTES = 8 << 20;
+    private static final int MAX_MESSAGE_BYTES = 4 << 20;
+    private static final int MAX_CALLS_PER_CONNECTION = 32_768;
+    private static final int KEEP_ALIVE_SECONDS = 60;
+    private static final int MAINTENANCE_PERIOD_MILLIS = 100;
+    private static final int DRAIN_TIMEOUT_MILLIS = 1000;
+
+    // A field, because java.util.logging references its loggers weakly.
+    private static final Logger GRPC_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
+
+    static {
+        // When a client disconnects, gRPC logs a stack trace for each unsent frame, on the event loop.
+        GRPC_LOGGER.setFilter(entry -> !(entry.getThrown() instanceof Http2Exception.StreamException exception
+                && exception.error() == Http2Error.STREAM_CLOSED));
+    }
+
+    private final CommandLog log;
+    private final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(
+            EVENT_LOOP_COUNT,
+            new DefaultThreadFactory("seatlog-api"),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    private final ScheduledExecutorService maintenanceExecutor =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("seatlog-api-maintenance", true));
+    private final List<Dispatcher> dispatchers = new ArrayList<>();
+    private final ClientConnections grpcConnections = new ClientConnections();
+    private final ClientConnections httpConnections = new ClientConnections();
+    private final HealthStatusManager health = new HealthStatusManager();
+    private final MetricsExporter metrics;
+    private final GrpcSeatService seatService;
+    private @Nullable Server grpcServer;
+    private @Nullable Channel httpListener;
+
+    private FrontEnd(CommandLog log, FrontEndOptions options) {
+        this.log = log;
+        var latencies = new LatencyHistogram();
+        eventLoops.forEach(loop -> dispatchers.add(new Dispatcher(log, loop, options.seatCount(), latencies)));
+        metrics = new MetricsExporter(log, latencies, maintenanceExecutor);
+        seatService = new GrpcSeatService(log, options, this::getCurrentDispatcher, grpcConnections);
+    }
+
+    /** @throws IOException if an address is unavailable */
+    public static FrontEnd start(CommandLog log, FrontEndOptions options) throws IOException {
+        var frontEnd = new FrontEnd(log, options);
+        try {
+            frontEnd.updateHealth();
+            frontEnd.startGrpcServer(options);
+            frontEnd.startHttpServer(options.httpAddress());
+            frontEnd.scheduleMaintenance();
+            return frontEnd;
+        } catch (IOException | RuntimeException exception) {
+            frontEnd.close();
+            throw exception;
+        }
+    }
+
+    public int getGrpcPort() {
+        return Objects.requireNonNull(grpcServer).getPort();
+    }
+
+    public int getHttpPort() {
+        return ((InetSocketAddress) Objects.requireNonNull(httpListener).localAddress()).getPort();
+    }
+
+    private void startGrpcServer(FrontEndOptions options) throws IOException {
+        NettyServerBuilder builder = NettyServerBuilder.forAddress(options.grpcAddress())
+                .channelFactory(grpcConnections::createServerChannel)
+                .bossEventLoopGroup(eventLoops)
+                .workerEventLoopGroup(eventLoops)
+                .directExecutor()
+                .flowControlWindow(STREAM_WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+                .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
+                .permitKeepAliveTime(0, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .addService(seatService.createDefinition())
+                .addService(health.getHealthService())
+                .addService(ProtoReflectionServiceV1.newInstance());
+        options.extraServices().forEach(builder::addService);
+        try {
+            grpcServer = builder.build().start();
+        } catch (IOException exception) {
+            throw createBindError(
+                    "gRPC", options.grpcAddress(), Objects.requireNonNullElse(exception.getCause(), exception));
+        }
+    }
+
+    private void startHttpServer(InetSocketAddress address) throws IOException {
+        ChannelFactory<ServerChannel> channelFactory = httpConnections::createServerChannel;
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channelFactory(channelFactory)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        HttpConnection.installHandlers(
+                                channel, new HttpApi(log, getCurrentDispatcher(), metrics), httpConnections);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw createBindError("HTTP", address, binding.cause());
+        }
+        httpListener = binding.channel();
+    }
+
+    private static IOException createBindError(String protocol, InetSocketAddress address, Throwable cause) {
+        return new IOException(
+                "cannot listen for " + protocol + " on " + address.getHostString() + ":" + address.getPort() + ": "
+                        + Objects.requireNonNullElse(cause.getMessage(), cause.toString()),
+                cause);
+    }
+
+    private Dispatcher getCurrentDispatcher() {
+        for (Dispatcher dispatcher : dispatchers) {
+            if (dispatcher.getEventLoop().inEventLoop()) {
+                return dispatcher;
+            }
+        }
+        throw new IllegalStateException(Thread.currentThread() + " is not an event loop of the front end");
+    }
+
+    private void scheduleMaintenance() {
+        for (Runnable task : List.<Runnable>of(
+                this::updateHealth, grpcConnections::evictSlowReaders, httpConnections::evictSlowReaders)) {
+            var _ = maintenanceExecutor.scheduleWithFixedDelay(
+                    task, 0, MAINTENANCE_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void updateHealth() {
+        ServingStatus status =
+                log.getStatus().state() == LogStatus.State.SERVING ? ServingStatus.SERVING : ServingStatus.NOT_SERVING;
+        health.setStatus(HealthStatusManager.SERVICE_NAME_ALL_SERVICES, status);
+        health.setStatus(SeatLogGrpc.SERVICE_NAME, status);
+    }
+
+    /** Stops listening, and gives pending responses a second to leave. Close the log first, so that they exist. */
+    @Override
+    public synchronized void close() {
+        if (eventLoops.isShuttingDown()) {
+            return;
+        }
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(DRAIN_TIMEOUT_MILLIS);
+        if (httpListener != null) {
+            httpListener.close().awaitUninterruptibly();
+            httpConnections
+                    .getChannels()
+                    .forEach(channel -> channel.pipeline().fireUserEventTriggered(HttpConnection.DRAIN_EVENT));
+        }
+        if (grpcServer != null) {
+            grpcServer.shutdown();
+            seatService.drainStreams();
+            grpcConnections.awaitClosure(deadlineNanos);
+            grpcServer.shutdownNow();
+        }
+        httpConnections.awaitClosure(deadlineNanos);
+        eventLoops
+                .shutdownGracefully(0, DRAIN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .awaitUninterruptibly();
+        maintenanceExecutor.shutdownNow();
+    }
+}

@@ -1,0 +1,104 @@
+package io.seatlog.server;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Renders the Prometheus text format. */
+final class MetricsExporter {
+    static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+    private static final String COUNTER_SUFFIX = "_total";
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Executor executor;
+    private CompletableFuture<byte[]> latestScrape = CompletableFuture.completedFuture(new byte[0]);
+
+    /** @param executor renders the text, which takes too long for an event loop */
+    MetricsExporter(CommandLog log, LatencyHistogram latencies, Executor executor) {
+        this.executor = executor;
+        MultiCollector logCollector = () -> collectLogMetrics(log.getStatus());
+        registry.register(logCollector);
+        registry.register(latencies);
+        JvmMemoryMetrics.builder().register(registry);
+        JvmBufferPoolMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+        ProcessMetrics.builder().register(registry);
+    }
+
+    static String getMetricName(Metric metric) {
+        return metric.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Concurrent requests share one scrape, so at most one is queued. */
+    synchronized CompletableFuture<byte[]> scrapeMetrics() {
+        if (latestScrape.isDone()) {
+            latestScrape = CompletableFuture.supplyAsync(this::renderText, executor);
+        }
+        return latestScrape;
+    }
+
+    private byte[] renderText() {
+        var output = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(output, registry.scrape());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.toByteArray();
+    }
+
+    private static MetricSnapshots collectLogMetrics(LogStatus status) {
+        var snapshots = MetricSnapshots.builder();
+        status.metrics()
+                .forEach((metric, value) -> snapshots.metricSnapshot(
+                        createSnapshot(getMetricName(metric), metric.getDescription(), value)));
+        return snapshots
+                .metricSnapshot(createSnapshot(
+                        "ready",
+                        "1 while the replica accepts commands",
+                        status.state() == LogStatus.State.SERVING ? 1 : 0))
+                .metricSnapshot(createSnapshot(
+                        "suspected_replicas",
+                        "Peers that this replica suspects",
+                        status.suspectedReplicas().size()))
+                .build();
+    }
+
+    private static MetricSnapshot createSnapshot(String name, String description, long value) {
+        String prefixedName = "seatlog_" + name;
+        if (name.endsWith(COUNTER_SUFFIX)) {
+            return CounterSnapshot.builder()
+                    .name(prefixedName.substring(0, prefixedName.length() - COUNTER_SUFFIX.length()))
+                    .help(description)
+                    .dataPoint(CounterDataPointSnapshot.builder()
+                            .value((double) value)
+                            .build())
+                    .build();
+        }
+        return GaugeSnapshot.builder()
+                .name(prefixedName)
+                .help(description)
+                .dataPoint(
+                        GaugeDataPointSnapshot.builder().value((double) value).build())
+                .build();
+    }
+}

@@ -1,0 +1,79 @@
+package io.seatlog.server;
+
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.seats.SeatInventory;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A log without replication: the real applier and inventory, with controllable outcomes and timing. */
+final class InProcessLog implements CommandLog {
+    static final int SEAT_COUNT = 100_000;
+    static final long EXECUTION_LAG_MICROS = 200_000;
+
+    volatile LogStatus.State state = LogStatus.State.SERVING;
+    volatile Outcome forcedOutcome;
+    volatile long clockOffsetMicros;
+
+    private final CommandApplier applier = new CommandApplier(new SeatInventory(SEAT_COUNT), 60_000_000);
+    private final BatchReader reader = new BatchReader();
+    private List<Runnable> deferredReports;
+    private long submittedCount;
+
+    @Override
+    public synchronized void submit(Batch commands, Consumer<Results> listener) {
+        submittedCount += commands.commandCount();
+        Results results = forcedOutcome == null
+                ? applier.applyCommands(reader.load(commands), getTimeMicros(), null)
+                : Results.createUniform(IntStream.range(0, commands.commandCount()), forcedOutcome);
+        // The contract allows several calls per batch, in any order.
+        int half = commands.commandCount() / 2;
+        Runnable report = () -> {
+            listener.accept(results.selectCommands(half, commands.commandCount() - half, half));
+            listener.accept(results.selectCommands(0, half, 0));
+        };
+        if (deferredReports == null) {
+            report.run();
+        } else {
+            deferredReports.add(report);
+        }
+    }
+
+    synchronized void deferResults() {
+        deferredReports = new ArrayList<>();
+    }
+
+    /** Reports the deferred results, newest first. */
+    synchronized void releaseResults() {
+        deferredReports.reversed().forEach(Runnable::run);
+        deferredReports = null;
+    }
+
+    synchronized long getSubmittedCount() {
+        return submittedCount;
+    }
+
+    private long getTimeMicros() {
+        return System.currentTimeMillis() * 1000 + clockOffsetMicros;
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        var metrics = new EnumMap<Metric, Long>(Metric.class);
+        for (Metric metric : Metric.values()) {
+            metrics.put(metric, 7L);
+        }
+        metrics.put(Metric.EXECUTED_WATERMARK_MICROS, getTimeMicros() - EXECUTION_LAG_MICROS);
+        metrics.put(Metric.EXECUTION_LAG_MICROS, EXECUTION_LAG_MICROS);
+        return new LogStatus(state, List.of(1), metrics);
+    }
+}
