@@ -1,6 +1,7 @@
 package io.seatlog.transport;
 
 import io.seatlog.transport.Transport.Lane;
+import io.seatlog.transport.datagram.LossModel;
 import java.util.Arrays;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
@@ -16,8 +17,6 @@ final class EmulatedDelivery implements Delivery {
     /** Per peer and lane. Frames beyond it are dropped. */
     private static final long MAX_IN_FLIGHT_BYTES = 96 << 20;
 
-    private static final int PACKET_PAYLOAD_BYTES = 1448;
-
     private final int self;
     private final NetworkEmulation emulation;
     private final Delivery next;
@@ -27,6 +26,7 @@ final class EmulatedDelivery implements Delivery {
 
     private static final class Link {
         final AtomicLong inFlightBytes = new AtomicLong();
+        final LossModel lossModel = new LossModel();
         long lastArrivalNanos = System.nanoTime();
     }
 
@@ -54,10 +54,11 @@ final class EmulatedDelivery implements Delivery {
     }
 
     @Override
-    public void deliver(Source source, Frame frame) {
+    public synchronized void deliver(Source source, Frame frame) {
         Link link = links[source.peer()][source.lane().ordinal()];
+        double lossRatio = emulation.getLossRatio();
         if (emulation.isBlocked(source.peer())
-                || emulation.getLossRatio() == 1
+                || lossRatio == 1
                 || link.inFlightBytes.get() + frame.getHeapBytes() > MAX_IN_FLIGHT_BYTES) {
             return;
         }
@@ -66,9 +67,9 @@ final class EmulatedDelivery implements Delivery {
         long dueNanos = Math.min(frame.sendNanos(), System.nanoTime())
                 + delayNanos
                 + random.nextLong(emulation.getJitterNanos() + 1);
-        int packetCount = Math.ceilDiv(frame.message().length + Frame.HEADER_BYTES, PACKET_PAYLOAD_BYTES);
-        if (random.nextDouble() >= Math.pow(1 - emulation.getLossRatio(), packetCount)) {
-            dueNanos += 2 * delayNanos;
+        if (lossRatio > 0) {
+            dueNanos += link.lossModel.drawDelayNanos(
+                    frame.message().length + Frame.HEADER_BYTES, lossRatio, 2 * delayNanos, random);
         }
         link.lastArrivalNanos = Math.max(link.lastArrivalNanos + 1, dueNanos);
         link.inFlightBytes.addAndGet(frame.getHeapBytes());

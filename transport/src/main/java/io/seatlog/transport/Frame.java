@@ -1,5 +1,7 @@
 package io.seatlog.transport;
 
+import io.netty.buffer.ByteBuf;
+
 /**
  * A message on its way to a peer.
  *
@@ -8,6 +10,10 @@ package io.seatlog.transport;
 record Frame(long sendNanos, byte[] message) {
     /** The message length (4 bytes) and {@code sendNanos} (8 bytes), big-endian. */
     static final int HEADER_BYTES = 12;
+
+    ByteBuf encode(ByteBuf output) {
+        return output.writeInt(message.length).writeLong(sendNanos).writeBytes(message);
+    }
 
     /** What the frame counts toward a queue's bound, so that empty messages are bounded too. */
     int getHeapBytes() {

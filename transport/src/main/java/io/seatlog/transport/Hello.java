@@ -6,13 +6,18 @@ import io.seatlog.transport.Transport.Lane;
 import java.net.ProtocolException;
 import java.util.UUID;
 
-/** The first bytes on a connection, from the replica that connects. */
-record Hello(int sender, Lane lane) {
-    static final int BYTES = 41;
+/**
+ * The first bytes on a connection, from the replica that connects.
+ *
+ * @param streamId the ID of the datagram stream that carries the rest of the connection's bytes, or {@link #NO_STREAM}
+ */
+record Hello(int sender, Lane lane, long streamId) {
+    static final long NO_STREAM = 0;
+    static final int BYTES = 49;
     private static final int MAGIC = 0x534c4f47;
     private static final int WIRE_VERSION = 1;
 
-    static ByteBuf encode(TransportOptions options, int receiver, Lane lane) {
+    static ByteBuf encode(TransportOptions options, int receiver, Lane lane, long streamId) {
         return Unpooled.buffer(BYTES)
                 .writeInt(MAGIC)
                 .writeInt(WIRE_VERSION)
@@ -21,7 +26,8 @@ record Hello(int sender, Lane lane) {
                 .writeLong(options.configurationFingerprint())
                 .writeInt(options.self())
                 .writeInt(receiver)
-                .writeByte(lane.ordinal());
+                .writeByte(lane.ordinal())
+                .writeLong(streamId);
     }
 
     /** Reads {@link #BYTES} bytes and checks them against the receiver's {@code options}. */
@@ -31,7 +37,7 @@ record Hello(int sender, Lane lane) {
         requireEqual("cluster ID", new UUID(input.readLong(), input.readLong()), options.clusterId());
         requireEqual("configuration fingerprint", input.readLong(), options.configurationFingerprint());
         int sender = input.readInt();
-        if (sender < 0 || sender >= options.addresses().size() || sender == options.self()) {
+        if (!options.isPeer(sender)) {
             throw new ProtocolException("sender index is " + sender + ", expected the index of another replica");
         }
         requireEqual("receiver index", input.readInt(), options.self());
@@ -39,7 +45,7 @@ record Hello(int sender, Lane lane) {
         if (lane >= Lane.values().length) {
             throw new ProtocolException("lane is " + lane + ", expected less than " + Lane.values().length);
         }
-        return new Hello(sender, Lane.values()[lane]);
+        return new Hello(sender, Lane.values()[lane], input.readLong());
     }
 
     private static <T> void requireEqual(String name, T actual, T expected) throws ProtocolException {

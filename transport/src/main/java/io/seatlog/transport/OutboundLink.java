@@ -1,155 +1,141 @@
 package io.seatlog.transport;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
 import io.seatlog.transport.Transport.Lane;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The queue and the connection for one lane to one peer. All methods but {@link #send} run on the event loop. */
+/** One lane to one peer: queues frames, writes them to the current connection, and replaces a closed connection. */
 final class OutboundLink {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
-    private static final long RECONNECT_MILLIS = 50;
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-    private static final int WRITE_BYTES = 256 << 10;
+    private static final long MIN_RECONNECT_MILLIS = 50;
+    private static final long MAX_RECONNECT_MILLIS = 1_000;
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(32 << 10, 256 << 10);
 
-    private final TransportOptions options;
-    private final int peer;
-    private final Lane lane;
-    private final Bootstrap bootstrap;
+    private final Endpoint endpoint;
+    private final LinkKey key;
     private final EventLoop eventLoop;
-    private final long maxQueuedBytes;
+    private final SendQueue queue;
     private final long maxAgeNanos;
-    private final Queue<Frame> queue = new ConcurrentLinkedQueue<>();
-    private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private @Nullable Channel established;
+    private long reconnectMillis = MIN_RECONNECT_MILLIS;
 
-    OutboundLink(TransportOptions options, int peer, Lane lane, Bootstrap bootstrap, EventLoop eventLoop) {
-        this.options = options;
-        this.peer = peer;
-        this.lane = lane;
-        this.bootstrap = bootstrap.clone(eventLoop);
-        this.eventLoop = eventLoop;
-        maxQueuedBytes = lane == Lane.BULK ? 80 << 20 : 32 << 20;
-        maxAgeNanos = TimeUnit.SECONDS.toNanos(lane == Lane.BULK ? 5 : 1);
+    OutboundLink(Endpoint endpoint, LinkKey key) {
+        this.endpoint = endpoint;
+        this.key = key;
+        eventLoop = endpoint.loops().getLaneLoop(key.lane());
+        queue = new SendQueue(key.lane() == Lane.BULK ? 80 << 20 : 32 << 20);
+        maxAgeNanos = TimeUnit.SECONDS.toNanos(key.lane() == Lane.BULK ? 5 : 1);
     }
 
     void send(byte[] message) {
-        Frame frame = new Frame(System.nanoTime(), message);
-        if (queuedBytes.addAndGet(frame.getHeapBytes()) > maxQueuedBytes) {
-            queuedBytes.addAndGet(-frame.getHeapBytes());
-            return;
-        }
-        queue.add(frame);
+        queue.addFrame(new Frame(System.nanoTime(), message));
+        scheduleDrain();
+    }
+
+    void scheduleDrain() {
         if (drainScheduled.compareAndSet(false, true)) {
-            try {
-                eventLoop.execute(this::drainQueue);
-            } catch (RejectedExecutionException closed) {
-                queue.clear();
-            }
+            runOnEventLoop(this::drainQueue);
         }
     }
 
-    void connect() {
-        long startNanos = System.nanoTime();
-        ChannelFuture attempt =
-                bootstrap.handler(new Handler()).connect(options.addresses().get(peer));
-        attempt.channel().closeFuture().addListener(_ -> {
-            if (eventLoop.isShuttingDown()) {
-                return;
+    /** Starts a connection attempt. A name lookup blocks, so it runs on a thread of its own. */
+    void connectPeer() {
+        InetSocketAddress configured = endpoint.options().addresses().get(key.peer());
+        if (!configured.isUnresolved()) {
+            runOnEventLoop(() -> connectAddress(configured));
+            return;
+        }
+        Thread.startVirtualThread(() -> {
+            try {
+                InetSocketAddress address = endpoint.options().resolveAddress(key.peer());
+                if (!address.isUnresolved()) {
+                    runOnEventLoop(() -> connectAddress(address));
+                    return;
+                }
+                endpoint.failureLog().logOnce("Cannot resolve the peer host " + address.getHostString());
+            } catch (IllegalArgumentException e) {
+                endpoint.failureLog().logOnce("Refusing to connect: " + e.getMessage());
             }
-            if (established != null) {
-                LOG.info("Lost the {} connection to replica {}", lane, peer);
-            }
-            established = null;
-            dropFramesBefore(startNanos);
-            var _ = eventLoop.schedule(this::connect, RECONNECT_MILLIS, TimeUnit.MILLISECONDS);
+            runOnEventLoop(() -> scheduleConnect(MAX_RECONNECT_MILLIS));
         });
     }
 
-    private void dropFramesBefore(long limitNanos) {
-        for (Frame head = queue.peek(); head != null && head.sendNanos() - limitNanos < 0; head = queue.peek()) {
-            pollFrame();
-        }
+    void onEstablished(Channel channel) {
+        established = channel;
+        drainQueue();
     }
 
-    private @Nullable Frame pollFrame() {
-        Frame frame = queue.poll();
-        if (frame != null) {
-            queuedBytes.addAndGet(-frame.getHeapBytes());
+    private void connectAddress(InetSocketAddress address) {
+        long startNanos = System.nanoTime();
+        OutboundConnection connection = new OutboundConnection(endpoint, key, address, this);
+        endpoint.loops()
+                .createTcpClient(eventLoop)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+                .handler(connection)
+                .connect(address)
+                .addListener((ChannelFutureListener) attempt -> {
+                    if (attempt.isSuccess()) {
+                        attempt.channel().closeFuture().addListener(_ -> onClosed(startNanos, connection.isRejected()));
+                    } else {
+                        onClosed(startNanos, false);
+                    }
+                });
+    }
+
+    private void onClosed(long startNanos, boolean isRejected) {
+        if (eventLoop.isShuttingDown()) {
+            return;
         }
-        return frame;
+        if (established != null) {
+            LOG.info("Lost the {} connection to replica {}", key.lane(), key.peer());
+        }
+        established = null;
+        queue.dropFramesBefore(startNanos);
+        // A refused TCP connection is cheap to retry, but a rejected TLS handshake is not.
+        reconnectMillis = isRejected ? Math.min(2 * reconnectMillis, MAX_RECONNECT_MILLIS) : MIN_RECONNECT_MILLIS;
+        scheduleConnect(reconnectMillis);
+    }
+
+    private void scheduleConnect(long delayMillis) {
+        var _ = eventLoop.schedule(this::connectPeer, delayMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void runOnEventLoop(Runnable task) {
+        try {
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException e) {
+            LOG.debug("The transport is closed", e);
+        }
     }
 
     private void drainQueue() {
         drainScheduled.set(false);
-        dropFramesBefore(System.nanoTime() - maxAgeNanos);
+        queue.dropFramesBefore(System.nanoTime() - maxAgeNanos);
         Channel channel = established;
         if (channel == null) {
             return;
         }
-        Frame frame;
-        while (channel.isWritable() && (frame = pollFrame()) != null) {
-            byte[] message = frame.message();
-            ByteBuf output = channel.alloc().directBuffer(Frame.HEADER_BYTES + message.length);
-            output.writeInt(message.length).writeLong(frame.sendNanos()).writeBytes(message);
-            var _ = channel.write(output);
-        }
-        channel.flush();
-    }
-
-    private final class Handler extends SimpleChannelInboundHandler<ByteBuf> {
-        private long lastReadNanos = System.nanoTime();
-
-        @Override
-        public void channelActive(ChannelHandlerContext context) {
-            context.channel().config().setWriteBufferHighWaterMark(WRITE_BYTES);
-            var _ = context.writeAndFlush(Hello.encode(options, peer, lane));
-            checkSilence(context);
-        }
-
-        private void checkSilence(ChannelHandlerContext context) {
-            if (System.nanoTime() - lastReadNanos > SILENCE_TIMEOUT_NANOS) {
-                var _ = context.close();
-            } else if (context.channel().isActive()) {
-                var _ = eventLoop.schedule(
-                        () -> checkSilence(context), InboundConnection.KEEPALIVE_MILLIS, TimeUnit.MILLISECONDS);
+        try {
+            Frame frame;
+            while (channel.isWritable() && (frame = queue.pollFrame()) != null) {
+                ByteBuf output = channel.alloc().directBuffer(Frame.HEADER_BYTES + frame.message().length);
+                channel.write(frame.encode(output)).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
             }
-        }
-
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, ByteBuf keepalive) {
-            lastReadNanos = System.nanoTime();
-            if (established == null) {
-                established = context.channel();
-                drainQueue();
-            }
-        }
-
-        @Override
-        public void channelWritabilityChanged(ChannelHandlerContext context) {
-            if (context.channel().isWritable()) {
-                eventLoop.execute(OutboundLink.this::drainQueue);
-            }
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            LOG.debug("The {} connection to replica {} failed", lane, peer, cause);
-            var _ = context.close();
+            channel.flush();
+        } catch (OutOfMemoryError e) {
+            channel.pipeline().fireExceptionCaught(e);
         }
     }
 }

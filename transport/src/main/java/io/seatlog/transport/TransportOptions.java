@@ -3,19 +3,51 @@ package io.seatlog.transport;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * @param configurationFingerprint a hash of the settings that must be equal on all replicas
  * @param self this replica's index in {@code addresses}
- * @param addresses the peer address of every replica, by index
+ * @param addresses the peer address of every replica, by index; an unresolved one is looked up for each connection
+ * @param credentials null for plaintext, which requires that all {@code addresses} are loopback addresses
  */
 public record TransportOptions(
-        UUID clusterId, long configurationFingerprint, int self, List<InetSocketAddress> addresses) {
+        UUID clusterId,
+        long configurationFingerprint,
+        int self,
+        List<InetSocketAddress> addresses,
+        @Nullable PeerCredentials credentials) {
     public TransportOptions {
         addresses = List.copyOf(addresses);
         if (self < 0 || self >= addresses.size()) {
             throw new IllegalArgumentException(
                     "self is " + self + ", expected an index into " + addresses.size() + " addresses");
         }
+    }
+
+    public TransportOptions(
+            UUID clusterId, long configurationFingerprint, int self, List<InetSocketAddress> addresses) {
+        this(clusterId, configurationFingerprint, self, addresses, null);
+    }
+
+    boolean isPeer(int index) {
+        return index >= 0 && index < addresses.size() && index != self;
+    }
+
+    /** Looks up the address of {@code replica}, which may block, and refuses plaintext beyond loopback. */
+    InetSocketAddress resolveAddress(int replica) {
+        InetSocketAddress configured = addresses.get(replica);
+        InetSocketAddress address = configured.isUnresolved()
+                ? new InetSocketAddress(configured.getHostString(), configured.getPort())
+                : configured;
+        if (credentials == null && !isLoopback(address)) {
+            throw new IllegalArgumentException("addresses[" + replica + "] is " + address.getHostString() + ":"
+                    + address.getPort() + ", expected a loopback address because no TLS credentials are configured");
+        }
+        return address;
+    }
+
+    static boolean isLoopback(InetSocketAddress address) {
+        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
     }
 }

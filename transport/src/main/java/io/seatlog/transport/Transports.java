@@ -1,20 +1,33 @@
 package io.seatlog.transport;
 
-/** Creates transports. None opens a socket or starts a thread before {@link Transport#start}. */
+/**
+ * Creates transports. None opens a socket or starts a thread before {@link Transport#start}. Each method throws
+ * IllegalArgumentException if the credentials are unusable, or are null and an address is not a loopback address.
+ */
 public final class Transports {
     private Transports() {}
 
     public static Transport create(TransportOptions options) {
-        return new TcpTransport(options, DirectDelivery::new);
+        return create(options, Carrier.AUTO);
+    }
+
+    public static Transport create(TransportOptions options, Carrier carrier) {
+        return new NettyTransport(options, carrier, DirectDelivery::new);
     }
 
     /** Adds {@code emulation} to what this replica receives. All replicas must run on one machine. */
     public static Transport createEmulated(TransportOptions options, NetworkEmulation emulation) {
+        return createEmulated(options, Carrier.AUTO, emulation);
+    }
+
+    public static Transport createEmulated(TransportOptions options, Carrier carrier, NetworkEmulation emulation) {
         if (emulation.getReplicaCount() != options.addresses().size()) {
             throw new IllegalArgumentException("roundTripMillis has " + emulation.getReplicaCount()
                     + " rows, expected one for each of " + options.addresses().size() + " addresses");
         }
-        return new TcpTransport(
-                options, receiver -> new EmulatedDelivery(options.self(), emulation, new DirectDelivery(receiver)));
+        return new NettyTransport(
+                options,
+                carrier,
+                receiver -> new EmulatedDelivery(options.self(), emulation, new DirectDelivery(receiver)));
     }
 }

@@ -1,0 +1,149 @@
+package io.seatlog.transport;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Date;
+import java.util.List;
+import java.util.UUID;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** Generates one cluster's certificate authority and replica certificates (ECDSA P-256). Never overwrites a file. */
+public final class CertificateAuthority {
+    private static final Duration VALIDITY = Duration.ofDays(3650);
+    private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+
+    private final UUID clusterId;
+    private final Path outputDirectory;
+    private final X500Name authorityName;
+    private final KeyPair authorityKeys = generateKeys();
+
+    private CertificateAuthority(UUID clusterId, Path outputDirectory) throws GeneralSecurityException {
+        this.clusterId = clusterId;
+        this.outputDirectory = outputDirectory;
+        authorityName = new X500Name("CN=seatlog CA " + clusterId);
+    }
+
+    /** Writes {@code ca.pem} and {@code ca-key.pem} into {@code outputDirectory}. No replica needs the second. */
+    public static CertificateAuthority create(UUID clusterId, Path outputDirectory) throws IOException {
+        try {
+            CertificateAuthority authority = new CertificateAuthority(clusterId, outputDirectory);
+            X509v3CertificateBuilder builder = authority
+                    .startCertificate(authority.authorityName, authority.authorityKeys)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
+            Files.createDirectories(outputDirectory);
+            authority.writeFiles("ca", builder, authority.authorityKeys);
+            return authority;
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot generate a certificate authority", e);
+        }
+    }
+
+    /**
+     * Writes {@code NAME.pem} and {@code NAME-key.pem} for the replica with index {@code replica}. The certificate is
+     * also a valid server certificate for {@code hosts}, which are DNS names or IP addresses.
+     */
+    public PeerCredentials issueCredentials(int replica, String name, List<String> hosts) throws IOException {
+        if (!name.matches("[\\w-][\\w.-]*")) {
+            throw new IllegalArgumentException("name is '" + name + "', expected letters, digits, '_', '-' or '.'");
+        }
+        List<GeneralName> names = new ArrayList<>();
+        names.add(new GeneralName(GeneralName.uniformResourceIdentifier, PeerTls.formatIdentity(clusterId, replica)));
+        for (String host : hosts) {
+            boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+            names.add(new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host));
+        }
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        try {
+            KeyPair keys = generateKeys();
+            X509v3CertificateBuilder builder = startCertificate(new X500Name("CN=" + name), keys)
+                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                    .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                    .addExtension(
+                            Extension.subjectAlternativeName,
+                            false,
+                            new GeneralNames(names.toArray(GeneralName[]::new)));
+            return writeFiles(name, builder, keys);
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IOException("cannot generate a certificate for " + name, e);
+        }
+    }
+
+    private static KeyPair generateKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private X509v3CertificateBuilder startCertificate(X500Name subject, KeyPair keys)
+            throws GeneralSecurityException, IOException {
+        Instant now = Instant.now();
+        JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
+        return new JcaX509v3CertificateBuilder(
+                        authorityName,
+                        new BigInteger(127, new SecureRandom()),
+                        Date.from(now.minus(CLOCK_SKEW)),
+                        Date.from(now.plus(VALIDITY)),
+                        subject,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(keys.getPublic()))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        extensions.createAuthorityKeyIdentifier(authorityKeys.getPublic()));
+    }
+
+    private PeerCredentials writeFiles(String name, X509v3CertificateBuilder builder, KeyPair keys)
+            throws IOException, OperatorCreationException {
+        X509CertificateHolder certificate =
+                builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate()));
+        PeerCredentials files = new PeerCredentials(
+                outputDirectory.resolve("ca.pem"),
+                outputDirectory.resolve(name + ".pem"),
+                outputDirectory.resolve(name + "-key.pem"));
+        Files.writeString(files.certificate(), formatPem(certificate), StandardOpenOption.CREATE_NEW);
+        Files.createFile(
+                files.privateKey(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(files.privateKey(), formatPem(new JcaPKCS8Generator(keys.getPrivate(), null)));
+        return files;
+    }
+
+    private static String formatPem(Object value) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            writer.writeObject(value);
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,7 @@
+package io.seatlog.transport;
+
+import org.jspecify.annotations.Nullable;
+
+/** What all connections of one started transport share. {@code tls} is null for plaintext. */
+record Endpoint(
+        TransportOptions options, Carrier carrier, @Nullable PeerTls tls, EventLoops loops, FailureLog failureLog) {}

@@ -1,0 +1,3 @@
+package io.seatlog.transport;
+
+record LinkKey(int peer, Transport.Lane lane) {}

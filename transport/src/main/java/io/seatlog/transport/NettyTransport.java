@@ -1,0 +1,80 @@
+package io.seatlog.transport;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One connection for each direction, peer and lane. */
+final class NettyTransport implements Transport {
+    private final TransportOptions options;
+    private final Carrier carrier;
+    private final @Nullable PeerTls tls;
+    private final Function<Receiver, Delivery> deliveryFactory;
+    private final Map<LinkKey, OutboundLink> links = new ConcurrentHashMap<>();
+    private @Nullable EventLoops loops;
+    private @Nullable Delivery delivery;
+
+    NettyTransport(TransportOptions options, Carrier carrier, Function<Receiver, Delivery> deliveryFactory) {
+        this.options = options;
+        this.carrier = carrier;
+        this.deliveryFactory = deliveryFactory;
+        PeerCredentials credentials = options.credentials();
+        tls = credentials == null ? null : new PeerTls(options.clusterId(), options.self(), credentials);
+        for (int replica = 0; tls == null && replica < options.addresses().size(); replica++) {
+            options.resolveAddress(replica);
+        }
+    }
+
+    @Override
+    public synchronized void start(Receiver receiver) {
+        if (loops != null) {
+            throw new IllegalStateException("the transport was already started");
+        }
+        loops = new EventLoops("transport-" + options.self());
+        delivery = deliveryFactory.apply(receiver);
+        Endpoint endpoint = new Endpoint(options, carrier, tls, loops, new FailureLog());
+        // The receiver may send as soon as the listener is bound, so the links must exist before that.
+        for (int peer = 0; peer < options.addresses().size(); peer++) {
+            for (Lane lane : Lane.values()) {
+                if (options.isPeer(peer)) {
+                    LinkKey key = new LinkKey(peer, lane);
+                    links.put(key, new OutboundLink(endpoint, key));
+                }
+            }
+        }
+        try {
+            new PeerListener(endpoint, delivery).bindSockets();
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+        links.values().forEach(OutboundLink::connectPeer);
+    }
+
+    @Override
+    public void send(int peer, Lane lane, byte[] message) {
+        if (!options.isPeer(peer)) {
+            throw new IllegalArgumentException("peer is " + peer + ", expected the index of another replica");
+        }
+        if (message.length > MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "message has " + message.length + " bytes, expected at most " + MAX_MESSAGE_BYTES);
+        }
+        OutboundLink link = links.get(new LinkKey(peer, lane));
+        if (link != null) {
+            link.send(message);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        links.clear();
+        if (loops != null) {
+            loops.close();
+        }
+        if (delivery != null) {
+            delivery.close();
+        }
+    }
+}

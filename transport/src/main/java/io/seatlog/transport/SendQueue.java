@@ -1,0 +1,41 @@
+package io.seatlog.transport;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Frames that wait for a connection. Any thread may add; one thread removes. */
+final class SendQueue {
+    private final long maxBytes;
+    private final Queue<Frame> frames = new ConcurrentLinkedQueue<>();
+    private final AtomicLong queuedBytes = new AtomicLong();
+
+    SendQueue(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** Drops {@code frame} if it does not fit. */
+    void addFrame(Frame frame) {
+        if (queuedBytes.addAndGet(frame.getHeapBytes()) > maxBytes) {
+            queuedBytes.addAndGet(-frame.getHeapBytes());
+        } else {
+            frames.add(frame);
+        }
+    }
+
+    @Nullable
+    Frame pollFrame() {
+        Frame frame = frames.poll();
+        if (frame != null) {
+            queuedBytes.addAndGet(-frame.getHeapBytes());
+        }
+        return frame;
+    }
+
+    void dropFramesBefore(long limitNanos) {
+        for (Frame head = frames.peek(); head != null && head.sendNanos() - limitNanos < 0; head = frames.peek()) {
+            pollFrame();
+        }
+    }
+}

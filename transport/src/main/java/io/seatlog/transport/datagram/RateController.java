@@ -1,0 +1,115 @@
+package io.seatlog.transport.datagram;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Congestion control. Moderate loss is no sign of congestion on these paths, so the controller reacts to a growing
+ * queue and to heavy loss, by sending less than the path delivered. Otherwise it raises the limit in growing steps.
+ */
+final class RateController {
+    private static final double MIN_BYTES_PER_SECOND = 100e3;
+    private static final long SAMPLE_NANOS = 100_000_000;
+    private static final long MIN_DELAY_CHANGE_NANOS = 3_000_000;
+    private static final long BASE_DELAY_PERIOD_NANOS = 30_000_000_000L;
+
+    /** Keeps a few random losses in a small sample from counting as heavy loss. */
+    private static final int TOLERATED_LOST_BYTES = 8 * Datagram.MAX_BYTES;
+
+    private static final double DECREASE_FACTOR = 0.85;
+    private static final double MIN_INCREASE = 0.02;
+
+    private final RatePolicy policy;
+    private double bytesPerSecond;
+    private double increase = 1;
+    private double lossRatio;
+    private long changeNanos;
+    private @Nullable Acknowledgment sampleStart;
+
+    // One-way delays include the offset between the two clocks, so only their differences have a meaning.
+    private long firstHalfDelayNanos = Long.MAX_VALUE;
+    private long secondHalfDelayNanos = Long.MAX_VALUE;
+    private long baseDelayNanos = Long.MAX_VALUE;
+    private long nextBaseDelayNanos = Long.MAX_VALUE;
+    private long basePeriodStartNanos;
+
+    RateController(RatePolicy policy, long nowNanos) {
+        this.policy = policy;
+        bytesPerSecond = policy.initialBytesPerSecond;
+        changeNanos = nowNanos;
+        basePeriodStartNanos = nowNanos;
+    }
+
+    double getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    double getLossRatio() {
+        return lossRatio;
+    }
+
+    /** Takes acknowledgments in the order of their {@code sentBytes}. */
+    void addAcknowledgment(Acknowledgment latest, long nowNanos) {
+        long delayNanos = latest.receiveNanos() - latest.sendNanos();
+        updateBaseDelay(delayNanos, nowNanos);
+        if (latest.sendNanos() - changeNanos < 0) {
+            return;
+        }
+        if (sampleStart == null) {
+            sampleStart = latest;
+        }
+        // The minimum of each half ignores jitter and short pauses of the receiver.
+        long elapsedNanos = latest.sendNanos() - sampleStart.sendNanos();
+        if (elapsedNanos < SAMPLE_NANOS / 2) {
+            firstHalfDelayNanos = Math.min(firstHalfDelayNanos, delayNanos);
+        } else {
+            secondHalfDelayNanos = Math.min(secondHalfDelayNanos, delayNanos);
+        }
+        if (elapsedNanos >= SAMPLE_NANOS) {
+            boolean isChanged = adjustRate(sampleStart, latest);
+            changeNanos = isChanged ? nowNanos : changeNanos;
+            sampleStart = isChanged ? null : latest;
+            firstHalfDelayNanos = isChanged ? Long.MAX_VALUE : secondHalfDelayNanos;
+            secondHalfDelayNanos = Long.MAX_VALUE;
+        }
+    }
+
+    private void updateBaseDelay(long delayNanos, long nowNanos) {
+        if (nowNanos - basePeriodStartNanos > BASE_DELAY_PERIOD_NANOS) {
+            basePeriodStartNanos = nowNanos;
+            baseDelayNanos = nextBaseDelayNanos;
+            nextBaseDelayNanos = Long.MAX_VALUE;
+        }
+        baseDelayNanos = Math.min(baseDelayNanos, delayNanos);
+        nextBaseDelayNanos = Math.min(nextBaseDelayNanos, delayNanos);
+    }
+
+    /** Returns whether the limit changed. The next sample then waits for datagrams sent under the new limit. */
+    private boolean adjustRate(Acknowledgment first, Acknowledgment last) {
+        long sentBytes = last.sentBytes() - first.sentBytes();
+        long receivedBytes = last.receivedBytes() - first.receivedBytes();
+        long lostBytes = sentBytes - receivedBytes;
+        double sendRate = sentBytes * 1e9 / (last.sendNanos() - first.sendNanos());
+        double deliveryRate = receivedBytes * 1e9 / Math.max(1, last.receiveNanos() - first.receiveNanos());
+        lossRatio += (Math.clamp((double) lostBytes / sentBytes, 0, 1) - lossRatio) / 8;
+
+        boolean hasQueue = secondHalfDelayNanos - baseDelayNanos > policy.maxQueueNanos;
+        long delayChangeNanos = secondHalfDelayNanos - firstHalfDelayNanos;
+        if (lostBytes > policy.maxLossRatio * sentBytes + TOLERATED_LOST_BYTES
+                || (hasQueue && delayChangeNanos > MIN_DELAY_CHANGE_NANOS)) {
+            // At most to a third, so that a short outage or a paused receiver does not reset the limit.
+            double target = Math.min(DECREASE_FACTOR * deliveryRate, DECREASE_FACTOR * bytesPerSecond);
+            bytesPerSecond = Math.max(target, Math.max(bytesPerSecond / 3, MIN_BYTES_PER_SECOND));
+            increase = MIN_INCREASE;
+            return true;
+        }
+        // A queue that neither grows nor drains belongs to other traffic, and yielding to it would starve this stream.
+        boolean isDraining = hasQueue && delayChangeNanos < -MIN_DELAY_CHANGE_NANOS;
+        double ceiling = Math.max(policy.initialBytesPerSecond, 3 * sendRate);
+        if (isDraining || bytesPerSecond >= ceiling) {
+            return false;
+        }
+        bytesPerSecond = Math.min(bytesPerSecond * (1 + increase), ceiling);
+        increase = Math.min(1.5 * increase, 1);
+        return true;
+    }
+}

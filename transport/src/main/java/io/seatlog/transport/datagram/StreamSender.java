@@ -1,0 +1,181 @@
+package io.seatlog.transport.datagram;
+
+import static io.seatlog.transport.datagram.Datagram.WINDOW_SYMBOLS;
+
+import java.net.ProtocolException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Turns a byte stream into source, repair and retransmitted datagrams. It has no socket and no clock. */
+final class StreamSender {
+    /** A whole batch leaves at once, and still fits a receive buffer of Linux's traditional default size. */
+    private static final int BURST_BYTES = 160 << 10;
+
+    private static final long PACING_NANOS = 1_000_000;
+    private static final long PROBE_NANOS = 40_000_000;
+    private static final long KEEPALIVE_NANOS = 250_000_000;
+
+    /** Marks a symbol that waits in the retransmission queue. */
+    private static final long NOT_IN_FLIGHT = Long.MIN_VALUE;
+
+    private static final byte[] NO_SYMBOL = {};
+
+    /** The stream's unsent bytes. */
+    interface Input {
+        int getReadableBytes();
+
+        void readBytes(byte[] target, int offset, int length);
+    }
+
+    private final Input input;
+    private final Consumer<Datagram> output;
+    private final RateController rate;
+    private final byte[][] symbols = new byte[WINDOW_SYMBOLS][];
+    private final long[] firstSendNanos = new long[WINDOW_SYMBOLS];
+    private final long[] lastSendNanos = new long[WINDOW_SYMBOLS];
+    private final Queue<Long> retransmissions = new ArrayDeque<>();
+    private long acknowledgedSequence;
+    private long coveredSequence;
+    private long nextSequence;
+    private long sentBytes;
+    private long acknowledgedSentBytes;
+    private double tokenBytes = BURST_BYTES;
+    private double repairCredit;
+    private int tailCount;
+    private long nowNanos;
+    private long repairNanos;
+    private long transmitNanos;
+
+    StreamSender(Input input, Consumer<Datagram> output, RatePolicy policy, long nowNanos) {
+        this.input = input;
+        this.output = output;
+        this.nowNanos = nowNanos;
+        rate = new RateController(policy, nowNanos);
+        repairNanos = nowNanos;
+        transmitNanos = nowNanos;
+    }
+
+    /** Sends what is due at {@code timeNanos}, and returns the delay until the next call if no new input comes. */
+    long sendDatagrams(long timeNanos) {
+        tokenBytes = Math.min(BURST_BYTES, tokenBytes + (timeNanos - nowNanos) * rate.getBytesPerSecond() / 1e9);
+        nowNanos = timeNanos;
+        coveredSequence = Math.max(coveredSequence, acknowledgedSequence);
+        while (coveredSequence < nextSequence
+                && nowNanos - firstSendNanos[getSlot(coveredSequence)] > RepairSchedule.COVERED_NANOS) {
+            coveredSequence++;
+        }
+        if (coveredSequence == nextSequence) {
+            repairCredit = 0;
+            tailCount = 0;
+            repairNanos = nowNanos;
+        }
+        while (tokenBytes > 0) {
+            if (!sendNextDatagram()) {
+                return tailCount > 0 ? repairNanos + RepairSchedule.TAIL_INTERVAL_NANOS - nowNanos : getProbeDelay();
+            }
+        }
+        return PACING_NANOS;
+    }
+
+    void receiveAcknowledgment(Acknowledgment acknowledgment, long timeNanos) throws ProtocolException {
+        if (acknowledgment.nextSequence() > nextSequence || acknowledgment.sentBytes() > sentBytes) {
+            throw new ProtocolException("the acknowledgment is for data that was not sent: nextSequence is "
+                    + acknowledgment.nextSequence() + ", sentBytes is " + acknowledgment.sentBytes());
+        }
+        if (acknowledgment.sentBytes() <= acknowledgedSentBytes
+                || acknowledgment.nextSequence() < acknowledgedSequence) {
+            return;
+        }
+        acknowledgedSentBytes = acknowledgment.sentBytes();
+        rate.addAcknowledgment(acknowledgment, timeNanos);
+        while (acknowledgedSequence < acknowledgment.nextSequence()) {
+            symbols[getSlot(acknowledgedSequence++)] = NO_SYMBOL;
+        }
+        // A symbol is lost once the receiver has seen a datagram sent after the last repair that could cover it.
+        long lostBeforeNanos = acknowledgment.sendNanos() - RepairSchedule.COVERED_NANOS;
+        for (long sequence = acknowledgedSequence; sequence < nextSequence; sequence++) {
+            int slot = getSlot(sequence);
+            if (firstSendNanos[slot] - lostBeforeNanos >= 0) {
+                break;
+            }
+            if (lastSendNanos[slot] != NOT_IN_FLIGHT
+                    && lastSendNanos[slot] - lostBeforeNanos < 0
+                    && !acknowledgment.received().get((int) (sequence - acknowledgedSequence))) {
+                lastSendNanos[slot] = NOT_IN_FLIGHT;
+                retransmissions.add(sequence);
+            }
+        }
+    }
+
+    private boolean sendNextDatagram() {
+        if (!retransmissions.isEmpty()) {
+            long sequence = retransmissions.remove();
+            if (sequence >= acknowledgedSequence) {
+                sendSource(sequence);
+            }
+        } else if (repairCredit >= 1) {
+            repairCredit--;
+            sendRepair();
+        } else if (input.getReadableBytes() > 0 && nextSequence - acknowledgedSequence < WINDOW_SYMBOLS) {
+            sendNewSource();
+        } else if (tailCount > 0 && nowNanos - repairNanos >= RepairSchedule.TAIL_INTERVAL_NANOS) {
+            sendRepair();
+        } else if (getProbeDelay() <= 0) {
+            transmitSymbol(acknowledgedSequence, 0, NO_SYMBOL);
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** Probes make the receiver report a lost tail, so the sender needs no retransmission timer. */
+    private long getProbeDelay() {
+        return transmitNanos + (acknowledgedSequence < nextSequence ? PROBE_NANOS : KEEPALIVE_NANOS) - nowNanos;
+    }
+
+    private void sendNewSource() {
+        int length = Math.min(input.getReadableBytes(), Datagram.MAX_STREAM_BYTES);
+        byte[] symbol = new byte[Short.BYTES + length];
+        symbol[0] = (byte) (length >> 8);
+        symbol[1] = (byte) length;
+        input.readBytes(symbol, Short.BYTES, length);
+        symbols[getSlot(nextSequence)] = symbol;
+        firstSendNanos[getSlot(nextSequence)] = nowNanos;
+        sendSource(nextSequence++);
+        coveredSequence = Math.max(coveredSequence, nextSequence - Datagram.MAX_COVERED_COUNT);
+        repairCredit += RepairSchedule.getRepairRatio(rate.getLossRatio());
+        tailCount = RepairSchedule.getTailCount((int) (nextSequence - coveredSequence));
+    }
+
+    private void sendSource(long sequence) {
+        lastSendNanos[getSlot(sequence)] = nowNanos;
+        transmitSymbol(sequence, 0, symbols[getSlot(sequence)]);
+    }
+
+    private void sendRepair() {
+        byte[][] covered = new byte[(int) (nextSequence - coveredSequence)][];
+        int length = 0;
+        for (int index = 0; index < covered.length; index++) {
+            covered[index] = symbols[getSlot(coveredSequence + index)];
+            length = Math.max(length, covered[index].length);
+        }
+        // The datagram's sentBytes is unique, so it serves as the seed of the coefficients.
+        int[] coefficients = GaloisField.getCoefficients(sentBytes + Datagram.HEADER_BYTES + length, covered.length);
+        transmitSymbol(coveredSequence, covered.length, GaloisField.combineSymbols(coefficients, covered));
+        tailCount = Math.max(0, tailCount - 1);
+        repairNanos = nowNanos;
+    }
+
+    private void transmitSymbol(long sequence, int coveredCount, byte[] symbol) {
+        int wireBytes = Datagram.HEADER_BYTES + symbol.length;
+        sentBytes += wireBytes;
+        tokenBytes -= wireBytes;
+        transmitNanos = nowNanos;
+        output.accept(new Datagram(nowNanos, sentBytes, sequence, coveredCount, symbol));
+    }
+
+    private static int getSlot(long sequence) {
+        return (int) (sequence % WINDOW_SYMBOLS);
+    }
+}
