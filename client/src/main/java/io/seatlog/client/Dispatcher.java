@@ -286,9 +286,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         }
         batch.attempts.add(attempt);
         attempt.replica.attempts.put(attempt.id, attempt);
-        attempt.replica.sendCommands(batch.selectCommands(attempt.indexes)
-                .setFirstSequence(attempt.getFirstSequence())
-                .build());
+        attempt.replica.sendCommands(batch.encodeCommands(attempt.indexes, attempt.getFirstSequence()));
     }
 
     void failBatch(PendingBatch batch) {

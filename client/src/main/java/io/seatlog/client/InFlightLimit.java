@@ -1,36 +1,36 @@
 package io.seatlog.client;
 
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts the commands that a client holds. One thread at a time acquires; any thread releases or waits. */
 final class InFlightLimit {
     private final int maxCount;
-    private final AtomicInteger count = new AtomicInteger();
+    // Two counters, so that acquiring needs no atomic read-modify-write per command.
+    private final AtomicLong acquiredCount = new AtomicLong();
+    private final AtomicLong releasedCount = new AtomicLong();
 
     InFlightLimit(int maxCount) {
         this.maxCount = maxCount;
     }
 
     int getCount() {
-        return count.get();
+        long released = releasedCount.get();
+        return (int) (acquiredCount.get() - released);
     }
 
     boolean hasCapacity() {
-        return count.get() < maxCount;
+        return getCount() < maxCount;
     }
 
     /** Counts one more command. The caller has checked {@link #hasCapacity}. */
     void acquirePermit() {
-        count.incrementAndGet();
+        acquiredCount.setRelease(acquiredCount.getPlain() + 1);
     }
 
-    void releasePermits(int permitCount) {
-        if (count.getAndAdd(-permitCount) >= maxCount) {
-            synchronized (this) {
-                notifyAll();
-            }
-        }
+    synchronized void releasePermits(int permitCount) {
+        releasedCount.addAndGet(permitCount);
+        notifyAll();
     }
 
     synchronized boolean awaitCapacity(long timeoutNanos) throws InterruptedException {

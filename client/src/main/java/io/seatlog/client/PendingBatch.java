@@ -3,6 +3,7 @@ package io.seatlog.client;
 import static io.seatlog.client.CommandBuffer.REQUEST_ID_BYTES;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.Status;
 import java.util.ArrayList;
@@ -16,7 +17,9 @@ final class PendingBatch {
     final long deadlineNanos;
     final List<Attempt> attempts = new ArrayList<>(1);
 
-    private final CommandBatch commands;
+    /** A {@link CommandBatch} without its first sequence number. */
+    private final ByteString encodedCommands;
+
     private final long[] tags;
     private final boolean[] completed;
     private final byte[] attemptCounts;
@@ -27,8 +30,8 @@ final class PendingBatch {
     private long retryDelayMillis = LOCAL_RETRY_DELAY_MILLIS;
     private int remainingCount;
 
-    PendingBatch(CommandBatch commands, long[] tags, long deadlineNanos) {
-        this.commands = commands;
+    PendingBatch(ByteString encodedCommands, long[] tags, long deadlineNanos) {
+        this.encodedCommands = encodedCommands;
         this.tags = tags;
         this.deadlineNanos = deadlineNanos;
         completed = new boolean[tags.length];
@@ -90,11 +93,25 @@ final class PendingBatch {
         remainingCount--;
     }
 
-    /** Returns the commands at {@code indexes}, which must ascend. */
-    CommandBatch.Builder selectCommands(int[] indexes) {
-        if (indexes.length == tags.length) {
-            return commands.toBuilder();
+    /** Returns an encoded {@link CommandBatch} of the commands at {@code indexes}, which must ascend. */
+    ByteString encodeCommands(int[] indexes, long firstSequence) {
+        // Concatenated protobuf messages decode as one message.
+        ByteString header = CommandBatch.newBuilder()
+                .setFirstSequence(firstSequence)
+                .build()
+                .toByteString();
+        try {
+            return header.concat(
+                    indexes.length == tags.length
+                            ? encodedCommands
+                            : selectCommands(CommandBatch.parseFrom(encodedCommands), indexes)
+                                    .toByteString());
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("CommandBuffer encoded an invalid CommandBatch", e);
         }
+    }
+
+    private static CommandBatch selectCommands(CommandBatch commands, int[] indexes) {
         CommandBatch.Builder selection = CommandBatch.newBuilder();
         byte[] allRequestIds = commands.getRequestIds().toByteArray();
         byte[] requestIds = new byte[indexes.length * REQUEST_ID_BYTES];
@@ -120,6 +137,6 @@ final class PendingBatch {
             }
             seatOffset += seatCount;
         }
-        return selection.setRequestIds(ByteString.copyFrom(requestIds));
+        return selection.setRequestIds(ByteString.copyFrom(requestIds)).build();
     }
 }

@@ -1,5 +1,6 @@
 package io.seatlog.client;
 
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -9,7 +10,6 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
-import io.seatlog.api.CommandBatch;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.ResultBatch;
@@ -33,6 +33,11 @@ final class ReplicaConnection {
     }
 
     private static final System.Logger LOGGER = System.getLogger(BatchClient.class.getName());
+    private static final MethodDescriptor<ByteString, ResultBatch> SUBMIT_STREAM =
+            SeatLogGrpc.getSubmitStreamMethod().toBuilder(
+                            new EncodedMessageMarshaller(),
+                            SeatLogGrpc.getSubmitStreamMethod().getResponseMarshaller())
+                    .build();
     private static final long HEALTHY_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long UNHEALTHY_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -51,7 +56,7 @@ final class ReplicaConnection {
     private final EventLoop loop;
     private final Listener listener;
     private final ManagedChannel channel;
-    private @Nullable ClientCall<CommandBatch, ResultBatch> stream;
+    private @Nullable ClientCall<ByteString, ResultBatch> stream;
     private long lastExecutedNanos;
     private long lastOverloadedNanos;
     private long lastWritableNanos;
@@ -96,8 +101,8 @@ final class ReplicaConnection {
         lastOverloadedNanos = nowNanos;
     }
 
-    void sendCommands(CommandBatch commands) {
-        ClientCall<CommandBatch, ResultBatch> target = stream;
+    void sendCommands(ByteString commands) {
+        ClientCall<ByteString, ResultBatch> target = stream;
         runAfterOneWayDelay(() -> {
             if (target != null && target == stream) {
                 target.sendMessage(commands);
@@ -212,8 +217,7 @@ final class ReplicaConnection {
     }
 
     private void openStream(long nowNanos) {
-        ClientCall<CommandBatch, ResultBatch> call =
-                channel.newCall(SeatLogGrpc.getSubmitStreamMethod(), CallOptions.DEFAULT);
+        ClientCall<ByteString, ResultBatch> call = channel.newCall(SUBMIT_STREAM, CallOptions.DEFAULT);
         stream = call;
         lastWritableNanos = nowNanos;
         call.start(

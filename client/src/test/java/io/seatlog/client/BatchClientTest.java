@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientFixture.Result;
+import io.seatlog.client.ScriptedReplica.Payload;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -31,6 +34,28 @@ class BatchClientTest {
                         .toList());
         assertThat(fixture.first.batchCount).hasValue(3);
         assertThat(fixture.countRequests()).isEqualTo(5_000);
+    }
+
+    @Test
+    void encodesAFullBatchOfExtremeValues() throws Exception {
+        fixture.connectClient();
+        int[] seats =
+                IntStream.range(0, 64).map(i -> i == 0 ? Integer.MAX_VALUE : -i).toArray();
+        for (int i = 1; i < CommandBuffer.MAX_COMMANDS; i++) {
+            fixture.client.submit(fixture.allocateTag(), Long.MIN_VALUE, 1, Operation.REFUND, seats, 64, -1, -2);
+        }
+        fixture.client.submit(fixture.allocateTag(), 0, 0, Operation.OPERATION_UNSPECIFIED, seats, 0, 0, 0);
+        fixture.awaitAllResults();
+
+        assertThat(fixture.first.getPayloads().stream().distinct())
+                .containsExactly(
+                        new Payload(
+                                new UUID(Long.MIN_VALUE, 1),
+                                Operation.REFUND,
+                                IntStream.of(seats).boxed().toList(),
+                                -1,
+                                -2),
+                        new Payload(new UUID(0, 0), Operation.OPERATION_UNSPECIFIED, List.of(), 0, 0));
     }
 
     @Test

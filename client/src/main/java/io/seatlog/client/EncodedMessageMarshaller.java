@@ -1,0 +1,45 @@
+package io.seatlog.client;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Drainable;
+import io.grpc.KnownLength;
+import io.grpc.MethodDescriptor;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+
+/** Passes an already encoded message to gRPC, which copies it once into its own buffers. */
+final class EncodedMessageMarshaller implements MethodDescriptor.Marshaller<ByteString> {
+    @Override
+    public InputStream stream(ByteString message) {
+        return new MessageStream(message);
+    }
+
+    @Override
+    public ByteString parse(InputStream stream) {
+        try {
+            return ByteString.readFrom(stream);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class MessageStream extends FilterInputStream implements Drainable, KnownLength {
+        private final ByteString message;
+
+        MessageStream(ByteString message) {
+            super(message.newInput());
+            this.message = message;
+        }
+
+        @Override
+        public int drainTo(OutputStream target) throws IOException {
+            int byteCount = available();
+            message.substring(message.size() - byteCount).writeTo(target);
+            skipNBytes(byteCount);
+            return byteCount;
+        }
+    }
+}
