@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 final class StorageBenchmark {
     private static final int REPLICA_COUNT = 5;
     private static final long RECORD_INTERVAL_NANOS = 1_000_000;
+    private static final long STALL_NANOS = 10_000_000;
     private static final int RECORDS_PER_SNAPSHOT = 10_000;
     private static final int PAGE_MEBIBYTES = 50;
     private static final int WINDOW_SNAPSHOT_COUNT = 6;
@@ -83,6 +84,9 @@ final class StorageBenchmark {
                 long syncedNanos = System.nanoTime();
                 for (int index = first; index < next; index++) {
                     latencyNanos[index] = syncedNanos - getDueNanos(index);
+                }
+                if (latencyNanos[first] > STALL_NANOS) {
+                    System.out.printf("%s: %d ms stall at %d ms%n", directory, latencyNanos[first] / 1_000_000, first);
                 }
                 log.truncateThrough(savedPosition.get());
             }
