@@ -95,7 +95,7 @@ final class ClusterCommand implements Callable<Integer> {
                     cluster.getLogFile(replica.name()));
         }
         PrintWriter output = spec.commandLine().getOut();
-        table.print(output);
+        output.println(table);
         output.println("For the client commands: export SEATLOG_CONFIG=" + cluster.getConfigFile());
         output.println("cluster ready");
     }

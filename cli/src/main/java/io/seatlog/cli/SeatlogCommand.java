@@ -18,6 +18,13 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         subcommands = {
             ClusterCommand.class,
+            SubmitCommand.Hold.class,
+            SubmitCommand.Extend.class,
+            SubmitCommand.Release.class,
+            SubmitCommand.Purchase.class,
+            SubmitCommand.Refund.class,
+            GetCommand.class,
+            StatusCommand.class,
             HelpCommand.class,
         })
 public final class SeatlogCommand {

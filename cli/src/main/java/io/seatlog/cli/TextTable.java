@@ -1,12 +1,12 @@
 package io.seatlog.cli;
 
 import com.google.common.base.Strings;
-import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 
-/** Left-aligned columns for a terminal. A row may have fewer cells than the header. */
+/** Left-aligned columns for a terminal. */
 final class TextTable {
     private static final int COLUMN_GAP = 2;
 
@@ -27,13 +27,17 @@ final class TextTable {
         rows.add(row);
     }
 
-    void print(PrintWriter output) {
+    /** Returns the lines, without a final line break. */
+    @Override
+    public String toString() {
+        var lines = new StringJoiner("\n");
         for (List<String> row : rows) {
             var line = new StringBuilder();
             for (int column = 0; column < row.size(); column++) {
                 line.append(Strings.padEnd(row.get(column), columnWidths[column] + COLUMN_GAP, ' '));
             }
-            output.println(line.toString().stripTrailing());
+            lines.add(line.toString().stripTrailing());
         }
+        return lines.toString();
     }
 }

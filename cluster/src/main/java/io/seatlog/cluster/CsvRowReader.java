@@ -139,9 +139,11 @@ public final class CsvRowReader implements Closeable {
         return index < fields.size() ? WHITESPACE.trimFrom(fields.get(index)) : "";
     }
 
+    /** Also accepts the suffix {@code .0}, which data frames write in a column that has empty cells. */
     public long getLong(int column, long min, long max) {
+        String text = getText(column);
         try {
-            long value = Long.parseLong(getText(column));
+            long value = Long.parseLong(text, 0, text.length() - (text.endsWith(".0") ? 2 : 0), 10);
             if (value >= min && value <= max) {
                 return value;
             }

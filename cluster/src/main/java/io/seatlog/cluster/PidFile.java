@@ -30,15 +30,8 @@ public final class PidFile {
         Files.move(temporaryFile, file, ATOMIC_MOVE);
     }
 
-    /** Deletes the file if it holds {@code pid}. */
-    public void deleteIfOwnedBy(long pid) throws IOException {
-        if (Files.exists(file) && Files.readString(file).strip().equals(Long.toString(pid))) {
-            Files.deleteIfExists(file);
-        }
-    }
-
     /**
-     * Returns the replica's process, if it runs. A killed replica leaves the file behind and its ID may be reused, so
+     * Returns the replica's process, if it runs. The file outlives the process, whose ID may be reused, so
      * the process must also be older than the file and have the replica's name on its command line.
      */
     public Optional<ProcessHandle> findProcess() {

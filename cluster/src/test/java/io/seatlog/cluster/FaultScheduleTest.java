@@ -24,7 +24,7 @@ class FaultScheduleTest {
     @ValueSource(
             strings = {
                 HEADER + "5,cut,tokyo;sydney,\n9,disk_delay,,20\n",
-                HEADER + "9,disk_delay,*,20\n5,cut,tokyo;sydney",
+                HEADER + "9,disk_delay,*,20.0\n5,cut,tokyo;sydney",
                 "\uFEFFOffset_MS, Action ,TARGET,Value\r\n\r\n 5 , CUT , \"Tokyo; Sydney\" ,\r\n,,,\r\n9,Disk Delay,all,20,\r\n",
                 "value,target,comment,action,offset_ms\n,tokyo;sydney,\"one, way\",cut,5\n20,,,disk_delay,9\n"
             })

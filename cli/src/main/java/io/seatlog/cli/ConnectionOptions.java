@@ -1,0 +1,64 @@
+package io.seatlog.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
+import io.seatlog.client.SeatClient;
+import io.seatlog.cluster.LocalCluster;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options with which a client command finds its cluster. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class ConnectionOptions {
+    @Option(
+            names = "--config",
+            paramLabel = "F",
+            defaultValue = "${env:SEATLOG_CONFIG}",
+            description = "The cluster.toml, or its directory. Default: the environment variable SEATLOG_CONFIG.")
+    private @Nullable Path configPath;
+
+    @Option(
+            names = "--replica",
+            paramLabel = "NAME",
+            description = "Contact only this replica. Default: any, with failover.")
+    private @Nullable String replicaName;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            defaultValue = "10s",
+            converter = DurationConverter.class,
+            description = "The time limit, retries included. Default: ${DEFAULT-VALUE}.")
+    private Duration timeout;
+
+    Duration getTimeout() {
+        checkArgument(timeout.isPositive(), "--timeout is %s ms, expected at least 1 ms", timeout.toMillis());
+        return timeout;
+    }
+
+    List<ReplicaConfig> loadReplicas() throws IOException {
+        if (configPath == null) {
+            throw new IllegalArgumentException(
+                    "no cluster is given: pass --config with the path of its cluster.toml, or set SEATLOG_CONFIG");
+        }
+        ClusterConfig config = ClusterConfig.load(
+                Files.isDirectory(configPath) ? configPath.resolve(LocalCluster.CONFIG_FILE_NAME) : configPath);
+        return replicaName == null ? config.replicas() : List.of(config.getReplica(replicaName));
+    }
+
+    SeatClient openClient() throws IOException {
+        List<Endpoint> endpoints = loadReplicas().stream()
+                .map(replica -> new Endpoint(replica.host(), replica.grpcPort()))
+                .toList();
+        return new SeatClient(new ClientOptions(endpoints).withRequestTimeout(getTimeout()));
+    }
+}

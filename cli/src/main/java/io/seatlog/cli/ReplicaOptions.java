@@ -1,0 +1,17 @@
+package io.seatlog.cli;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The options that identify one replica. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class ReplicaOptions {
+    @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml.")
+    Path configFile;
+
+    @Option(names = "--name", required = true, paramLabel = "NAME", description = "This replica's name in that file.")
+    String name;
+
+    @Option(names = "--data-dir", required = true, paramLabel = "D", description = "This replica's own directory.")
+    Path dataDirectory;
+}

@@ -1,0 +1,45 @@
+package io.seatlog.cli;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps ZGC's soft heap limit a margin above the live data. Without a limit, ZGC fills the maximum heap before it
+ * collects; with a fixed limit below the live data, it collects continuously. See journal/jvm-options.md.
+ */
+final class SoftHeapLimit {
+    private static final String OPTION_NAME = "SoftMaxHeapSize";
+    private static final long MIN_LIMIT_BYTES = 2L << 30;
+    private static final double LIMIT_PER_LIVE_BYTE = 1.5;
+
+    private SoftHeapLimit() {}
+
+    /** Does nothing with another collector, or if the command line sets the limit. */
+    static void startAdjusting() {
+        var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        VMOption.Origin origin = diagnostics.getVMOption(OPTION_NAME).getOrigin();
+        Optional<MemoryPoolMXBean> oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getName().equals("ZGC Old Generation"))
+                .findAny();
+        if (oldGeneration.isEmpty() || (origin != VMOption.Origin.DEFAULT && origin != VMOption.Origin.ERGONOMIC)) {
+            return;
+        }
+        Runnable adjustLimit = () -> {
+            long liveBytes = oldGeneration.get().getCollectionUsage().getUsed();
+            long limitBytes = computeLimitBytes(liveBytes, Runtime.getRuntime().maxMemory());
+            diagnostics.setVMOption(OPTION_NAME, Long.toString(limitBytes));
+        };
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().daemon().name("soft-heap-limit").factory())
+                .scheduleWithFixedDelay(adjustLimit, 0, 1, TimeUnit.SECONDS);
+    }
+
+    static long computeLimitBytes(long liveBytes, long maxHeapBytes) {
+        return Math.min(maxHeapBytes, Math.max(MIN_LIMIT_BYTES, (long) (liveBytes * LIMIT_PER_LIVE_BYTE)));
+    }
+}

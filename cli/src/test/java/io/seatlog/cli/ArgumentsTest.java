@@ -1,0 +1,46 @@
+package io.seatlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every command here fails before it opens a connection or starts a process. */
+class ArgumentsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+                    hodl                                         | 2 | 'hodl'
+                    hold 1 --config DIR                          | 2 | --owner
+                    hold one --owner 1 --config DIR              | 2 | 'one'
+                    hold 1 --owner 1 --ttl 600 --config DIR      | 2 | '--ttl': '600' is not a number with a unit
+                    hold 1 --owner 1 --request-id x --config DIR | 2 | '--request-id'
+                    get 1 --config DIR                           | 1 | cluster.toml: no such file
+                    cluster --data-dir DIR --replicas 12         | 2 | replicas is 12, expected 1 to 9
+                    cluster --data-dir DIR --base-port 65400     | 2 | base port is 65400
+                    cluster --data-dir DIR --loss 5              | 2 | loss_ratio = 5.0
+                    cluster --data-dir DIR --wan five            | 2 | wan is "five"
+                    cluster --data-dir DIR --seats 0             | 2 | seat_count = 0
+                    """)
+    void namesTheCauseWithoutAStackTrace(
+            String commandLine, int expectedExitCode, String expectedMessage, @TempDir Path directory) {
+        CliResult result = CliResult.runCommand(Arrays.stream(commandLine.split(" "))
+                .map(argument -> argument.equals("DIR") ? directory : argument)
+                .toArray());
+        assertThat(result.errors())
+                .startsWith("seatlog: ")
+                .contains(expectedMessage)
+                .doesNotContain("Exception", "\tat ");
+        assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+        assertThat(result.output()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"250ms, 250", "1.5s, 1500", "10M, 600000", "2 h, 7200000"})
+    void parsesDurations(String text, long expectedMillis) {
+        assertThat(new DurationConverter().convert(text)).isEqualTo(Duration.ofMillis(expectedMillis));
+    }
+}
