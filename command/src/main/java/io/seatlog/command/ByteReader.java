@@ -4,6 +4,8 @@ import java.util.Arrays;
 
 /** A reusable cursor over the encodings of {@link ByteWriter}. Malformed input throws IllegalArgumentException. */
 public final class ByteReader {
+    private static final long VARINT_CONTINUATION_BITS = 0x8080808080808080L;
+
     private byte[] data = {};
     private int position;
     private int limit;
@@ -48,6 +50,24 @@ public final class ByteReader {
     }
 
     public long readVarint() {
+        int start = position;
+        if (limit - start >= Long.BYTES) {
+            if (data[start] >= 0) {
+                position = start + 1;
+                return data[start];
+            }
+            // Decoding a whole word avoids a mispredicted branch on the length.
+            long word = Long.reverseBytes((long) ByteWriter.LONG_VIEW.get(data, start));
+            long finalByteFlags = ~word & VARINT_CONTINUATION_BITS;
+            if (finalByteFlags != 0) {
+                position = start + (Long.numberOfTrailingZeros(finalByteFlags) >>> 3) + 1;
+                return Long.compress(word & (finalByteFlags ^ (finalByteFlags - 1)), ~VARINT_CONTINUATION_BITS);
+            }
+        }
+        return readVarintBytewise();
+    }
+
+    private long readVarintBytewise() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             int next = readByte();
