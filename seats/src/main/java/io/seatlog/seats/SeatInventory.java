@@ -1,5 +1,8 @@
 package io.seatlog.seats;
 
+import static io.seatlog.seats.Transition.FREE;
+import static io.seatlog.seats.Transition.SOLD_FLAG;
+
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.StateMachine;
@@ -13,9 +16,6 @@ import java.util.Objects;
  * of its seats, even a read or a command that then fails.
  */
 public final class SeatInventory implements StateMachine {
-    // A seat's ownership is FREE, the owner of its hold, or its purchaser with SOLD_FLAG.
-    private static final long FREE = 0;
-    private static final long SOLD_FLAG = Long.MIN_VALUE;
     private static final long NO_EXPIRY = 0;
 
     private final int seatCount;
@@ -45,50 +45,55 @@ public final class SeatInventory implements StateMachine {
 
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
-        if (!payload.decode(command.readPayload()) || !hasValidSeats(command)) {
+        int keyCount = command.getKeyCount();
+        if (!payload.decode(command.readPayload()) || keyCount == 0 || keyCount > payload.getMaxSeatCount()) {
             SeatResult.writeStatus(result, SeatStatus.INVALID, 0);
             return;
         }
-        long nowMillis = Math.max(0, timestampMicros / 1000);
-        clearExpiredHolds(command, nowMillis);
+        Transition transition = Transition.getTransition(payload.getOperation());
         long owner = payload.getOwner();
-        long expiry = nowMillis + payload.getTtlMillis();
-        switch (payload.getOperation()) {
-            case HOLD -> transferSeats(command, FREE, owner, expiry, SeatStatus.SEAT_UNAVAILABLE, result);
-            case RELEASE -> transferSeats(command, owner, FREE, NO_EXPIRY, SeatStatus.NOT_HELD, result);
-            case PURCHASE -> purchaseSeats(command, owner, result);
-            case EXTEND -> extendHolds(command, owner, expiry, result);
-            case REFUND -> transferSeats(command, owner | SOLD_FLAG, FREE, NO_EXPIRY, SeatStatus.NOT_PURCHASED, result);
-            case READ -> readSeat((int) command.getKey(0), result);
-        }
-    }
-
-    private boolean hasValidSeats(Command command) {
-        int keyCount = command.getKeyCount();
-        int maxKeyCount = payload.getOperation() == SeatOperation.READ ? 1 : SeatCommands.MAX_SEATS_PER_COMMAND;
-        if (keyCount == 0 || keyCount > maxKeyCount) {
-            return false;
-        }
+        long expectedOwnership = transition.getExpectedOwnership(owner);
+        long nowMillis = Math.max(0, timestampMicros / 1000);
+        // One pass finds the usual case, in which every seat is as expected and no hold has expired.
+        long irregularities = 0;
         for (int index = 0; index < keyCount; index++) {
-            if (!isSeat(command.getKey(index))) {
-                return false;
+            long key = command.getKey(index);
+            if (!isSeat(key)) {
+                SeatResult.writeStatus(result, SeatStatus.INVALID, 0);
+                return;
             }
+            irregularities |=
+                    (pages.getOwnership((int) key) ^ expectedOwnership) | getExpiredFlag((int) key, nowMillis);
         }
-        return true;
+        int failedSeat = irregularities == 0 ? -1 : clearExpiredAndFindMismatch(command, expectedOwnership, nowMillis);
+        if (transition == Transition.READ) {
+            readSeat((int) command.getKey(0), result);
+        } else if (failedSeat >= 0) {
+            reportFailure(command, transition, failedSeat, result);
+        } else {
+            writeSeats(command, transition, nowMillis, result);
+        }
     }
 
     private boolean isSeat(long key) {
         return key >= 0 && key < seatCount;
     }
 
-    private void clearExpiredHolds(Command command, long nowMillis) {
+    /** Returns 1 if the seat has an expired hold, and otherwise 0, without a branch. */
+    private long getExpiredFlag(int seat, long nowMillis) {
+        // The sign bit is set if 0 < expiry <= nowMillis.
+        long expiry = pages.getExpiry(seat);
+        return (-expiry & ~(nowMillis - expiry)) >>> 63;
+    }
+
+    private int clearExpiredAndFindMismatch(Command command, long expectedOwnership, long nowMillis) {
         for (int index = 0; index < command.getKeyCount(); index++) {
             int seat = (int) command.getKey(index);
-            // NO_EXPIRY wraps around to the largest unsigned value.
-            if (Long.compareUnsigned(pages.getExpiry(seat) - 1, nowMillis) < 0) {
+            if (getExpiredFlag(seat, nowMillis) != 0) {
                 pages.setSeat(seat, FREE, NO_EXPIRY);
             }
         }
+        return findMismatchedSeat(command, expectedOwnership);
     }
 
     /** Returns the first seat whose ownership is not {@code expectedOwnership}, or -1. */
@@ -102,43 +107,25 @@ public final class SeatInventory implements StateMachine {
         return -1;
     }
 
-    private void transferSeats(
-            Command command,
-            long expectedOwnership,
-            long newOwnership,
-            long newExpiry,
-            SeatStatus failureStatus,
-            ByteWriter result) {
-        int failedSeat = findMismatchedSeat(command, expectedOwnership);
-        if (failedSeat >= 0) {
-            SeatResult.writeStatus(result, failureStatus, failedSeat);
-            return;
-        }
-        for (int index = 0; index < command.getKeyCount(); index++) {
-            pages.setSeat((int) command.getKey(index), newOwnership, newExpiry);
-        }
-        SeatResult.writeStatus(result, SeatStatus.OK, newExpiry);
-    }
-
-    private void purchaseSeats(Command command, long owner, ByteWriter result) {
-        if (findMismatchedSeat(command, owner | SOLD_FLAG) < 0) {
+    private void reportFailure(Command command, Transition transition, int failedSeat, ByteWriter result) {
+        if (transition == Transition.PURCHASE && findMismatchedSeat(command, payload.getOwner() | SOLD_FLAG) < 0) {
             SeatResult.writeStatus(result, SeatStatus.ALREADY_PURCHASED, 0);
         } else {
-            transferSeats(command, owner, owner | SOLD_FLAG, NO_EXPIRY, SeatStatus.NOT_HELD, result);
+            SeatResult.writeStatus(result, transition.failureStatus, failedSeat);
         }
     }
 
-    private void extendHolds(Command command, long owner, long requestedExpiry, ByteWriter result) {
-        int failedSeat = findMismatchedSeat(command, owner);
-        if (failedSeat >= 0) {
-            SeatResult.writeStatus(result, SeatStatus.NOT_HELD, failedSeat);
-            return;
-        }
+    private void writeSeats(Command command, Transition transition, long nowMillis, ByteWriter result) {
+        long ownership = transition.getNewOwnership(payload.getOwner());
+        // Without a TTL, this is NO_EXPIRY.
+        long requestedExpiry = Long.signum(payload.getTtlMillis()) * (nowMillis + payload.getTtlMillis());
         long earliestExpiry = Long.MAX_VALUE;
         for (int index = 0; index < command.getKeyCount(); index++) {
             int seat = (int) command.getKey(index);
-            long expiry = Math.max(pages.getExpiry(seat), requestedExpiry);
-            pages.setSeat(seat, owner, expiry);
+            long expiry = transition == Transition.EXTEND
+                    ? Math.max(pages.getExpiry(seat), requestedExpiry)
+                    : requestedExpiry;
+            pages.setSeat(seat, ownership, expiry);
             earliestExpiry = Math.min(earliestExpiry, expiry);
         }
         SeatResult.writeStatus(result, SeatStatus.OK, earliestExpiry);

@@ -28,7 +28,8 @@ final class SeatPages {
     private final int seatCount;
     private final byte[][] pages;
     // False for a page that a snapshot references, and for UNWRITTEN_PAGE.
-    private final boolean[] writable;
+    private boolean[] writable;
+    private BitSet writtenPages = new BitSet();
 
     SeatPages(int seatCount) {
         this.seatCount = seatCount;
@@ -50,6 +51,7 @@ final class SeatPages {
         if (!writable[pageIndex]) {
             pages[pageIndex] = Arrays.copyOf(pages[pageIndex], getPageBytes(pageIndex));
             writable[pageIndex] = true;
+            writtenPages.set(pageIndex);
         }
         byte[] page = pages[pageIndex];
         LONG_VIEW.set(page, getOffset(seat), ownership);
@@ -65,22 +67,20 @@ final class SeatPages {
     }
 
     List<byte[]> captureSnapshot() {
-        Arrays.fill(writable, false);
-        List<byte[]> parts = new ArrayList<>(1 + pages.length);
-        parts.add(UNWRITTEN_PAGE); // Reserves the index of the header.
-        var writtenPages = new BitSet(pages.length);
-        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-            if (pages[pageIndex] != UNWRITTEN_PAGE) {
-                writtenPages.set(pageIndex);
-                parts.add(pages[pageIndex]);
-            }
-        }
+        writable = new boolean[pages.length];
         byte[] bitmap = writtenPages.toByteArray();
         var header = new ByteWriter(16 + bitmap.length);
         header.writeByte(FORMAT_VERSION);
         header.writeVarint(seatCount);
         header.writeBytes(bitmap, 0, bitmap.length);
-        parts.set(0, header.toByteArray());
+        List<byte[]> parts = new ArrayList<>(1 + pages.length);
+        parts.add(header.toByteArray());
+        // This method runs too rarely to be compiled, so it copies runs of pages in bulk.
+        for (int start = writtenPages.nextSetBit(0); start >= 0; ) {
+            int end = writtenPages.nextClearBit(start);
+            parts.addAll(Arrays.asList(Arrays.copyOfRange(pages, start, end)));
+            start = writtenPages.nextSetBit(end);
+        }
         return parts;
     }
 
@@ -91,19 +91,20 @@ final class SeatPages {
         ByteReader header = ByteReader.wrap(parts.getFirst());
         header.expectVarint("seat snapshot format version", FORMAT_VERSION);
         header.expectVarint("seat snapshot seatCount", seatCount);
-        BitSet writtenPages = BitSet.valueOf(header.readBytes(header.getRemaining()));
-        checkField("page count", parts.size() - 1, writtenPages.cardinality());
+        BitSet restoredIndexes = BitSet.valueOf(header.readBytes(header.getRemaining()));
+        checkField("page count", parts.size() - 1, restoredIndexes.cardinality());
         byte[][] restoredPages = new byte[pages.length][];
         int partIndex = 1;
         for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
             restoredPages[pageIndex] = UNWRITTEN_PAGE;
-            if (writtenPages.get(pageIndex)) {
+            if (restoredIndexes.get(pageIndex)) {
                 restoredPages[pageIndex] = parts.get(partIndex++);
                 checkField("page length", restoredPages[pageIndex].length, getPageBytes(pageIndex));
             }
         }
         checkField("part count", parts.size(), partIndex);
         System.arraycopy(restoredPages, 0, pages, 0, pages.length);
+        writtenPages = restoredIndexes;
         Arrays.fill(writable, false);
     }
 

@@ -37,6 +37,10 @@ public final class SeatPayload {
         return OPERATIONS[operationOrdinal];
     }
 
+    int getMaxSeatCount() {
+        return getOperation() == SeatOperation.READ ? 1 : SeatCommands.MAX_SEATS_PER_COMMAND;
+    }
+
     /** Returns the owner, or 0 for a read. */
     public long getOwner() {
         return owner;
