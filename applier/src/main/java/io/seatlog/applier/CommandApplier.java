@@ -7,7 +7,6 @@ import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +28,8 @@ public final class CommandApplier {
     private final long retryWindowMicros;
     private final long hashSeed;
     private final ByteWriter resultBuffer = new ByteWriter(64);
+    private final LookupBatch lookups = new LookupBatch();
     private DeduplicationTable table;
-    private long[] hashes = {};
-
-    @SuppressWarnings("UnusedVariable") // Java has no prefetch instruction; this store keeps the loads alive.
-    private long prefetchSink;
 
     public CommandApplier(StateMachine stateMachine, long retryWindowMicros) {
         this(stateMachine, retryWindowMicros, 0);
@@ -61,17 +57,21 @@ public final class CommandApplier {
      */
     public Results applyCommands(BatchReader commands, long timestampMicros, @Nullable BitSet selection) {
         int[] commandIndexes = listCommandIndexes(commands.getBatch().commandCount(), selection);
-        prefetchIndexSlots(commands, commandIndexes);
-        stateMachine.prefetchKeys(commands.getAllKeys(), commands.getTotalKeyCount());
-        byte[] outcomes = new byte[commandIndexes.length];
-        int[] resultOffsets = new int[commandIndexes.length + 1];
-        resultBuffer.truncate(0);
-        for (int entry = 0; entry < commandIndexes.length; entry++) {
-            outcomes[entry] = (byte) applyCommand(commands, commandIndexes[entry], hashes[entry], timestampMicros)
-                    .ordinal();
-            resultOffsets[entry + 1] = resultBuffer.getLength();
+        try {
+            prefetchIndexSlots(commands, commandIndexes, timestampMicros);
+            stateMachine.prefetchKeys(commands.getAllKeys(), commands.getTotalKeyCount());
+            byte[] outcomes = new byte[commandIndexes.length];
+            int[] resultOffsets = new int[commandIndexes.length + 1];
+            resultBuffer.truncate(0);
+            for (int entry = 0; entry < commandIndexes.length; entry++) {
+                Outcome outcome = applyCommand(commands, commandIndexes[entry], entry, timestampMicros);
+                outcomes[entry] = (byte) outcome.ordinal();
+                resultOffsets[entry + 1] = resultBuffer.getLength();
+            }
+            return new Results(commandIndexes, outcomes, resultOffsets, resultBuffer.toByteArray());
+        } finally {
+            lookups.clearLookups();
         }
-        return new Results(commandIndexes, outcomes, resultOffsets, resultBuffer.toByteArray());
     }
 
     private static int[] listCommandIndexes(int commandCount, @Nullable BitSet selection) {
@@ -88,45 +88,40 @@ public final class CommandApplier {
         return indexes;
     }
 
-    /** Fills {@link #hashes} and loads their slots. The loads are independent, so their cache misses overlap. */
-    private void prefetchIndexSlots(BatchReader commands, int[] commandIndexes) {
-        if (hashes.length < commandIndexes.length) {
-            hashes = Arrays.copyOf(hashes, 2 * commandIndexes.length);
+    /** Adds one lookup per command, which is empty if the request ID is outside the retry window. */
+    private void prefetchIndexSlots(BatchReader commands, int[] commandIndexes, long timestampMicros) {
+        for (int commandIndex : commandIndexes) {
+            long idHigh = commands.moveTo(commandIndex).getRequestIdHigh();
+            long ageMicros = timestampMicros - (idHigh >>> 16) * 1000;
+            boolean expired = ageMicros > retryWindowMicros || ageMicros < -MAX_REQUEST_ID_LEAD_MICROS;
+            lookups.addLookup(
+                    expired ? null : table.getOrCreateBucket(idHigh).index(),
+                    table.hashRequestId(idHigh, commands.getRequestIdLow()));
         }
-        long sum = 0;
-        for (int entry = 0; entry < commandIndexes.length; entry++) {
-            long idHigh = commands.moveTo(commandIndexes[entry]).getRequestIdHigh();
-            hashes[entry] = table.hashRequestId(idHigh, commands.getRequestIdLow());
-            TimeBucket bucket = table.findCachedBucket(idHigh);
-            if (bucket != null) {
-                sum += bucket.index().loadHomeSlot(hashes[entry]);
-            }
-        }
-        prefetchSink = sum;
+        lookups.prefetchSlots();
     }
 
-    private Outcome applyCommand(BatchReader commands, int commandIndex, long hash, long timestampMicros) {
-        long idHigh = commands.moveTo(commandIndex).getRequestIdHigh();
-        long idLow = commands.getRequestIdLow();
-        long ageMicros = timestampMicros - (idHigh >>> 16) * 1000;
-        if (ageMicros > retryWindowMicros || ageMicros < -MAX_REQUEST_ID_LEAD_MICROS) {
+    private Outcome applyCommand(BatchReader commands, int commandIndex, int lookup, long timestampMicros) {
+        IndexSegment segment = lookups.getSegment(lookup);
+        if (segment == null) {
             return Outcome.REQUEST_EXPIRED;
         }
+        long idHigh = commands.moveTo(commandIndex).getRequestIdHigh();
+        long idLow = commands.getRequestIdLow();
+        int position = segment.findPosition(lookups.getHash(lookup), idHigh, idLow);
         // The range starts inside the ID, which all attempts share, so that it has at least 8 bytes.
         int fingerprint = Hashes.computeFingerprint(
                 commands.getBatch().data(),
                 commands.getCommandOffset(commandIndex) + Long.BYTES,
                 commands.getCommandOffset(commandIndex + 1));
-        TimeBucket bucket = table.getOrCreateBucket(idHigh);
-        long address = bucket.index().findAddress(hash, idHigh, idLow);
-        if (address != EntryIndex.NOT_FOUND) {
-            return repeatResult(bucket.arena(), address, fingerprint);
+        if (segment.getAddress(position) != 0) {
+            return repeatResult(segment.arena, segment.getAddress(position), fingerprint);
         }
         int resultStart = resultBuffer.getLength();
         stateMachine.execute(commands, timestampMicros, resultBuffer);
         checkResultBytes(resultBuffer.getLength() - resultStart);
-        address = bucket.arena().appendEntry(idHigh, idLow, fingerprint, resultBuffer, resultStart);
-        bucket.index().insertAfterMiss(hash, address);
+        long address = segment.arena.appendEntry(idHigh, idLow, fingerprint, resultBuffer, resultStart);
+        segment.writeSlot(position, lookups.getHash(lookup), address);
         return Outcome.EXECUTED;
     }
 

@@ -2,6 +2,7 @@ package io.seatlog.applier;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,24 +26,34 @@ final class DeduplicationTable {
             arenas.computeIfAbsent(EntryArena.readBucketNumber(chunk), EntryArena::new)
                     .restoreChunk(chunk);
         }
-        arenas.forEach(this::addBucket);
+        var lookups = new LookupBatch();
+        arenas.forEach((number, arena) -> rebuildIndex(addBucket(number, arena), lookups));
+    }
+
+    private void rebuildIndex(TimeBucket bucket, LookupBatch lookups) {
+        EntryArena arena = bucket.arena();
+        for (int chunkIndex = 0; chunkIndex < arena.getChunkCount(); chunkIndex++) {
+            long[] addresses = arena.listAddresses(chunkIndex);
+            for (long address : addresses) {
+                lookups.addLookup(bucket.index(), hashRequestId(arena.getIdHigh(address), arena.getIdLow(address)));
+            }
+            lookups.prefetchSlots();
+            for (int lookup = 0; lookup < addresses.length; lookup++) {
+                Objects.requireNonNull(lookups.getSegment(lookup))
+                        .insertAddress(lookups.getHash(lookup), addresses[lookup]);
+            }
+            lookups.clearLookups();
+        }
     }
 
     long hashRequestId(long idHigh, long idLow) {
         return Hashes.hashRequestId(idHigh, idLow, hashSeed);
     }
 
-    /** Returns the bucket of a request ID if it is in the cache. */
-    @Nullable
-    TimeBucket findCachedBucket(long idHigh) {
+    TimeBucket getOrCreateBucket(long idHigh) {
         long number = TimeBucket.getNumberOfId(idHigh);
         TimeBucket bucket = bucketCache[getCacheIndex(number)];
-        return bucket != null && bucket.number() == number ? bucket : null;
-    }
-
-    TimeBucket getOrCreateBucket(long idHigh) {
-        TimeBucket bucket = findCachedBucket(idHigh);
-        return bucket != null ? bucket : loadBucket(TimeBucket.getNumberOfId(idHigh));
+        return bucket != null && bucket.number() == number ? bucket : loadBucket(number);
     }
 
     private TimeBucket loadBucket(long number) {
@@ -61,8 +72,6 @@ final class DeduplicationTable {
 
     private TimeBucket addBucket(long number, EntryArena arena) {
         var index = new EntryIndex(arena, () -> estimateEntryCount(number));
-        arena.visitSealedEntries(address ->
-                index.insertAddress(hashRequestId(arena.getIdHigh(address), arena.getIdLow(address)), address));
         var bucket = new TimeBucket(number, arena, index);
         buckets.put(number, bucket);
         if (buckets.size() > bucketCache.length) {

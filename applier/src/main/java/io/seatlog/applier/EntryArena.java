@@ -6,7 +6,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 
 /**
  * The entries of one time bucket, in append-only chunks that are also the parts of a snapshot.
@@ -73,10 +72,22 @@ final class EntryArena {
         if (resultBytes >= EXTENDED_LENGTH) {
             INT_VIEW.set(chunk, offset + ENTRY_HEADER_BYTES, resultBytes);
         }
-        System.arraycopy(results.getArray(), resultStart, chunk, offset + headerBytes, resultBytes);
+        copyBytes(results.getArray(), resultStart, chunk, offset + headerBytes, resultBytes);
         openOffset = offset + headerBytes + resultBytes;
         entryCount++;
         return openChunkAddress + offset;
+    }
+
+    /** Like System.arraycopy, but without a call for up to 8 bytes. May write zeros after the range. */
+    private static void copyBytes(byte[] source, int sourceOffset, byte[] target, int targetOffset, int byteCount) {
+        if (byteCount <= Long.BYTES
+                && sourceOffset <= source.length - Long.BYTES
+                && targetOffset <= target.length - Long.BYTES) {
+            long mask = ~(-1L >>> (4 * byteCount) >>> (4 * byteCount));
+            LONG_VIEW.set(target, targetOffset, (long) LONG_VIEW.get(source, sourceOffset) & mask);
+        } else {
+            System.arraycopy(source, sourceOffset, target, targetOffset, byteCount);
+        }
     }
 
     private void startChunk(int entryBytes) {
@@ -123,17 +134,21 @@ final class EntryArena {
         allocatedBytesAtSnapshot = allocatedBytes;
     }
 
-    /** Passes the address of every entry in a sealed chunk to {@code visitor}. */
-    void visitSealedEntries(LongConsumer visitor) {
-        for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
-            byte[] chunk = chunks.get(chunkIndex);
-            int offset = CHUNK_HEADER_BYTES;
-            for (int remaining = readEntryCount(chunk); remaining > 0; remaining--) {
-                visitor.accept((long) chunkIndex << OFFSET_BITS | offset);
-                int resultBytes = readResultBytes(chunk, offset);
-                offset += getHeaderBytes(resultBytes) + resultBytes;
-            }
+    int getChunkCount() {
+        return chunks.size();
+    }
+
+    /** Returns the addresses of the entries in a sealed chunk. */
+    long[] listAddresses(int chunkIndex) {
+        byte[] chunk = chunks.get(chunkIndex);
+        long[] addresses = new long[readEntryCount(chunk)];
+        int offset = CHUNK_HEADER_BYTES;
+        for (int entry = 0; entry < addresses.length; entry++) {
+            addresses[entry] = (long) chunkIndex << OFFSET_BITS | offset;
+            int resultBytes = readResultBytes(chunk, offset);
+            offset += getHeaderBytes(resultBytes) + resultBytes;
         }
+        return addresses;
     }
 
     long getIdHigh(long address) {

@@ -6,6 +6,7 @@ import io.seatlog.command.BatchReader;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.seats.SeatInventory;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -20,6 +21,7 @@ final class ApplierBenchmark {
     private static final long START_MICROS = 1_800_000_000_000_000L;
     private static final long WINDOW_MICROS = 60_000_000;
     private static final int BATCH_SIZE = 400;
+    private static final int GENERATED_BATCH_COUNT = 500;
     private static final long SNAPSHOT_INTERVAL_MICROS = 10_000_000;
 
     private ApplierBenchmark() {}
@@ -29,12 +31,18 @@ final class ApplierBenchmark {
         int batchCount = (int) (Long.parseLong(arguments[1]) * 1_000_000 / batchMicros);
         var generator = new OnSaleGenerator(IdPattern.valueOf(arguments[2]), START_MICROS / 1000);
         CommandApplier applier = createApplier();
+        var pendingBatches = new ArrayDeque<Batch>();
         var reader = new BatchReader();
         var captureMicros = new LongSummaryStatistics();
         long[] batchNanos = new long[batchCount];
         for (int index = 0; index < batchCount; index++) {
             long nowMicros = START_MICROS + index * batchMicros;
-            Batch batch = generator.generateBatch(BATCH_SIZE, nowMicros / 1000);
+            // Generating ahead keeps the generator from evicting the applier's cache lines between batches.
+            while (index % GENERATED_BATCH_COUNT == 0 && pendingBatches.size() < GENERATED_BATCH_COUNT) {
+                long batchTimeMicros = nowMicros + pendingBatches.size() * batchMicros;
+                pendingBatches.add(generator.generateBatch(BATCH_SIZE, batchTimeMicros / 1000));
+            }
+            Batch batch = pendingBatches.remove();
             long startNanos = System.nanoTime();
             Results results = applier.applyCommands(reader.load(batch), nowMicros, null);
             applier.expireResults(nowMicros - 1);

@@ -1,0 +1,80 @@
+package io.seatlog.applier;
+
+/**
+ * A linear-probing table for the request IDs of one {@link EntryIndex} whose hashes share {@link #depth} leading bits.
+ *
+ * <p>A slot holds the leading 30 bits of the hash and an address in {@link #arena}, so neither a miss nor a rehash
+ * reads the arena. An empty slot is 0, which is no entry's address.
+ */
+final class IndexSegment {
+    private static final long ADDRESS_MASK = (1L << EntryArena.ADDRESS_BITS) - 1;
+    private static final double MAX_LOAD = 0.8;
+
+    final EntryIndex index;
+    final EntryArena arena;
+    final long[] slots;
+    final int depth;
+    private final int maxEntryCount;
+    private int entryCount;
+
+    IndexSegment(EntryIndex index, EntryArena arena, int slotCount, int depth) {
+        this.index = index;
+        this.arena = arena;
+        this.depth = depth;
+        slots = new long[slotCount];
+        maxEntryCount = (int) (slotCount * MAX_LOAD);
+    }
+
+    int getHomePosition(long hash) {
+        long fraction = (hash & ~ADDRESS_MASK) << depth >>> 32;
+        return (int) ((fraction * slots.length) >>> 32);
+    }
+
+    /** Returns the position of a request ID, or that of the empty slot in which it belongs. */
+    int findPosition(long hash, long idHigh, long idLow) {
+        int position = getHomePosition(hash);
+        for (long slot = slots[position]; slot != 0; slot = slots[position]) {
+            if ((slot ^ hash) >>> EntryArena.ADDRESS_BITS == 0
+                    && arena.getIdLow(slot & ADDRESS_MASK) == idLow
+                    && arena.getIdHigh(slot & ADDRESS_MASK) == idHigh) {
+                break;
+            }
+            position = getNextPosition(position);
+        }
+        return position;
+    }
+
+    /** Returns the address at {@code position}, or 0 if the slot is empty. */
+    long getAddress(int position) {
+        return slots[position] & ADDRESS_MASK;
+    }
+
+    /** Inserts an entry that is not present. Only the bits of {@code hash} and {@code address} that fit are used. */
+    void insertAddress(long hash, long address) {
+        int position = getHomePosition(hash);
+        while (slots[position] != 0) {
+            position = getNextPosition(position);
+        }
+        writeSlot(position, hash, address);
+    }
+
+    /** Fills an empty slot. If that exceeds the maximum load, the index replaces this segment. */
+    void writeSlot(int position, long hash, long address) {
+        slots[position] = (hash & ~ADDRESS_MASK) | (address & ADDRESS_MASK);
+        if (++entryCount > maxEntryCount) {
+            index.growSegment(hash);
+        }
+    }
+
+    boolean isReplaced() {
+        return entryCount > maxEntryCount;
+    }
+
+    int getEntryCount() {
+        return entryCount;
+    }
+
+    private int getNextPosition(int position) {
+        return position + 1 == slots.length ? 0 : position + 1;
+    }
+}

@@ -1,0 +1,69 @@
+package io.seatlog.applier;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hashes and index segments of the next lookups, collected so that their cache misses overlap.
+ *
+ * <p>Java has no prefetch instruction, and a load stays in the processor's reorder buffer until its data arrives. The
+ * loads therefore get a loop of their own, with very few instructions; see journal/executor-speed.md.
+ */
+final class LookupBatch {
+    private static final int SLOTS_PER_CACHE_LINE = 8;
+
+    private @Nullable IndexSegment[] segments = new IndexSegment[8];
+    private long[] hashes = new long[8];
+    private int[] positions = new int[8];
+    private int count;
+
+    @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+    private long prefetchSink;
+
+    /** @param index null for a command that needs no lookup */
+    void addLookup(@Nullable EntryIndex index, long hash) {
+        if (count == hashes.length) {
+            segments = Arrays.copyOf(segments, 2 * count);
+            hashes = Arrays.copyOf(hashes, 2 * count);
+            positions = Arrays.copyOf(positions, 2 * count);
+        }
+        if (index != null) {
+            IndexSegment segment = index.getSegment(hash);
+            segments[count] = segment;
+            hashes[count] = hash;
+            positions[count] = segment.getHomePosition(hash);
+        }
+        count++;
+    }
+
+    /** Loads the first cache line of each probe sequence, and the next, in which it often ends. */
+    void prefetchSlots() {
+        long sum = 0;
+        for (int lookup = 0; lookup < count; lookup++) {
+            IndexSegment segment = segments[lookup];
+            if (segment != null) {
+                long[] slots = segment.slots;
+                int position = positions[lookup];
+                sum += slots[position] + slots[Math.min(position + SLOTS_PER_CACHE_LINE, slots.length - 1)];
+            }
+        }
+        prefetchSink = sum;
+    }
+
+    /** Returns the current segment of a lookup; an earlier insertion may have replaced the collected one. */
+    @Nullable
+    IndexSegment getSegment(int lookup) {
+        IndexSegment segment = segments[lookup];
+        return segment != null && segment.isReplaced() ? segment.index.getSegment(hashes[lookup]) : segment;
+    }
+
+    long getHash(int lookup) {
+        return hashes[lookup];
+    }
+
+    /** Removes all lookups. A stale segment would keep the memory of an expired bucket reachable. */
+    void clearLookups() {
+        Arrays.fill(segments, 0, count, null);
+        count = 0;
+    }
+}

@@ -1,0 +1,198 @@
+package io.seatlog.applier;
+
+import static io.seatlog.command.Outcome.DUPLICATE;
+import static io.seatlog.command.Outcome.EXECUTED;
+import static io.seatlog.command.Outcome.REQUEST_EXPIRED;
+import static io.seatlog.command.Outcome.REQUEST_ID_CONFLICT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.seatlog.command.Outcome;
+import io.seatlog.command.StateMachine;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CommandApplierTest {
+    private static final long NOW_MILLIS = 1_800_000_000_000L;
+    private static final long NOW_MICROS = NOW_MILLIS * 1000;
+    private static final long WINDOW_MICROS = 60_000_000;
+    private static final Request REQUEST = Request.create(NOW_MILLIS, 1);
+
+    private final SequenceStateMachine stateMachine = new SequenceStateMachine();
+    private CommandApplier applier = new CommandApplier(stateMachine, WINDOW_MICROS);
+
+    private List<Reply> applyRequests(long timestampMicros, List<Request> requests) {
+        return Reply.listReplies(applier.applyCommands(Request.loadBatch(requests), timestampMicros, null));
+    }
+
+    private Outcome applyRequest(long timestampMicros, Request request) {
+        return applyRequests(timestampMicros, List.of(request)).getFirst().outcome();
+    }
+
+    private void restartFromSnapshot() {
+        List<byte[]> parts = applier.captureSnapshot();
+        applier = new CommandApplier(stateMachine, WINDOW_MICROS);
+        applier.restoreSnapshot(parts);
+    }
+
+    @Test
+    void repeatsFirstResultInBatchAndAfterRestart() {
+        assertThat(applyRequests(NOW_MICROS, List.of(REQUEST, REQUEST)))
+                .containsExactly(new Reply(0, EXECUTED, "01000000"), new Reply(1, DUPLICATE, "01000000"));
+        restartFromSnapshot();
+
+        assertThat(applyRequests(NOW_MICROS - 1, List.of(REQUEST)))
+                .containsExactly(new Reply(0, DUPLICATE, "01000000"));
+        assertThat(stateMachine.executionCount).isEqualTo(1);
+    }
+
+    @Test
+    void detectsChangeOfAnyPayloadByte() {
+        for (int length = 1; length < 100; length++) {
+            UUID id = Request.create(NOW_MILLIS, length).id();
+            assertThat(applyRequest(NOW_MICROS, new Request(id, 1, "a".repeat(length))))
+                    .isEqualTo(EXECUTED);
+            for (int index = 0; index < length; index++) {
+                String payload = "a".repeat(index) + "b" + "a".repeat(length - index - 1);
+                assertThat(applyRequest(NOW_MICROS, new Request(id, 1, payload)))
+                        .isEqualTo(REQUEST_ID_CONFLICT);
+            }
+        }
+    }
+
+    @Test
+    void comparesBothIdHalvesWhenStoredHashBitsCollide() {
+        long idHigh = REQUEST.id().getMostSignificantBits();
+        List<UUID> ids = new ArrayList<>();
+        ids.addAll(findCollidingIds(IntStream.range(0, 1 << 20).mapToObj(bits -> new UUID(idHigh, bits))));
+        ids.addAll(findCollidingIds(IntStream.range(0, 1 << 20).mapToObj(bits -> new UUID(idHigh + bits, -1))));
+
+        assertThat(ids.stream().map(id -> applyRequest(NOW_MICROS, new Request(id, 4, ""))))
+                .containsExactly(EXECUTED, EXECUTED, EXECUTED, EXECUTED);
+    }
+
+    private static List<UUID> findCollidingIds(Stream<UUID> candidates) {
+        Map<Long, UUID> idsByHashBits = new HashMap<>();
+        for (var iterator = candidates.iterator(); ; ) {
+            UUID id = iterator.next();
+            long hash = Hashes.hashRequestId(id.getMostSignificantBits(), id.getLeastSignificantBits(), 0);
+            UUID earlier = idsByHashBits.put(hash >>> EntryArena.ADDRESS_BITS, id);
+            if (earlier != null) {
+                return List.of(earlier, id);
+            }
+        }
+    }
+
+    @Test
+    void checksWindowByCommandTimestampBeforeLookup() {
+        assertThat(applyRequest(NOW_MICROS - 10_000_001, REQUEST)).isEqualTo(REQUEST_EXPIRED);
+        assertThat(applyRequest(NOW_MICROS - 10_000_000, REQUEST)).isEqualTo(EXECUTED);
+        assertThat(applyRequest(NOW_MICROS + WINDOW_MICROS + 1, REQUEST)).isEqualTo(REQUEST_EXPIRED);
+        assertThat(applyRequest(NOW_MICROS + WINDOW_MICROS, REQUEST)).isEqualTo(DUPLICATE);
+        assertThat(applyRequest(NOW_MICROS, new Request(new UUID(-1, -1), 4, "")))
+                .isEqualTo(REQUEST_EXPIRED);
+    }
+
+    @Test
+    void keepsEachResultThroughItsWindowThenFreesAllMemory() {
+        List<Request> requests = IntStream.range(0, 600)
+                .mapToObj(offset -> Request.create(NOW_MILLIS + offset, 0))
+                .toList();
+        applyRequests(NOW_MICROS, requests);
+
+        for (Request request : requests) {
+            applier.expireResults(request.getIdMicros() + WINDOW_MICROS - 1);
+            assertThat(applyRequest(request.getIdMicros() + WINDOW_MICROS, request))
+                    .isEqualTo(DUPLICATE);
+        }
+        assertThat(applier.getTableBytes()).isPositive();
+        applier.expireResults(NOW_MICROS + WINDOW_MICROS + 1_000_000);
+        assertThat(applier.getTableBytes()).isZero();
+    }
+
+    @Test
+    void stopsInsteadOfExecutingTwiceBelowTheWatermark() {
+        applyRequest(NOW_MICROS, REQUEST);
+        applier.expireResults(NOW_MICROS + 2 * WINDOW_MICROS);
+        restartFromSnapshot();
+
+        assertThatIllegalStateException()
+                .isThrownBy(() -> applyRequest(NOW_MICROS, REQUEST))
+                .withMessageContaining("below an earlier watermarkMicros");
+    }
+
+    /** Enough entries to split index segments several times, and to fill many chunks. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1_000, 60_000})
+    void findsEveryEntryOfLargeTable(int idSpreadMillis) {
+        List<Request> requests = IntStream.range(0, 200_000)
+                .mapToObj(index -> Request.create(NOW_MILLIS - index % idSpreadMillis, index))
+                .toList();
+        List<Reply> expected = applyRequests(NOW_MICROS, requests).stream()
+                .map(reply -> new Reply(reply.commandIndex(), DUPLICATE, reply.resultHex()))
+                .toList();
+
+        assertThat(applier.getTableBytes()).isBetween(200_000L * 28, 200_000L * 56);
+        assertThat(applyRequests(NOW_MICROS, requests)).isEqualTo(expected);
+        restartFromSnapshot();
+        assertThat(applyRequests(NOW_MICROS, requests)).isEqualTo(expected);
+        assertThat(stateMachine.executionCount).isEqualTo(200_000);
+    }
+
+    @Test
+    void storesLargestResultAndRejectsLargerOne() {
+        List<Request> largest = List.of(new Request(REQUEST.id(), StateMachine.MAX_RESULT_BYTES, ""));
+        String resultHex = applyRequests(NOW_MICROS, largest).getFirst().resultHex();
+        restartFromSnapshot();
+
+        assertThat(applyRequests(NOW_MICROS, largest)).containsExactly(new Reply(0, DUPLICATE, resultHex));
+        assertThatIllegalStateException()
+                .isThrownBy(() -> applyRequest(
+                        NOW_MICROS, new Request(Request.create(NOW_MILLIS, 2).id(), 65_537, "")))
+                .withMessageContaining("result of 65537 bytes");
+    }
+
+    @Test
+    void sharesChunksBetweenSnapshotsAndForgetsLaterEntriesOnRestore() {
+        applyRequest(NOW_MICROS, REQUEST);
+        List<byte[]> first = applier.captureSnapshot();
+        applyRequest(NOW_MICROS, Request.create(NOW_MILLIS, 2));
+
+        assertThat(applier.captureSnapshot()).hasSize(4).element(2).isSameAs(first.get(2));
+        applier.restoreSnapshot(first);
+        assertThat(applyRequests(NOW_MICROS, List.of(REQUEST, Request.create(NOW_MILLIS, 2))))
+                .containsExactly(new Reply(0, DUPLICATE, "01000000"), new Reply(1, EXECUTED, "02000000"));
+    }
+
+    @Test
+    void writesGoldenSnapshot() {
+        applyRequest(NOW_MICROS, REQUEST);
+
+        String chunkHeader = "00000001a3185c50" + "00000001";
+        String entry = "0070008000000000000001" + "d4de6f0a" + "04" + "01000000";
+        assertThat(applier.captureSnapshot().stream().map(HexFormat.of()::formatHex))
+                .containsExactly("01808ece1c0001", "01", chunkHeader + entry + "00".repeat(96));
+    }
+
+    @Test
+    void rejectsSnapshotOfOtherWindowOrVersion() {
+        List<byte[]> otherWindow = new CommandApplier(stateMachine, 5).captureSnapshot();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> applier.restoreSnapshot(otherWindow))
+                .withMessage("applier snapshot retryWindowMicros is 5; expected 60000000");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> applier.restoreSnapshot(List.of(new byte[] {2})))
+                .withMessage("applier snapshot format version is 2; expected 1");
+    }
+}
