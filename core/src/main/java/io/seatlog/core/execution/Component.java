@@ -1,0 +1,115 @@
+package io.seatlog.core.execution;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes that are known to be strongly connected.
+ *
+ * <p>A component waits for one of its edges at a time, so the waiting components form a forest. An edge that would
+ * close a cycle in the forest merges that cycle instead. This finds strongly connected components incrementally, with
+ * no recursion and no repeated walk.
+ */
+final class Component {
+    List<Node> members = new ArrayList<>(1);
+
+    /** Edges whose targets may not have executed. */
+    List<Node> edges = new ArrayList<>(0);
+
+    /** Components to resume once this one is removed. May hold stale entries. */
+    List<Component> waiters = new ArrayList<>(0);
+
+    boolean hasEdges;
+    boolean isRemoved;
+
+    private @Nullable Component mergedInto;
+    private @Nullable Component blocker;
+
+    /** A component that this one waits for, transitively. Shortens the search for the root. */
+    private @Nullable Component shortcut;
+
+    Component(Node node) {
+        members.add(node);
+    }
+
+    /** Returns the component that contains this one. */
+    Component findRepresentative() {
+        Component representative = this;
+        while (representative.mergedInto != null) {
+            representative = representative.mergedInto;
+        }
+        return representative;
+    }
+
+    boolean isBlocked() {
+        return resolveLive(blocker) != null;
+    }
+
+    /** Waits for {@code target}, unless that waits for this component: then merges the cycle and returns the result. */
+    @Nullable
+    Component waitOrMerge(Component target) {
+        if (waiters.isEmpty() || target.findRoot() != this) {
+            blocker = target;
+            shortcut = null;
+            target.waiters.add(this);
+            return null;
+        }
+        List<Component> cycle = new ArrayList<>();
+        for (Component next = target; next != null && next != this; next = resolveLive(next.blocker)) {
+            cycle.add(next);
+        }
+        Component merged = this;
+        for (Component member : cycle) {
+            merged = merged.members.size() >= member.members.size() ? merged.absorb(member) : member.absorb(merged);
+        }
+        merged.blocker = null;
+        merged.shortcut = null;
+        return merged;
+    }
+
+    /** Drops all references, so that one retained component does not retain the whole history. */
+    void markRemoved() {
+        isRemoved = true;
+        members = List.of();
+        edges = List.of();
+        waiters = List.of();
+        blocker = null;
+        shortcut = null;
+    }
+
+    private Component absorb(Component other) {
+        members = concatenate(members, other.members);
+        edges = concatenate(edges, other.edges);
+        waiters = concatenate(waiters, other.waiters);
+        other.markRemoved();
+        other.mergedInto = this;
+        return this;
+    }
+
+    private Component findRoot() {
+        Component root = this;
+        for (Component next = findAncestor(); next != null; next = root.findAncestor()) {
+            Component afterNext = next.findAncestor();
+            root.shortcut = afterNext != null ? afterNext : next;
+            root = next;
+        }
+        return root;
+    }
+
+    private @Nullable Component findAncestor() {
+        Component ancestor = resolveLive(shortcut);
+        return ancestor != null ? ancestor : resolveLive(blocker);
+    }
+
+    private static @Nullable Component resolveLive(@Nullable Component component) {
+        Component representative = component == null ? null : component.findRepresentative();
+        return representative == null || representative.isRemoved ? null : representative;
+    }
+
+    private static <T> List<T> concatenate(List<T> first, List<T> second) {
+        List<T> longer = first.size() >= second.size() ? first : second;
+        longer.addAll(longer == first ? second : first);
+        return longer;
+    }
+}

@@ -1,0 +1,227 @@
+package io.seatlog.core.execution;
+
+import io.seatlog.command.BatchReader;
+import io.seatlog.core.model.ConflictIndex;
+import io.seatlog.core.model.ConflictKeys;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Timeline;
+import io.seatlog.core.model.TimestampVector;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unexecuted instances and their edges. Emits strongly connected components in dependency order, each sorted by
+ * instance ID. The edges depend only on decided values, so conflicting instances have one order on all replicas.
+ *
+ * <p>A wide instance, which covers the concurrent ones, probably conflicts with one of them. Its edges are searched
+ * only once it is the earliest node or another node needs it. By then it usually has none, and no key is ever indexed.
+ */
+final class DependencyGraph {
+    private final List<Timeline<Node>> timelines = new ArrayList<>();
+    private final List<ConflictIndex<Node>> indexes = new ArrayList<>();
+
+    /** Per coordinator, the nodes that wait until its proposals are known through a timestamp. */
+    private final List<NavigableMap<Long, List<Node>>> knownWaiters = new ArrayList<>();
+
+    private final Queue<Node> nodesToSearch = new ArrayDeque<>();
+    private final Queue<Component> componentsToResume = new ArrayDeque<>();
+    private final BatchReader reader = new BatchReader();
+    private TimestampVector knownThrough;
+    private int largestComponentSize;
+
+    DependencyGraph(int replicaCount, long watermark) {
+        knownThrough = TimestampVector.create(replicaCount, _ -> watermark);
+        for (int coordinator = 0; coordinator < replicaCount; coordinator++) {
+            timelines.add(new Timeline<>());
+            indexes.add(new ConflictIndex<>());
+            knownWaiters.add(new TreeMap<>());
+        }
+    }
+
+    void addProposal(Proposal proposal) {
+        var node = new Node(proposal);
+        getTimeline(node.id.coordinator()).add(node);
+        indexes.get(node.id.coordinator()).add(node);
+    }
+
+    /** Returns the node, or null if the instance is not in the graph. */
+    @Nullable
+    Node commitInstance(InstanceId id, TimestampVector deps) {
+        Node node = getTimeline(id.coordinator()).get(id.timestamp());
+        if (node != null) {
+            node.deps = deps;
+            resumeDecisionWaiters(node);
+            if (!node.isWide()) {
+                activateNode(node);
+            }
+        }
+        return node;
+    }
+
+    void discardInstance(InstanceId id) {
+        Node node = getTimeline(id.coordinator()).get(id.timestamp());
+        if (node != null) {
+            removeNode(node);
+            resumeDecisionWaiters(node);
+        }
+    }
+
+    void advanceKnown(TimestampVector through) {
+        knownThrough = knownThrough.union(through);
+        for (int coordinator = 0; coordinator < timelines.size(); coordinator++) {
+            var waiters = knownWaiters.get(coordinator).headMap(knownThrough.get(coordinator), true);
+            waiters.values().forEach(nodesToSearch::addAll);
+            waiters.clear();
+        }
+    }
+
+    /** Passes each instance that can execute to {@code execute}, in a valid order, and removes it. */
+    void executeReadyNodes(Consumer<Node> execute) {
+        while (true) {
+            if (!nodesToSearch.isEmpty()) {
+                searchEdges(nodesToSearch.remove());
+            } else if (!componentsToResume.isEmpty()) {
+                resumeComponent(componentsToResume.remove().findRepresentative(), execute);
+            } else {
+                Node earliest = findEarliestNode();
+                if (earliest == null || earliest.deps == null || earliest.isActive) {
+                    return;
+                }
+                activateNode(earliest);
+            }
+        }
+    }
+
+    /** Returns the timestamp through which every instance has been removed. */
+    long getWatermark() {
+        Node earliest = findEarliestNode();
+        long watermark = earliest == null ? Long.MAX_VALUE : earliest.timestamp - 1;
+        for (int coordinator = 0; coordinator < timelines.size(); coordinator++) {
+            watermark = Math.min(watermark, knownThrough.get(coordinator));
+        }
+        return watermark;
+    }
+
+    TimestampVector getKnownThrough() {
+        return knownThrough;
+    }
+
+    Timeline<Node> getTimeline(int coordinator) {
+        return timelines.get(coordinator);
+    }
+
+    int getNodeCount() {
+        return timelines.stream().mapToInt(Timeline::getSize).sum();
+    }
+
+    int getLargestComponentSize() {
+        return largestComponentSize;
+    }
+
+    private @Nullable Node findEarliestNode() {
+        Node earliest = null;
+        for (Timeline<Node> timeline : timelines) {
+            Node first = timeline.getFirst();
+            if (first != null && (earliest == null || earliest.id.isAfter(first.id))) {
+                earliest = first;
+            }
+        }
+        return earliest;
+    }
+
+    private void activateNode(Node node) {
+        if (!node.isActive) {
+            node.isActive = true;
+            nodesToSearch.add(node);
+        }
+    }
+
+    private void resumeDecisionWaiters(Node node) {
+        nodesToSearch.addAll(node.decisionWaiters);
+        node.decisionWaiters.clear();
+    }
+
+    private void searchEdges(Node node) {
+        EdgeSearch search = node.edgeSearch != null ? node.edgeSearch : startEdgeSearch(node);
+        if (search == null) {
+            return;
+        }
+        Node undecided = search.resume(indexes);
+        if (undecided != null) {
+            node.edgeSearch = search;
+            undecided.decisionWaiters.add(node);
+            return;
+        }
+        node.edgeSearch = null;
+        node.component.edges.addAll(search.getTargets());
+        node.component.hasEdges = true;
+        componentsToResume.add(node.component);
+    }
+
+    /** Returns null if the node has to wait for a proposal that it covers. */
+    private @Nullable EdgeSearch startEdgeSearch(Node node) {
+        TimestampVector deps = Objects.requireNonNull(node.deps);
+        for (int coordinator = 0; coordinator < timelines.size(); coordinator++) {
+            if (knownThrough.get(coordinator) < deps.get(coordinator)) {
+                knownWaiters
+                        .get(coordinator)
+                        .computeIfAbsent(deps.get(coordinator), _ -> new ArrayList<>())
+                        .add(node);
+                return null;
+            }
+        }
+        long[] bounds = new long[timelines.size()];
+        boolean hasCandidates = false;
+        for (int coordinator = 0; coordinator < bounds.length; coordinator++) {
+            long bound = node.findEdgeBound(coordinator, getTimeline(coordinator), deps);
+            if (getTimeline(coordinator).getFloor(bound) != null) {
+                indexes.get(coordinator).indexEntries(0, bound);
+                bounds[coordinator] = bound;
+                hasCandidates = true;
+            }
+        }
+        long[] keys = hasCandidates ? ConflictKeys.listKeys(reader.load(node.proposal.batch())) : new long[0];
+        return new EdgeSearch(node, keys, bounds);
+    }
+
+    private void resumeComponent(Component component, Consumer<Node> execute) {
+        if (component.isRemoved || !component.hasEdges || component.isBlocked()) {
+            return;
+        }
+        while (!component.edges.isEmpty()) {
+            Node target = component.edges.removeLast();
+            Component targetComponent = target.component.findRepresentative();
+            if (!target.isRemoved && targetComponent != component) {
+                activateNode(target);
+                Component merged = component.waitOrMerge(targetComponent);
+                if (merged == null) {
+                    return;
+                }
+                component = merged;
+            }
+        }
+        largestComponentSize = Math.max(largestComponentSize, component.members.size());
+        component.members.sort(Comparator.comparing(member -> member.id));
+        for (Node member : component.members) {
+            removeNode(member);
+            execute.accept(member);
+        }
+        componentsToResume.addAll(component.waiters);
+        component.markRemoved();
+    }
+
+    private void removeNode(Node node) {
+        node.isRemoved = true;
+        getTimeline(node.id.coordinator()).remove(node);
+        indexes.get(node.id.coordinator()).remove(node);
+    }
+}

@@ -1,0 +1,143 @@
+package io.seatlog.core.execution;
+
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Results;
+import io.seatlog.command.StateMachine;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Proposal;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Executes decided instances on the state machine. Deterministic, and owned by one thread. */
+public final class Executor {
+    private final CoreConfig config;
+    private final CommandApplier applier;
+    private final ExecutionListener listener;
+    private final Consumer<ExecutorOutput> output;
+    private final BatchReader reader = new BatchReader();
+
+    /** The executed commands of instances above the watermark. Snapshots share the values, so they are immutable. */
+    private final NavigableMap<InstanceId, BitSet> executedCommands = new TreeMap<>();
+
+    /** Committed own instances for which early execution has not been tried. */
+    private final Queue<Node> earlyCandidates = new ArrayDeque<>();
+
+    private DependencyGraph graph;
+    private EarlyExecutionFilter filter;
+    private long watermark;
+    private long executedCommandCount;
+
+    public Executor(
+            CoreConfig config, StateMachine stateMachine, ExecutionListener listener, Consumer<ExecutorOutput> output) {
+        this.config = config;
+        this.listener = listener;
+        this.output = output;
+        applier = new CommandApplier(stateMachine, config.retryWindowMicros());
+        graph = new DependencyGraph(config.getReplicaCount(), 0);
+        filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
+    }
+
+    /** Records {@code input}. Call {@link #executeReadyInstances} after one or more inputs. */
+    public void addInput(ExecutorInput input) {
+        switch (input) {
+            case ExecutorInput.Proposed(Proposal proposal) -> {
+                if (proposal.id().timestamp() > watermark) {
+                    graph.addProposal(proposal);
+                }
+            }
+            case ExecutorInput.Committed committed -> {
+                Node node = graph.commitInstance(committed.id(), committed.deps());
+                if (node != null && isOwn(node.id)) {
+                    earlyCandidates.add(node);
+                }
+            }
+            case ExecutorInput.Discarded(InstanceId id) -> {
+                graph.discardInstance(id);
+                if (isOwn(id)) {
+                    output.accept(new ExecutorOutput.NotExecuted(id.timestamp()));
+                }
+            }
+            case ExecutorInput.Known known -> graph.advanceKnown(known.through());
+            case ExecutorInput.CaptureSnapshot _ ->
+                output.accept(new ExecutorOutput.SnapshotCaptured(
+                        new Snapshot(watermark, new TreeMap<>(executedCommands), applier.captureSnapshot())));
+            case ExecutorInput.RestoreSnapshot(Snapshot snapshot) -> restoreSnapshot(snapshot);
+        }
+    }
+
+    public void executeReadyInstances() {
+        graph.executeReadyNodes(node -> executeCommands(node, null));
+        filter.releaseExecutedNodes();
+        while (!earlyCandidates.isEmpty()
+                && (earlyCandidates.element().isRemoved || filter.hasAllPredecessors(earlyCandidates.element()))) {
+            Node node = earlyCandidates.remove();
+            if (!node.isRemoved) {
+                executeCommands(node, filter.selectIndependentCommands(node));
+            }
+        }
+        long newWatermark = graph.getWatermark();
+        if (newWatermark > watermark) {
+            watermark = newWatermark;
+            executedCommands.headMap(new InstanceId(0, watermark + 1)).clear();
+            applier.expireResults(watermark);
+            listener.onWatermarkAdvanced(watermark);
+        }
+        output.accept(new ExecutorOutput.Progress(
+                watermark,
+                executedCommandCount,
+                graph.getNodeCount(),
+                graph.getLargestComponentSize(),
+                applier.getTableBytes()));
+    }
+
+    /** Executes the commands in {@code selection}, or all if it is null, except those that have executed. */
+    private void executeCommands(Node node, @Nullable BitSet selection) {
+        Batch batch = node.proposal.batch();
+        var executed = new BitSet();
+        if (selection == null) {
+            executed.set(0, batch.commandCount());
+        } else {
+            executed.or(selection);
+        }
+        BitSet previous = executedCommands.get(node.id);
+        if (previous != null) {
+            selection = (BitSet) executed.clone();
+            selection.andNot(previous);
+            executed.or(previous);
+        }
+        if (selection != null && selection.isEmpty()) {
+            return;
+        }
+        Results results = applier.applyCommands(reader.load(batch), node.timestamp, selection);
+        executedCommands.put(node.id, executed);
+        executedCommandCount += results.getCount();
+        listener.onExecuted(node.id.coordinator(), node.timestamp, batch, results);
+        if (isOwn(node.id)) {
+            output.accept(new ExecutorOutput.Executed(node.timestamp, results));
+        }
+    }
+
+    private void restoreSnapshot(Snapshot snapshot) {
+        applier.restoreSnapshot(snapshot.applierParts());
+        watermark = snapshot.watermark();
+        executedCommands.clear();
+        executedCommands.putAll(snapshot.executedCommands());
+        earlyCandidates.clear();
+        graph = new DependencyGraph(config.getReplicaCount(), watermark);
+        filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
+        listener.onSnapshotRestored(watermark);
+    }
+
+    private boolean isOwn(InstanceId id) {
+        return id.coordinator() == config.self();
+    }
+}

@@ -1,0 +1,24 @@
+package io.seatlog.core.execution;
+
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+
+/** What the protocol tells the executor, in order, and only once it is durable. */
+public sealed interface ExecutorInput {
+    /** Arrives in timestamp order per coordinator, and before the decision. */
+    record Proposed(Proposal proposal) implements ExecutorInput {}
+
+    record Committed(InstanceId id, TimestampVector deps) implements ExecutorInput {}
+
+    /** The instance is committed as Nop. */
+    record Discarded(InstanceId id) implements ExecutorInput {}
+
+    /** Every instance that {@code through} covers and that can still commit has been {@link Proposed}. */
+    record Known(TimestampVector through) implements ExecutorInput {}
+
+    record CaptureSnapshot() implements ExecutorInput {}
+
+    /** Replaces all state. Every instance above the snapshot's watermark is delivered again afterwards. */
+    record RestoreSnapshot(Snapshot snapshot) implements ExecutorInput {}
+}

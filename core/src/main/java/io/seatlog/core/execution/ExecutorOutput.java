@@ -1,0 +1,23 @@
+package io.seatlog.core.execution;
+
+import io.seatlog.command.Results;
+
+/** What the executor tells the protocol, in order. */
+public sealed interface ExecutorOutput {
+    /** Some or all commands of the own instance at {@code timestamp} have executed. */
+    record Executed(long timestamp, Results results) implements ExecutorOutput {}
+
+    /** The own instance at {@code timestamp} will never execute. */
+    record NotExecuted(long timestamp) implements ExecutorOutput {}
+
+    /** @param watermark every instance up to this timestamp has executed */
+    record Progress(
+            long watermark,
+            long executedCommandCount,
+            int graphInstanceCount,
+            int largestComponentSize,
+            long deduplicationBytes)
+            implements ExecutorOutput {}
+
+    record SnapshotCaptured(Snapshot snapshot) implements ExecutorOutput {}
+}

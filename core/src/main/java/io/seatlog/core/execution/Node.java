@@ -1,0 +1,49 @@
+package io.seatlog.core.execution;
+
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Timeline;
+import io.seatlog.core.model.TimestampVector;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An instance in the dependency graph. */
+final class Node extends Timeline.Entry {
+    /** The committed dependencies; null while undecided. */
+    @Nullable
+    TimestampVector deps;
+
+    /** Executed, or committed as Nop. */
+    boolean isRemoved;
+
+    /** Whether its edges are needed now. See {@link DependencyGraph}. */
+    boolean isActive;
+
+    @Nullable
+    EdgeSearch edgeSearch;
+
+    /** The nodes whose edge search waits for the decision of this one. */
+    final List<Node> decisionWaiters = new ArrayList<>(0);
+
+    final Component component = new Component(this);
+
+    Node(Proposal proposal) {
+        super(proposal);
+    }
+
+    /** Whether the committed dependencies reach this instance's own timestamp for another coordinator. */
+    boolean isWide() {
+        for (int coordinator = 0; deps != null && coordinator < deps.getSize(); coordinator++) {
+            if (coordinator != id.coordinator() && deps.get(coordinator) >= timestamp) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the latest timestamp in {@code instances} to which this node can have an edge. */
+    long findEdgeBound(int coordinator, Timeline<Node> instances, TimestampVector committedDeps) {
+        long lastEarlier = coordinator < id.coordinator() ? timestamp : timestamp - 1;
+        return Math.min(committedDeps.get(coordinator), Math.max(lastEarlier, instances.findLastNotCovering(id)));
+    }
+}

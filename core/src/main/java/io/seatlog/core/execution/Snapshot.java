@@ -1,0 +1,60 @@
+package io.seatlog.core.execution;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.core.model.InstanceId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The immutable state of an executor, and exactly which commands it reflects.
+ *
+ * @param watermark every instance up to this timestamp has executed
+ * @param executedCommands the indexes of the executed commands of instances above the watermark
+ * @param applierParts the state machine and the deduplication table
+ */
+public record Snapshot(long watermark, NavigableMap<InstanceId, BitSet> executedCommands, List<byte[]> applierParts) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** Returns the form for disk and wire: a header, followed by {@link #applierParts}. */
+    public List<byte[]> encodeParts() {
+        var header = new ByteWriter(256);
+        header.writeVarint(FORMAT_VERSION);
+        header.writeVarint(watermark);
+        header.writeVarint(executedCommands.size());
+        executedCommands.forEach((id, indexes) -> {
+            byte[] bits = indexes.toByteArray();
+            header.writeVarint(id.coordinator());
+            header.writeVarint(id.timestamp() - watermark);
+            header.writeVarint(bits.length);
+            header.writeBytes(bits, 0, bits.length);
+        });
+        List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
+        parts.addAll(applierParts);
+        return parts;
+    }
+
+    /** @throws IllegalArgumentException if the header is malformed or has an unknown version */
+    public static Snapshot decodeParts(List<byte[]> parts) {
+        checkArgument(!parts.isEmpty(), "snapshot has no header");
+        var header = ByteReader.wrap(parts.getFirst());
+        long version = header.readVarint();
+        checkArgument(
+                version == FORMAT_VERSION,
+                "snapshot has format version %s; this release reads version %s",
+                version,
+                FORMAT_VERSION);
+        long watermark = header.readVarint();
+        var executedCommands = new TreeMap<InstanceId, BitSet>();
+        for (int remaining = header.readCount(); remaining > 0; remaining--) {
+            var id = new InstanceId((int) header.readVarint(), watermark + header.readVarint());
+            executedCommands.put(id, BitSet.valueOf(header.readBytes(header.readCount())));
+        }
+        return new Snapshot(watermark, executedCommands, List.copyOf(parts.subList(1, parts.size())));
+    }
+}

@@ -1,0 +1,224 @@
+package io.seatlog.core.message;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.ByteReader;
+import io.seatlog.core.message.Message.Abstain;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.AcceptedNop;
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ClockSample;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.InstanceReport;
+import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Probe;
+import io.seatlog.core.message.Message.ProbeReply;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.ProposerState;
+import io.seatlog.core.message.Message.Pull;
+import io.seatlog.core.message.Message.PullDone;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.message.Message.SnapshotSaved;
+import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Validate;
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.message.Message.Waiting;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Decodes the output of {@link EnvelopeEncoder}. Reusable, and not thread-safe. */
+public final class EnvelopeDecoder {
+    /** Far above any real timestamp or ballot, and low enough that sums cannot overflow. */
+    public static final long MAX_VALUE = 1L << 60;
+
+    private static final int MAX_SNAPSHOT_PART_COUNT = 1 << 20;
+
+    private final int replicaCount;
+    private final ByteReader input = new ByteReader();
+    private final BatchReader batchReader = new BatchReader();
+
+    public EnvelopeDecoder(int replicaCount) {
+        this.replicaCount = replicaCount;
+    }
+
+    /** @throws IllegalArgumentException if {@code data} is malformed */
+    public Envelope decode(byte[] data) {
+        input.reset(data, 0, data.length);
+        long version = input.readVarint();
+        checkArgument(
+                version == EnvelopeEncoder.FORMAT_VERSION,
+                "envelope has format version %s; this release reads version %s",
+                version,
+                EnvelopeEncoder.FORMAT_VERSION);
+        var envelope = new Envelope(readValue(), readValue(), readList(this::readMessage));
+        checkArgument(input.getRemaining() == 0, "%s bytes follow the last message", input.getRemaining());
+        return envelope;
+    }
+
+    private Message readMessage() {
+        int tag = input.readByte();
+        return switch (tag) {
+            case 1 -> new PreAccept(readProposal());
+            case 2 -> {
+                InstanceId id = readId();
+                yield new Vote(id, readVector(id.timestamp()));
+            }
+            case 3 -> {
+                long ballot = readValue();
+                InstanceId id = readId();
+                yield new Accept(id, ballot, readVector(id.timestamp()), readFlag() ? readProposal() : null);
+            }
+            case 4 -> {
+                long ballot = readValue();
+                InstanceId id = readId();
+                yield new AcceptOk(id, ballot, readVector(id.timestamp()));
+            }
+            case 5 -> {
+                InstanceId id = readId();
+                yield new Commit(id, readVector(id.timestamp()));
+            }
+            case 6 -> new Payload(readProposal());
+            case 7 -> new Abstain(readReplica(), readInterval());
+            case 8 -> new Recover(readReplica(), readValue(), readIntervals());
+            case 9 ->
+                new RecoverOk(
+                        readReplica(),
+                        readValue(),
+                        readValue(),
+                        readList(this::readReport),
+                        readIntervals(),
+                        readList(() -> new AcceptedNop(readInterval(), readValue())));
+            case 10 -> new Promise(readReplica(), readValue(), readValue());
+            case 11 -> new Validate(readProposal(), readValue());
+            case 12 -> new ValidateOk(readId(), readValue(), readFlag(), readList(this::readId));
+            case 13 -> new Waiting(readId(), readInt(replicaCount));
+            case 14 -> new AcceptNop(readReplica(), readValue(), readIntervals());
+            case 15 -> new AcceptNopOk(readReplica(), readValue(), readIntervals());
+            case 16 -> new CommitNop(readReplica(), readIntervals());
+            case 17 -> new Pull(readReplica(), readIntervals(), readIntervals());
+            case 18 -> new PullDone(readReplica());
+            case 19 -> new Truncated(readValue());
+            case 20 -> new SnapshotRequest(input.readVarint(), readInt(MAX_SNAPSHOT_PART_COUNT));
+            case 21 ->
+                new SnapshotPart(
+                        input.readVarint(),
+                        readInt(MAX_SNAPSHOT_PART_COUNT),
+                        readInt(MAX_SNAPSHOT_PART_COUNT),
+                        input.readBytes(input.readCount()));
+            case 22 -> readHeartbeat();
+            case 23 -> new Probe(input.readVarint());
+            case 24 ->
+                new ProbeReply(input.readVarint(), readFlag(), readFlag(), readValue(), readValue(), readVector(0));
+            case 25 ->
+                new MembershipState(
+                        input.readVarint(), readFlag(), readValue(), readVector(0), readVector(0), readVector(0));
+            case 26 -> new ProposerState(readValue(), readVector(0));
+            case 27 -> new SnapshotSaved(readValue());
+            default -> throw new IllegalArgumentException("unknown message tag " + tag);
+        };
+    }
+
+    private Heartbeat readHeartbeat() {
+        var clock = new ClockSample(readValue(), readValue(), readValue(), readValue());
+        return new Heartbeat(
+                clock,
+                readFlag() ? new Announcement(readInterval()) : null,
+                readFlag(),
+                readInt((1 << replicaCount) - 1),
+                readValue(),
+                readVector(clock.wallMicros()),
+                readVector(clock.wallMicros()),
+                readValue(),
+                readValue(),
+                readVector(0));
+    }
+
+    private InstanceReport readReport() {
+        Proposal proposal = readProposal();
+        long timestamp = proposal.id().timestamp();
+        return new InstanceReport(
+                proposal,
+                readFlag(),
+                readValue(),
+                readFlag() ? readVector(timestamp) : null,
+                readFlag() ? readVector(timestamp) : null);
+    }
+
+    private Proposal readProposal() {
+        InstanceId id = readId();
+        TimestampVector initialDeps = readVector(id.timestamp());
+        long previousTimestamp = checkValue(id.timestamp() - readValue(), id.timestamp() - 1);
+        int commandCount = input.readCount();
+        var batch = new Batch(input.readBytes(input.readCount()), commandCount);
+        // A malformed batch in the log would stop the executor after every restart.
+        batchReader.load(batch);
+        return new Proposal(id, previousTimestamp, initialDeps, batch);
+    }
+
+    private InstanceId readId() {
+        return new InstanceId(readReplica(), readValue());
+    }
+
+    private TimestampVector readVector(long base) {
+        return TimestampVector.create(replicaCount, _ -> checkValue(base + input.readSignedVarint(), MAX_VALUE));
+    }
+
+    private Interval readInterval() {
+        long after = readValue();
+        return new Interval(after, checkValue(after + readValue(), MAX_VALUE));
+    }
+
+    private List<Interval> readIntervals() {
+        return readList(this::readInterval);
+    }
+
+    private <T> List<T> readList(Supplier<T> readElement) {
+        List<T> elements = new ArrayList<>();
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            elements.add(readElement.get());
+        }
+        return elements;
+    }
+
+    private boolean readFlag() {
+        return readInt(1) == 1;
+    }
+
+    private int readReplica() {
+        return readInt(replicaCount - 1);
+    }
+
+    private int readInt(int maximum) {
+        return (int) checkValue(input.readVarint(), maximum);
+    }
+
+    private long readValue() {
+        return checkValue(input.readVarint(), MAX_VALUE);
+    }
+
+    private long checkValue(long value, long maximum) {
+        if (value < 0 || value > maximum) {
+            throw new IllegalArgumentException(
+                    "value " + value + " before offset " + input.getPosition() + " is outside 0 to " + maximum);
+        }
+        return value;
+    }
+}

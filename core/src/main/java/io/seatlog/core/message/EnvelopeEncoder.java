@@ -1,0 +1,210 @@
+package io.seatlog.core.message;
+
+import io.seatlog.command.ByteWriter;
+import io.seatlog.core.message.Message.Abstain;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ClockSample;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.InstanceReport;
+import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Probe;
+import io.seatlog.core.message.Message.ProbeReply;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.ProposerState;
+import io.seatlog.core.message.Message.Pull;
+import io.seatlog.core.message.Message.PullDone;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.message.Message.SnapshotSaved;
+import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Validate;
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.message.Message.Waiting;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes envelopes for the wire and the log. {@link EnvelopeDecoder} mirrors it. Reusable, and not thread-safe. */
+public final class EnvelopeEncoder {
+    static final int FORMAT_VERSION = 1;
+
+    private final ByteWriter output = new ByteWriter(256);
+
+    public byte[] encode(Envelope envelope) {
+        output.truncate(0);
+        writeValues(FORMAT_VERSION, envelope.incarnation(), envelope.position());
+        writeList(envelope.messages(), this::writeMessage);
+        return output.toByteArray();
+    }
+
+    // The first value of each case is its type tag, which is part of the format.
+    private void writeMessage(Message message) {
+        switch (message) {
+            case PreAccept(Proposal proposal) -> writeValues(1).writeProposal(proposal);
+            case Vote vote -> writeValues(2).writeIdAndDeps(vote.id(), vote.deps());
+            case Accept accept ->
+                writeValues(3, accept.ballot())
+                        .writeIdAndDeps(accept.id(), accept.deps())
+                        .writeOptional(accept.proposal(), this::writeProposal);
+            case AcceptOk ok -> writeValues(4, ok.ballot()).writeIdAndDeps(ok.id(), ok.deps());
+            case Commit commit -> writeValues(5).writeIdAndDeps(commit.id(), commit.deps());
+            case Payload(Proposal proposal) -> writeValues(6).writeProposal(proposal);
+            case Abstain abstain -> writeValues(7, abstain.coordinator()).writeInterval(abstain.interval());
+            case Recover recover ->
+                writeValues(8, recover.coordinator(), recover.ballot()).writeIntervals(recover.intervals());
+            case RecoverOk ok ->
+                writeValues(9, ok.coordinator(), ok.ballot(), ok.through())
+                        .writeList(ok.instances(), this::writeReport)
+                        .writeIntervals(ok.committedNops())
+                        .writeList(
+                                ok.acceptedNops(),
+                                nop -> writeInterval(nop.interval()).writeValues(nop.ballot()));
+            case Promise promise -> writeValues(10, promise.coordinator(), promise.ballot(), promise.through());
+            case Validate validate ->
+                writeValues(11).writeProposal(validate.proposal()).writeValues(validate.ballot());
+            case ValidateOk ok ->
+                writeValues(12)
+                        .writeId(ok.id())
+                        .writeValues(ok.ballot())
+                        .writeFlag(ok.hasCommittedSuspect())
+                        .writeList(ok.suspects(), this::writeId);
+            case Waiting waiting -> writeValues(13).writeId(waiting.id()).writeValues(waiting.matchCount());
+            case AcceptNop accept ->
+                writeValues(14, accept.coordinator(), accept.ballot()).writeIntervals(accept.intervals());
+            case AcceptNopOk ok ->
+                writeValues(15, ok.coordinator(), ok.ballot()).writeIntervals(ok.intervals());
+            case CommitNop commit -> writeValues(16, commit.coordinator()).writeIntervals(commit.intervals());
+            case Pull pull ->
+                writeValues(17, pull.coordinator())
+                        .writeIntervals(pull.unknown())
+                        .writeIntervals(pull.undecided());
+            case PullDone(int coordinator) -> writeValues(18, coordinator);
+            case Truncated(long through) -> writeValues(19, through);
+            case SnapshotRequest request -> writeValues(20, request.snapshotId(), request.partIndex());
+            case SnapshotPart part ->
+                writeValues(21, part.snapshotId(), part.partIndex(), part.partCount())
+                        .writeBytes(part.data());
+            case Heartbeat heartbeat -> writeValues(22).writeHeartbeat(heartbeat);
+            case Probe(long nonce) -> writeValues(23, nonce);
+            case ProbeReply reply ->
+                writeValues(24, reply.nonce())
+                        .writeFlag(reply.hasLostState())
+                        .writeFlag(reply.isVerified())
+                        .writeValues(reply.position(), reply.highestLimit())
+                        .writeVector(reply.incarnations(), 0);
+            case MembershipState state ->
+                writeValues(25, state.identity())
+                        .writeFlag(state.hasLostState())
+                        .writeValues(state.rejoinThrough())
+                        .writeVector(state.incarnations(), 0)
+                        .writeVector(state.limits(), 0)
+                        .writeVector(state.positions(), 0);
+            case SnapshotSaved(long watermark) -> writeValues(27, watermark);
+            case ProposerState state ->
+                writeValues(26, state.previousTimestamp()).writeVector(state.previousDeps(), 0);
+        }
+    }
+
+    private void writeHeartbeat(Heartbeat heartbeat) {
+        ClockSample clock = heartbeat.clock();
+        writeValues(clock.wallMicros(), clock.monotonicMicros(), clock.echoedMicros(), clock.echoDelayMicros())
+                .writeOptional(heartbeat.announcement(), this::writeAnnouncement)
+                .writeFlag(heartbeat.hasQuorum())
+                .writeValues(heartbeat.stuckMask(), heartbeat.truncatedThrough())
+                .writeVector(heartbeat.knownThrough(), clock.wallMicros())
+                .writeVector(heartbeat.decidedThrough(), clock.wallMicros())
+                .writeValues(heartbeat.requestedLimit(), heartbeat.storedLimit())
+                .writeVector(heartbeat.incarnations(), 0);
+    }
+
+    private void writeAnnouncement(Announcement announcement) {
+        writeInterval(announcement.unused());
+    }
+
+    private void writeReport(InstanceReport report) {
+        long timestamp = report.proposal().id().timestamp();
+        writeProposal(report.proposal())
+                .writeFlag(report.hasMatchingVote())
+                .writeValues(report.acceptedBallot())
+                .writeOptional(report.acceptedDeps(), deps -> writeVector(deps, timestamp))
+                .writeOptional(report.committedDeps(), deps -> writeVector(deps, timestamp));
+    }
+
+    private EnvelopeEncoder writeProposal(Proposal proposal) {
+        return writeIdAndDeps(proposal.id(), proposal.initialDeps())
+                .writeValues(
+                        proposal.id().timestamp() - proposal.previousTimestamp(),
+                        proposal.batch().commandCount())
+                .writeBytes(proposal.batch().data());
+    }
+
+    private EnvelopeEncoder writeId(InstanceId id) {
+        return writeValues(id.coordinator(), id.timestamp());
+    }
+
+    private EnvelopeEncoder writeIdAndDeps(InstanceId id, TimestampVector deps) {
+        return writeId(id).writeVector(deps, id.timestamp());
+    }
+
+    private EnvelopeEncoder writeVector(TimestampVector vector, long base) {
+        for (int index = 0; index < vector.getSize(); index++) {
+            output.writeSignedVarint(vector.get(index) - base);
+        }
+        return this;
+    }
+
+    private EnvelopeEncoder writeInterval(Interval interval) {
+        return writeValues(interval.after(), interval.through() - interval.after());
+    }
+
+    private EnvelopeEncoder writeIntervals(List<Interval> intervals) {
+        return writeList(intervals, this::writeInterval);
+    }
+
+    private EnvelopeEncoder writeBytes(byte[] data) {
+        output.writeVarint(data.length);
+        output.writeBytes(data, 0, data.length);
+        return this;
+    }
+
+    private <T> EnvelopeEncoder writeList(List<T> elements, Consumer<T> writeElement) {
+        output.writeVarint(elements.size());
+        elements.forEach(writeElement);
+        return this;
+    }
+
+    private <T> EnvelopeEncoder writeOptional(@Nullable T value, Consumer<T> writeValue) {
+        writeFlag(value != null);
+        if (value != null) {
+            writeValue.accept(value);
+        }
+        return this;
+    }
+
+    private EnvelopeEncoder writeFlag(boolean flag) {
+        output.writeByte(flag ? 1 : 0);
+        return this;
+    }
+
+    private EnvelopeEncoder writeValues(long... values) {
+        for (long value : values) {
+            output.writeVarint(value);
+        }
+        return this;
+    }
+}

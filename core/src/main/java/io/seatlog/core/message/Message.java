@@ -1,0 +1,162 @@
+package io.seatlog.core.message;
+
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that replicas exchange. Any message may be lost, duplicated or late.
+ *
+ * <p>The write-ahead log uses the same types: it holds the {@link Payload}, {@link Vote}, {@link AcceptOk},
+ * {@link AcceptNopOk}, {@link Commit}, {@link CommitNop} and {@link Promise} that a replica must not forget, and the
+ * last three types, which are never sent.
+ */
+public sealed interface Message {
+    // Committing an instance.
+
+    record PreAccept(Proposal proposal) implements Message {}
+
+    record Vote(InstanceId id, TimestampVector deps) implements Message {}
+
+    /** {@code proposal} is null if the receiver should have it already. */
+    record Accept(
+            InstanceId id,
+            long ballot,
+            TimestampVector deps,
+            @Nullable Proposal proposal) implements Message {}
+
+    record AcceptOk(InstanceId id, long ballot, TimestampVector deps) implements Message {}
+
+    record Commit(InstanceId id, TimestampVector deps) implements Message {}
+
+    /** A proposal without a request to vote. */
+    record Payload(Proposal proposal) implements Message {}
+
+    // Recovering ranges of one coordinator's timestamps.
+
+    /** The sender has no vote or accepted value in {@code interval}, and has promised the Nop ballot through its end. */
+    record Abstain(int coordinator, Interval interval) implements Message {}
+
+    record Recover(int coordinator, long ballot, List<Interval> intervals) implements Message {}
+
+    /** Describes the requested intervals completely up to {@code through}, which may be below their end. */
+    record RecoverOk(
+            int coordinator,
+            long ballot,
+            long through,
+            List<InstanceReport> instances,
+            List<Interval> committedNops,
+            List<AcceptedNop> acceptedNops)
+            implements Message {}
+
+    /** {@code acceptedBallot} belongs to {@code acceptedDeps}. */
+    record InstanceReport(
+            Proposal proposal,
+            boolean hasMatchingVote,
+            long acceptedBallot,
+            @Nullable TimestampVector acceptedDeps,
+            @Nullable TimestampVector committedDeps) {}
+
+    record AcceptedNop(Interval interval, long ballot) {}
+
+    /** A promise of {@code ballot} for all timestamps up to {@code through}. As a reply, it rejects a request. */
+    record Promise(int coordinator, long ballot, long through) implements Message {}
+
+    record Validate(Proposal proposal, long ballot) implements Message {}
+
+    record ValidateOk(InstanceId id, long ballot, boolean hasCommittedSuspect, List<InstanceId> suspects)
+            implements Message {}
+
+    record Waiting(InstanceId id, int matchCount) implements Message {}
+
+    record AcceptNop(int coordinator, long ballot, List<Interval> intervals) implements Message {}
+
+    record AcceptNopOk(int coordinator, long ballot, List<Interval> intervals) implements Message {}
+
+    /** The timestamps are committed as Nop, or were never used. */
+    record CommitNop(int coordinator, List<Interval> intervals) implements Message {}
+
+    // Catching up.
+
+    /** Asks for the proposals in {@code unknown} and the decisions in {@code undecided}, which encloses it. */
+    record Pull(int coordinator, List<Interval> unknown, List<Interval> undecided) implements Message {}
+
+    /** Ends the answer to a {@link Pull}. */
+    record PullDone(int coordinator) implements Message {}
+
+    /** The sender has executed and dropped all instances up to {@code through}. */
+    record Truncated(long through) implements Message {}
+
+    /** {@code snapshotId} is 0 to ask for a new snapshot. */
+    record SnapshotRequest(long snapshotId, int partIndex) implements Message {}
+
+    record SnapshotPart(long snapshotId, int partIndex, int partCount, byte[] data) implements Message {}
+
+    // Liveness and membership.
+
+    /**
+     * @param announcement null while the sender does not vote
+     * @param hasQuorum whether the sender is in two-way contact with a quorum
+     * @param stuckMask the coordinators whose decided prefix does not advance at the sender
+     * @param requestedLimit the timestamp limit that the sender asks the receiver to store
+     * @param storedLimit the receiver's limit as the sender has stored it
+     */
+    record Heartbeat(
+            ClockSample clock,
+            @Nullable Announcement announcement,
+            boolean hasQuorum,
+            int stuckMask,
+            long truncatedThrough,
+            TimestampVector knownThrough,
+            TimestampVector decidedThrough,
+            long requestedLimit,
+            long storedLimit,
+            TimestampVector incarnations)
+            implements Message {}
+
+    /**
+     * @param echoedMicros {@code monotonicMicros} of the receiver's last heartbeat, or 0
+     * @param echoDelayMicros the time since the sender received that heartbeat
+     */
+    record ClockSample(long wallMicros, long monotonicMicros, long echoedMicros, long echoDelayMicros) {}
+
+    /** The sender has no instance in {@code unused}, and will create none. */
+    record Announcement(Interval unused) {}
+
+    /** Asks what the receiver remembers of the sender. The envelope announces the sender's incarnation. */
+    record Probe(long nonce) implements Message {}
+
+    /**
+     * @param isVerified whether the sender's own disk has passed the rollback check
+     * @param position the highest log position that the sender has seen from the receiver's latest incarnation
+     */
+    record ProbeReply(
+            long nonce,
+            boolean hasLostState,
+            boolean isVerified,
+            long position,
+            long highestLimit,
+            TimestampVector incarnations)
+            implements Message {}
+
+    // Written to the log only.
+
+    /** @param rejoinThrough this replica votes only once every instance up to this timestamp is decided here */
+    record MembershipState(
+            long identity,
+            boolean hasLostState,
+            long rejoinThrough,
+            TimestampVector incarnations,
+            TimestampVector limits,
+            TimestampVector positions)
+            implements Message {}
+
+    /** The log may lack records that the snapshot with this watermark has made obsolete. */
+    record SnapshotSaved(long watermark) implements Message {}
+
+    /** Outlives the last own proposal when the log is truncated. */
+    record ProposerState(long previousTimestamp, TimestampVector previousDeps) implements Message {}
+}

@@ -1,0 +1,36 @@
+package io.seatlog.core.model;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * The settings of one replica's protocol and executor. Thresholds and retry window must be equal on all replicas.
+ *
+ * @param self the index of this replica
+ * @param identity a hash of cluster ID, shared settings and {@code self}; a log with another identity is rejected
+ * @param maxBatchCommands 1 gives one instance per command
+ * @param retentionBytes memory for executed instances, from which a lagging peer catches up without a snapshot
+ * @param minInFlightCommands commands admitted at once before any throughput has been measured
+ * @param maxDeduplicationBytes commands are refused while the deduplication table is larger
+ * @param earlyExecutionFilterBits log2 of the slot count of the filter that finds independent commands
+ */
+public record CoreConfig(
+        Thresholds thresholds,
+        int self,
+        long identity,
+        long retryWindowMicros,
+        int maxBatchCommands,
+        long snapshotIntervalMicros,
+        long retentionBytes,
+        int minInFlightCommands,
+        long maxDeduplicationBytes,
+        int earlyExecutionFilterBits) {
+    public CoreConfig {
+        checkArgument(self >= 0 && self < thresholds.replicaCount(), "self is not a replica index: %s", self);
+        checkArgument(retryWindowMicros > 0, "retryWindowMicros must be positive, but is %s", retryWindowMicros);
+        checkArgument(maxBatchCommands > 0, "maxBatchCommands must be positive, but is %s", maxBatchCommands);
+    }
+
+    public int getReplicaCount() {
+        return thresholds.replicaCount();
+    }
+}

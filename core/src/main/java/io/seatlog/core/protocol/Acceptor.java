@@ -1,0 +1,216 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.message.Message.Abstain;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.AcceptedNop;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.InstanceReport;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Validate;
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Votes, promises, validates and accepts. A replica that knows the decision answers with it instead. */
+final class Acceptor {
+    private final Ledger ledger;
+    private final ConflictFinder conflictFinder;
+    private final Membership membership;
+    private final Outbox outbox;
+
+    Acceptor(Ledger ledger, Membership membership, Outbox outbox) {
+        this.ledger = ledger;
+        this.conflictFinder = new ConflictFinder(ledger);
+        this.membership = membership;
+        this.outbox = outbox;
+    }
+
+    void onPreAccept(int sender, Proposal proposal) {
+        Instance instance = ledger.storeProposal(proposal);
+        if (!admitRequest(sender, proposal.id(), Ballots.COORDINATOR) || instance == null) {
+            return;
+        }
+        TimestampVector vote = instance.vote;
+        if (vote == null) {
+            if (instance.acceptedDeps != null) {
+                return;
+            }
+            vote = conflictFinder.computeVote(proposal);
+            ledger.write(new Vote(instance.id, vote));
+        }
+        outbox.send(sender, new Vote(instance.id, vote));
+    }
+
+    void onAccept(int sender, Accept accept) {
+        Proposal proposal = accept.proposal();
+        Instance instance = proposal == null ? ledger.getInstance(accept.id()) : ledger.storeProposal(proposal);
+        // Without the batch nothing is accepted, so that a quorum holds the batch of every committed instance.
+        if (!admitRequest(sender, accept.id(), accept.ballot()) || instance == null) {
+            return;
+        }
+        var ok = new AcceptOk(instance.id, accept.ballot(), accept.deps());
+        if (instance.acceptedDeps == null || instance.acceptedBallot != accept.ballot()) {
+            ledger.write(ok);
+        }
+        outbox.sendToAll(ok);
+    }
+
+    void onAcceptNop(int sender, AcceptNop accept) {
+        int coordinator = accept.coordinator();
+        if (!replyIfTruncated(sender, accept.intervals())
+                && promiseBallot(sender, coordinator, accept.ballot(), Ledger.getEnd(accept.intervals()))) {
+            acceptNops(new AcceptNopOk(coordinator, accept.ballot(), accept.intervals()));
+        }
+    }
+
+    /** Accepts Nop in {@link Ballots#NOP_ONLY}, for an interval from which a quorum abstains. */
+    void acceptAbstainedNops(int coordinator, Interval interval) {
+        long after = Math.max(ledger.getLog(coordinator).promisedThrough, membership.getRejoinThrough());
+        Interval accepted = interval.intersect(after, membership.getLimit());
+        if (!accepted.isEmpty() && membership.canVote(accepted.through())) {
+            ledger.raisePromise(coordinator, Ballots.NOP_ONLY, accepted.through());
+            acceptNops(new AcceptNopOk(coordinator, Ballots.NOP_ONLY, List.of(accepted)));
+        }
+    }
+
+    /** Promises to take no part in ballot 0 of the coordinator's timestamps up to {@code through}, and says so. */
+    void abstain(int coordinator, long through) {
+        if (membership.canVote(through)) {
+            ledger.raisePromise(coordinator, Ballots.NOP_ONLY, through);
+            long after = Math.max(
+                    ledger.getLog(coordinator).lastVotedTimestamp,
+                    Math.max(ledger.getTruncatedThrough(), membership.getRejoinThrough()));
+            outbox.sendToAll(new Abstain(coordinator, new Interval(Math.min(after, through), through)));
+        }
+    }
+
+    void onRecover(int sender, Recover recover) {
+        long through = Ledger.getEnd(recover.intervals());
+        if (replyIfTruncated(sender, recover.intervals())
+                || !promiseBallot(sender, recover.coordinator(), recover.ballot(), through)) {
+            return;
+        }
+        CoordinatorLog log = ledger.getLog(recover.coordinator());
+        List<InstanceReport> reports = new ArrayList<>();
+        List<Interval> committedNops = new ArrayList<>();
+        List<AcceptedNop> acceptedNops = new ArrayList<>();
+        long byteCount = 0;
+        for (Interval interval : recover.intervals()) {
+            for (Instance instance : log.instances.listEntries(interval.after(), interval.through())) {
+                if (instance.timestamp > through) {
+                    break;
+                }
+                reports.add(createReport(instance));
+                byteCount += MessageSizes.estimateBytes(instance.proposal);
+                if (byteCount > MessageSizes.MAX_ANSWER_BYTES) {
+                    through = instance.timestamp;
+                }
+            }
+            Interval reported = interval.intersect(0, through);
+            committedNops.addAll(log.listNopIntervals(reported));
+            log.acceptedNopBallots
+                    .subRangeMap(reported.toRange())
+                    .asMapOfRanges()
+                    .forEach((range, ballot) -> acceptedNops.add(new AcceptedNop(Interval.fromRange(range), ballot)));
+        }
+        outbox.send(
+                sender,
+                new RecoverOk(recover.coordinator(), recover.ballot(), through, reports, committedNops, acceptedNops));
+    }
+
+    void onValidate(int sender, Validate validate) {
+        InstanceId id = validate.proposal().id();
+        ledger.storeProposal(validate.proposal());
+        if (!admitRequest(sender, id, validate.ballot())) {
+            return;
+        }
+        List<InstanceId> suspects = new ArrayList<>();
+        for (Instance conflict : conflictFinder.listConflicts(validate.proposal())) {
+            if (!conflict.isDecided()) {
+                suspects.add(conflict.id);
+            } else if (conflict.committedDeps != null && !conflict.committedDeps.covers(id)) {
+                outbox.send(sender, new ValidateOk(id, validate.ballot(), true, List.of()));
+                return;
+            }
+        }
+        outbox.send(sender, new ValidateOk(id, validate.ballot(), false, suspects));
+    }
+
+    /** Whether this replica has neither promised a higher ballot for the instance nor learned its decision. */
+    boolean isOpenAtBallotZero(InstanceId id) {
+        return id.timestamp() > ledger.getLog(id.coordinator()).getClosedThrough()
+                && !ledger.isDecided(id)
+                && membership.canVote(id.timestamp());
+    }
+
+    /** Returns whether to take part in {@code ballot}. Otherwise answers with the decision or a rejection. */
+    private boolean admitRequest(int sender, InstanceId id, long ballot) {
+        List<Interval> singleton = List.of(Interval.createSingleton(id.timestamp()));
+        if (replyIfTruncated(sender, singleton)) {
+            return false;
+        }
+        if (ledger.isDecided(id)) {
+            Instance instance = ledger.getInstance(id);
+            TimestampVector deps = instance == null ? null : instance.committedDeps;
+            outbox.send(sender, deps == null ? new CommitNop(id.coordinator(), singleton) : new Commit(id, deps));
+            return false;
+        }
+        if (ballot != Ballots.COORDINATOR) {
+            return promiseBallot(sender, id.coordinator(), ballot, id.timestamp());
+        }
+        CoordinatorLog log = ledger.getLog(id.coordinator());
+        if (id.timestamp() <= log.getClosedThrough()) {
+            outbox.send(sender, new Promise(id.coordinator(), Ballots.NOP_ONLY, log.getClosedThrough()));
+        }
+        return isOpenAtBallotZero(id);
+    }
+
+    private boolean promiseBallot(int sender, int coordinator, long ballot, long through) {
+        CoordinatorLog log = ledger.getLog(coordinator);
+        if (ballot < log.promisedBallot) {
+            outbox.send(sender, new Promise(coordinator, log.promisedBallot, log.promisedThrough));
+            return false;
+        }
+        if (!membership.canVote(through)) {
+            return false;
+        }
+        ledger.raisePromise(coordinator, ballot, through);
+        return true;
+    }
+
+    private boolean replyIfTruncated(int sender, List<Interval> intervals) {
+        long truncatedThrough = ledger.getTruncatedThrough();
+        boolean isTruncated = intervals.stream().anyMatch(interval -> interval.after() < truncatedThrough);
+        if (isTruncated) {
+            outbox.send(sender, new Truncated(truncatedThrough));
+        }
+        return isTruncated;
+    }
+
+    private void acceptNops(AcceptNopOk ok) {
+        ledger.write(ok);
+        outbox.sendToAll(ok);
+    }
+
+    private static InstanceReport createReport(Instance instance) {
+        return new InstanceReport(
+                instance.proposal,
+                instance.proposal.initialDeps().equals(instance.vote),
+                instance.acceptedBallot,
+                instance.acceptedDeps,
+                instance.committedDeps);
+    }
+}

@@ -1,0 +1,85 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.message.Message.ClockSample;
+import io.seatlog.core.model.Thresholds;
+import java.util.stream.IntStream;
+
+/** Cluster time: the median of the replicas' wall clocks, so that one wrong clock has no effect. In microseconds. */
+final class ClusterClock {
+    /** Within this distance of the median the local clock is used, since it is more precise than the estimates. */
+    private static final long TOLERANCE = 20_000;
+
+    private final Thresholds thresholds;
+
+    /** Per peer, its wall clock minus the local monotonic clock. */
+    private final long[] peerOffsets;
+
+    /** Per peer, the round trip of the sample in use. It rises with age, so that a newer sample replaces it. */
+    private final long[] sampleRoundTrips;
+
+    private final boolean[] hasSample;
+
+    private long monotonicMicros;
+    private long ownOffset;
+    private long lowerMedianOffset;
+    private long upperMedianOffset;
+    private int sampleCount;
+
+    ClusterClock(Thresholds thresholds) {
+        this.thresholds = thresholds;
+        peerOffsets = new long[thresholds.replicaCount()];
+        sampleRoundTrips = new long[thresholds.replicaCount()];
+        hasSample = new boolean[thresholds.replicaCount()];
+        updateMedianBounds();
+    }
+
+    void setTime(long newMonotonicMicros, long wallMicros) {
+        monotonicMicros = newMonotonicMicros;
+        ownOffset = wallMicros - newMonotonicMicros;
+    }
+
+    /** Returns the time for timeouts. */
+    long getMonotonicMicros() {
+        return monotonicMicros;
+    }
+
+    long getWallMicros() {
+        return monotonicMicros + ownOffset;
+    }
+
+    /** Returns the time for timestamps. It can step in either direction. */
+    long getClusterMicros() {
+        long median = Math.clamp(ownOffset, lowerMedianOffset, upperMedianOffset);
+        return monotonicMicros + (Math.abs(median - ownOffset) <= TOLERANCE ? ownOffset : median);
+    }
+
+    /** Whether the median includes the clocks of a quorum. */
+    boolean isSynchronized() {
+        return sampleCount + 1 >= thresholds.getQuorumSize();
+    }
+
+    void addSample(int peer, ClockSample sample, long roundTripMicros) {
+        // Queueing makes the two directions unequal, so the shortest round trip gives the best estimate.
+        sampleRoundTrips[peer] += 200;
+        if (!hasSample[peer] || roundTripMicros <= sampleRoundTrips[peer]) {
+            hasSample[peer] = true;
+            sampleRoundTrips[peer] = roundTripMicros;
+            peerOffsets[peer] = sample.wallMicros() + roundTripMicros / 2 - monotonicMicros;
+            updateMedianBounds();
+        }
+    }
+
+    /** The median of the peers' offsets and the own one is the own one, clamped to the middle of the peers'. */
+    private void updateMedianBounds() {
+        long[] sorted = IntStream.range(0, peerOffsets.length)
+                .filter(peer -> hasSample[peer])
+                .mapToLong(peer -> peerOffsets[peer])
+                .sorted()
+                .toArray();
+        sampleCount = sorted.length;
+        int lowerIndex = sampleCount / 2 - 1;
+        int upperIndex = (sampleCount + 1) / 2;
+        lowerMedianOffset = lowerIndex < 0 ? Long.MIN_VALUE : sorted[lowerIndex];
+        upperMedianOffset = upperIndex >= sampleCount ? Long.MAX_VALUE : sorted[upperIndex];
+    }
+}

@@ -1,0 +1,105 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Message.SnapshotSaved;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Proposal;
+
+/** Bounds memory and disk: drops executed instances, and saves the snapshots that let the log be truncated. */
+final class Compaction {
+    /** An idle replica logs only limits. It takes a snapshot after this many records. */
+    private static final long IDLE_RECORD_COUNT = 20_000;
+
+    private static final long TRUNCATION_STEP = 20_000;
+
+    private final CoreConfig config;
+    private final Ledger ledger;
+    private final ExecutorFeed feed;
+    private final SnapshotSender snapshotSender;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+
+    private boolean isCapturing;
+    private int savingCount;
+    private long highestSavedWatermark;
+    private long capturedAt;
+    private long capturedCommandCount;
+    private long capturedPosition;
+
+    Compaction(
+            CoreConfig config,
+            Ledger ledger,
+            ExecutorFeed feed,
+            SnapshotSender snapshotSender,
+            ClusterClock clock,
+            Outbox outbox) {
+        this.config = config;
+        this.ledger = ledger;
+        this.feed = feed;
+        this.snapshotSender = snapshotSender;
+        this.clock = clock;
+        this.outbox = outbox;
+    }
+
+    /** Staggers the replicas, so that those that share a disk do not all write at once. */
+    void start(long snapshotWatermark) {
+        highestSavedWatermark = snapshotWatermark;
+        capturedAt = clock.getMonotonicMicros()
+                - config.snapshotIntervalMicros() * config.self() / (config.getReplicaCount() + 1);
+    }
+
+    void runChecks() {
+        truncateLedger();
+        long now = clock.getMonotonicMicros();
+        long commandCount = feed.getProgress().executedCommandCount();
+        if (!isCapturing
+                && savingCount == 0
+                && now - capturedAt >= config.snapshotIntervalMicros()
+                && (commandCount > capturedCommandCount
+                        || outbox.getPosition() - capturedPosition > IDLE_RECORD_COUNT)) {
+            isCapturing = true;
+            capturedAt = now;
+            capturedCommandCount = commandCount;
+            capturedPosition = outbox.getPosition();
+            outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
+        }
+    }
+
+    void onSnapshotCaptured(Snapshot snapshot) {
+        if (isCapturing) {
+            isCapturing = false;
+            saveSnapshot(snapshot);
+        }
+    }
+
+    /** Returns false for a snapshot older than the one on disk, since the log no longer reaches back to it. */
+    boolean saveSnapshot(Snapshot snapshot) {
+        if (snapshot.watermark() < highestSavedWatermark) {
+            return false;
+        }
+        highestSavedWatermark = snapshot.watermark();
+        savingCount++;
+        outbox.saveSnapshot(snapshot);
+        return true;
+    }
+
+    void onSnapshotSaved(Snapshot snapshot) {
+        savingCount--;
+        outbox.appendRecord(new SnapshotSaved(snapshot.watermark()), 0);
+        outbox.truncateLog(snapshot.watermark() - Proposal.STALENESS_BOUND_MICROS);
+    }
+
+    private void truncateLedger() {
+        // Every undecided instance covers all up to here, so no vote or validation needs them.
+        long watermark = Math.min(feed.getProgress().watermark(), ledger.getDecidedWatermark());
+        ledger.unindexInstances(watermark - Proposal.STALENESS_BOUND_MICROS);
+        long limit = Math.min(watermark, snapshotSender.findPinnedWatermark()) - Proposal.STALENESS_BOUND_MICROS;
+        long oldest = ledger.findOldestTimestamp();
+        while (oldest <= limit
+                && (ledger.getRetainedBytes() > config.retentionBytes() || oldest < watermark - Timeouts.RETENTION)) {
+            ledger.truncate(Math.min(limit, oldest + TRUNCATION_STEP));
+            oldest = ledger.findOldestTimestamp();
+        }
+    }
+}

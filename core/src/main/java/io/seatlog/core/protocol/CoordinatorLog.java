@@ -1,0 +1,64 @@
+package io.seatlog.core.protocol;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
+import io.seatlog.core.model.ConflictIndex;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.IntervalSet;
+import io.seatlog.core.model.Timeline;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What this replica holds for the timestamps of one coordinator. Only {@link Ledger} changes it. */
+final class CoordinatorLog {
+    /** Every proposal that this replica has seen, even those committed as Nop: votes must still report them. */
+    final Timeline<Instance> instances = new Timeline<>();
+
+    final ConflictIndex<Instance> conflicts = new ConflictIndex<>();
+
+    /** Timestamps that are committed, with their proposal here, or committed as Nop, unused or truncated. */
+    final IntervalSet decided = new IntervalSet();
+
+    /** Timestamps that are decided or whose proposal is here. */
+    final IntervalSet known = new IntervalSet();
+
+    final RangeMap<Long, Long> acceptedNopBallots = TreeRangeMap.create();
+
+    /** One promise covers all timestamps up to {@link #promisedThrough}. Promising more than asked is safe. */
+    long promisedBallot;
+
+    long promisedThrough;
+
+    /** The end of the promise for {@link Ballots#NOP_ONLY}. */
+    long abstainedThrough;
+
+    /** The latest timestamp with a vote or accepted dependencies. */
+    long lastVotedTimestamp;
+
+    /** Returns the timestamp through which this replica takes no part in ballot 0. */
+    long getClosedThrough() {
+        return Math.max(promisedThrough, abstainedThrough);
+    }
+
+    /** Returns the parts of {@code bounds} that are decided and hold no committed instance. */
+    List<Interval> listNopIntervals(Interval bounds) {
+        List<Interval> nops = new ArrayList<>();
+        for (Interval interval : decided.listIntervals(bounds)) {
+            long after = interval.after();
+            for (Instance instance : instances.listEntries(interval.after(), interval.through())) {
+                if (instance.committedDeps != null) {
+                    nops.add(new Interval(after, instance.timestamp - 1));
+                    after = instance.timestamp;
+                }
+            }
+            nops.add(new Interval(after, interval.through()));
+        }
+        nops.removeIf(Interval::isEmpty);
+        return nops;
+    }
+
+    void dropDecidedNopBallots() {
+        acceptedNopBallots.remove(Range.atMost(decided.getPrefixEnd()));
+    }
+}

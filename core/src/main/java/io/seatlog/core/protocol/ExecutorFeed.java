@@ -1,0 +1,72 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.ExecutorOutput.Progress;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.model.TimestampVector;
+import java.util.Arrays;
+
+/** Passes the gap-free prefix of each coordinator's proposals, and their decisions, from the ledger to the executor. */
+final class ExecutorFeed {
+    private final Ledger ledger;
+    private final Outbox outbox;
+    private final long[] fedThrough;
+    private Progress progress = new Progress(0, 0, 0, 0, 0);
+
+    ExecutorFeed(Ledger ledger, Outbox outbox) {
+        this.ledger = ledger;
+        this.outbox = outbox;
+        fedThrough = new long[ledger.getReplicaCount()];
+    }
+
+    /** Returns the executor's last report. */
+    Progress getProgress() {
+        return progress;
+    }
+
+    void onProgress(Progress newProgress) {
+        progress = newProgress;
+    }
+
+    void onDecided(Instance instance) {
+        if (instance.timestamp <= fedThrough[instance.id.coordinator()]) {
+            feedDecision(instance);
+        }
+    }
+
+    /** The ledger must hold everything that it has learned above the snapshot's watermark. */
+    void restoreSnapshot(Snapshot snapshot) {
+        outbox.sendToExecutor(new ExecutorInput.RestoreSnapshot(snapshot));
+        Arrays.fill(fedThrough, snapshot.watermark());
+        feedProposals();
+    }
+
+    void feedProposals() {
+        boolean hasAdvanced = false;
+        for (int coordinator = 0; coordinator < fedThrough.length; coordinator++) {
+            long knownThrough = ledger.getKnownThrough(coordinator);
+            if (knownThrough <= fedThrough[coordinator]) {
+                continue;
+            }
+            for (Instance instance :
+                    ledger.getLog(coordinator).instances.listEntries(fedThrough[coordinator], knownThrough)) {
+                outbox.sendToExecutor(new ExecutorInput.Proposed(instance.proposal));
+                feedDecision(instance);
+            }
+            fedThrough[coordinator] = knownThrough;
+            hasAdvanced = true;
+        }
+        if (hasAdvanced) {
+            outbox.sendToExecutor(
+                    new ExecutorInput.Known(TimestampVector.create(fedThrough.length, index -> fedThrough[index])));
+        }
+    }
+
+    private void feedDecision(Instance instance) {
+        if (instance.committedDeps != null) {
+            outbox.sendToExecutor(new ExecutorInput.Committed(instance.id, instance.committedDeps));
+        } else if (instance.isNop) {
+            outbox.sendToExecutor(new ExecutorInput.Discarded(instance.id));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ClockSample;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.CoreConfig;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Tracks which peers are reachable, and which are suspected because their timestamps do not advance. */
+final class FailureDetector {
+    private final CoreConfig config;
+    private final ClusterClock clock;
+    private final Counters counters;
+    private final List<Peer> peers = new ArrayList<>();
+    private long startedAt;
+    private long lastCheckAt;
+
+    /** Since when this replica has been running and connected, and so able to judge the silence of others. */
+    private long observingSince;
+
+    FailureDetector(CoreConfig config, ClusterClock clock, Counters counters) {
+        this.config = config;
+        this.clock = clock;
+        this.counters = counters;
+        for (int index = 0; index < config.getReplicaCount(); index++) {
+            if (index != config.self()) {
+                peers.add(new Peer(index));
+            }
+        }
+    }
+
+    void start() {
+        startedAt = clock.getMonotonicMicros();
+    }
+
+    List<Peer> getPeers() {
+        return peers;
+    }
+
+    Peer getPeer(int index) {
+        return peers.get(index < config.self() ? index : index - 1);
+    }
+
+    void onHeartbeat(int sender, Heartbeat heartbeat) {
+        long now = clock.getMonotonicMicros();
+        Peer peer = getPeer(sender);
+        peer.heartbeat = heartbeat;
+        peer.heartbeatReceivedAt = now;
+        peer.truncatedThrough = heartbeat.truncatedThrough();
+        ClockSample sample = heartbeat.clock();
+        long roundTrip = now - sample.echoedMicros() - sample.echoDelayMicros();
+        if (sample.echoedMicros() >= Math.max(startedAt, peer.echoSentAt) && roundTrip >= 0) {
+            long bounded = Math.min(roundTrip, 2 * Timeouts.CONTACT);
+            peer.roundTripMicros = peer.echoSentAt == 0 ? bounded : (7 * peer.roundTripMicros + bounded) / 8;
+            peer.echoSentAt = sample.echoedMicros();
+            // After a pause on either side the delay is in one direction only, which would distort the estimate.
+            if (roundTrip == bounded) {
+                clock.addSample(sender, sample, roundTrip);
+            }
+        }
+        Announcement announcement = heartbeat.announcement();
+        if (announcement != null) {
+            onTimestampAnnounced(sender, announcement.unused().through());
+        }
+    }
+
+    void onTimestampAnnounced(int sender, long timestamp) {
+        if (timestamp > clock.getClusterMicros() - Timeouts.STUCK_LAG) {
+            getPeer(sender).recordAnnouncement(clock.getMonotonicMicros());
+        }
+    }
+
+    void updateSuspicions() {
+        long now = clock.getMonotonicMicros();
+        // After its own pause or isolation a replica must not blame its peers.
+        if (now - lastCheckAt > Timeouts.MIN_SUSPICION - Timeouts.HEARTBEAT_INTERVAL || !hasQuorum()) {
+            observingSince = now;
+        }
+        lastCheckAt = now;
+        for (Peer peer : peers) {
+            long timeout = peer.getSuspicionTimeout();
+            // A peer that was never heard may still be starting.
+            long observationTime = peer.announcedAt == 0 ? Timeouts.CONTACT : timeout;
+            boolean isSuspected =
+                    now - peer.announcedAt > timeout && (peer.isSuspected || now - observingSince > observationTime);
+            if (isSuspected && !peer.isSuspected) {
+                counters.add(Metric.SUSPICIONS_TOTAL, 1);
+            }
+            peer.isSuspected = isSuspected;
+        }
+    }
+
+    /** Whether this replica and the voters in two-way contact with it are a quorum. */
+    boolean hasQuorum() {
+        return config.thresholds().isQuorum(getContactMask() | 1 << config.self());
+    }
+
+    /** Returns the voting peers in two-way contact. */
+    int getContactMask() {
+        long now = clock.getMonotonicMicros();
+        return getPeerMask(peer -> peer.isVoter() && peer.isInContact(now));
+    }
+
+    int getSuspectedMask() {
+        return getPeerMask(peer -> peer.isSuspected);
+    }
+
+    int getPeerMask(Predicate<Peer> condition) {
+        int mask = 0;
+        for (Peer peer : peers) {
+            mask |= condition.test(peer) ? 1 << peer.index : 0;
+        }
+        return mask;
+    }
+
+    /** Returns the time after which every peer in contact should have answered. */
+    long getRetransmissionTimeout() {
+        long now = clock.getMonotonicMicros();
+        return peers.stream()
+                .filter(peer -> peer.isInContact(now))
+                .mapToLong(Peer::getRetransmissionTimeout)
+                .max()
+                .orElse(Timeouts.CONTACT);
+    }
+}

@@ -1,0 +1,67 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ClockSample;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.TimestampVector;
+
+/** Sends this replica's periodic report to each peer. */
+final class Heartbeats {
+    private final CoreConfig config;
+    private final Ledger ledger;
+    private final Stamper stamper;
+    private final PeerRecords records;
+    private final FailureDetector detector;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private long sentAt;
+
+    Heartbeats(
+            CoreConfig config,
+            Ledger ledger,
+            Stamper stamper,
+            PeerRecords records,
+            FailureDetector detector,
+            ClusterClock clock,
+            Outbox outbox) {
+        this.config = config;
+        this.ledger = ledger;
+        this.stamper = stamper;
+        this.records = records;
+        this.detector = detector;
+        this.clock = clock;
+        this.outbox = outbox;
+    }
+
+    long getDueTime() {
+        return sentAt + Timeouts.HEARTBEAT_INTERVAL;
+    }
+
+    void sendHeartbeats(int stuckMask) {
+        long now = clock.getMonotonicMicros();
+        sentAt = now;
+        Announcement announcement = stamper.announceUnused();
+        var knownThrough = TimestampVector.create(config.getReplicaCount(), ledger::getKnownThrough);
+        var decidedThrough = TimestampVector.create(config.getReplicaCount(), ledger::getDecidedThrough);
+        TimestampVector incarnations = records.getIncarnations();
+        boolean hasQuorum = detector.hasQuorum();
+        for (Peer peer : detector.getPeers()) {
+            long echoedMicros =
+                    peer.heartbeat == null ? 0 : peer.heartbeat.clock().monotonicMicros();
+            outbox.send(
+                    peer.index,
+                    new Heartbeat(
+                            new ClockSample(clock.getWallMicros(), now, echoedMicros, now - peer.heartbeatReceivedAt),
+                            announcement,
+                            hasQuorum,
+                            stuckMask,
+                            ledger.getTruncatedThrough(),
+                            knownThrough,
+                            decidedThrough,
+                            records.getLimit(config.self()),
+                            records.getLimit(peer.index),
+                            incarnations));
+        }
+    }
+}

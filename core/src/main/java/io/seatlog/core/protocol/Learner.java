@@ -1,0 +1,97 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.IntervalSet;
+import io.seatlog.core.model.Thresholds;
+import io.seatlog.core.model.TimestampVector;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Commits a value once a quorum has accepted it in one ballot, or another replica reports it as committed. */
+final class Learner {
+    private final Thresholds thresholds;
+    private final Ledger ledger;
+    private final Counters counters;
+    private final Map<InstanceId, BallotTally> tallies = new HashMap<>();
+    private final List<IntervalTally> nopTallies = new ArrayList<>();
+
+    /** Decisions that arrived before their proposal. */
+    private final Map<InstanceId, TimestampVector> earlyDecisions = new HashMap<>();
+
+    Learner(Thresholds thresholds, Ledger ledger, Counters counters) {
+        this.thresholds = thresholds;
+        this.ledger = ledger;
+        this.counters = counters;
+        for (int coordinator = 0; coordinator < thresholds.replicaCount(); coordinator++) {
+            nopTallies.add(new IntervalTally());
+        }
+    }
+
+    void onAcceptOk(int sender, AcceptOk ok) {
+        if (ledger.isDecided(ok.id())) {
+            return;
+        }
+        BallotTally tally = tallies.merge(ok.id(), new BallotTally(ok.ballot(), 1 << sender), BallotTally::merge);
+        if (tally.ballot() == ok.ballot() && thresholds.isQuorum(tally.replicaMask())) {
+            Instance instance = ledger.getInstance(ok.id());
+            if (instance != null && ok.ballot() != Ballots.COORDINATOR) {
+                countRecovered(instance);
+            }
+            onCommit(ok.id(), ok.deps());
+        }
+    }
+
+    void onAcceptNopOk(int sender, AcceptNopOk ok) {
+        int coordinator = ok.coordinator();
+        IntervalTally tally = nopTallies.get(coordinator);
+        var chosen = new IntervalSet();
+        for (Interval interval : ok.intervals()) {
+            Interval undecided = interval.intersect(ledger.getDecidedThrough(coordinator), Long.MAX_VALUE);
+            tally.addSupport(undecided, ok.ballot(), sender);
+            tally.collectQuorumIntervals(undecided, thresholds, chosen);
+        }
+        List<Interval> intervals = chosen.listIntervals();
+        for (Interval interval : intervals) {
+            ledger.getLog(coordinator).instances.listEntries(interval.after(), interval.through()).stream()
+                    .filter(instance -> !instance.isDecided())
+                    .forEach(this::countRecovered);
+        }
+        ledger.commitNops(coordinator, intervals);
+        tally.removeThrough(ledger.getDecidedThrough(coordinator));
+    }
+
+    void onCommit(InstanceId id, TimestampVector deps) {
+        tallies.remove(id);
+        Instance instance = ledger.getInstance(id);
+        if (instance != null) {
+            ledger.commitInstance(instance, deps);
+        } else if (!ledger.isDecided(id)) {
+            earlyDecisions.put(id, deps);
+        }
+    }
+
+    /** Applies a decision that was waiting for the proposal of {@code id}. */
+    void onProposalReceived(InstanceId id) {
+        TimestampVector deps = earlyDecisions.isEmpty() ? null : earlyDecisions.remove(id);
+        if (deps != null) {
+            onCommit(id, deps);
+        }
+    }
+
+    /** Drops the tallies of instances that were decided in another way. */
+    void removeDecided() {
+        tallies.keySet().removeIf(ledger::isDecided);
+        earlyDecisions.keySet().removeIf(ledger::isDecided);
+    }
+
+    private void countRecovered(Instance instance) {
+        counters.add(Metric.RECOVERED_INSTANCES_TOTAL, 1);
+        counters.add(Metric.RECOVERED_COMMANDS_TOTAL, instance.proposal.batch().commandCount());
+    }
+}

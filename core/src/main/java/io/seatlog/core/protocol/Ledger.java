@@ -1,0 +1,275 @@
+package io.seatlog.core.protocol;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The durable consensus state. It changes only by log records, which apply in the same way when replayed. */
+final class Ledger {
+    private static final long INSTANCE_OVERHEAD_BYTES = 400;
+
+    private final List<CoordinatorLog> logs = new ArrayList<>();
+    private final Outbox outbox;
+    private final Queue<Instance> newlyDecided = new ArrayDeque<>();
+    private long truncatedThrough;
+    private long unindexedThrough;
+    private long retainedBytes;
+
+    Ledger(int replicaCount, Outbox outbox) {
+        this.outbox = outbox;
+        for (int coordinator = 0; coordinator < replicaCount; coordinator++) {
+            logs.add(new CoordinatorLog());
+        }
+    }
+
+    CoordinatorLog getLog(int coordinator) {
+        return logs.get(coordinator);
+    }
+
+    int getReplicaCount() {
+        return logs.size();
+    }
+
+    @Nullable
+    Instance getInstance(InstanceId id) {
+        return getLog(id.coordinator()).instances.get(id.timestamp());
+    }
+
+    boolean isDecided(InstanceId id) {
+        return getLog(id.coordinator()).decided.contains(id.timestamp());
+    }
+
+    long getDecidedThrough(int coordinator) {
+        return getLog(coordinator).decided.getPrefixEnd();
+    }
+
+    long getKnownThrough(int coordinator) {
+        return getLog(coordinator).known.getPrefixEnd();
+    }
+
+    /** Returns the timestamp through which the instances of all coordinators are decided here. */
+    long getDecidedWatermark() {
+        long watermark = Long.MAX_VALUE;
+        for (int coordinator = 0; coordinator < logs.size(); coordinator++) {
+            watermark = Math.min(watermark, getDecidedThrough(coordinator));
+        }
+        return watermark;
+    }
+
+    long getTruncatedThrough() {
+        return truncatedThrough;
+    }
+
+    long getRetainedBytes() {
+        return retainedBytes;
+    }
+
+    /** Returns the next instance that has become decided. */
+    @Nullable
+    Instance pollDecided() {
+        return newlyDecided.poll();
+    }
+
+    /** Returns the instance of {@code proposal}, which is stored if it is new, or null if it is truncated. */
+    @Nullable
+    Instance storeProposal(Proposal proposal) {
+        if (proposal.id().timestamp() > truncatedThrough && getInstance(proposal.id()) == null) {
+            write(new Payload(proposal));
+        }
+        return getInstance(proposal.id());
+    }
+
+    void commitInstance(Instance instance, TimestampVector deps) {
+        if (!deps.equals(instance.committedDeps)) {
+            write(new Commit(instance.id, deps));
+        }
+    }
+
+    void commitNops(int coordinator, List<Interval> intervals) {
+        if (!intervals.stream().allMatch(getLog(coordinator).decided::encloses)) {
+            write(new CommitNop(coordinator, intervals));
+        }
+    }
+
+    /** Records a coordinator's announcement. It is not logged, since the coordinator and its peers repeat it. */
+    void markUnused(int coordinator, Interval interval) {
+        applyNop(getLog(coordinator), interval);
+    }
+
+    /** Raises the promise, unless it already includes {@code ballot} up to {@code through}. */
+    void raisePromise(int coordinator, long ballot, long through) {
+        CoordinatorLog log = getLog(coordinator);
+        if (ballot == Ballots.NOP_ONLY) {
+            if (through > log.abstainedThrough) {
+                write(new Promise(coordinator, ballot, through));
+            }
+        } else if (ballot > log.promisedBallot || through > log.promisedThrough) {
+            write(new Promise(coordinator, ballot, Math.max(through, log.promisedThrough)));
+        }
+    }
+
+    /** Applies {@code record} and appends it to the log. */
+    void write(Message record) {
+        outbox.appendRecord(record, applyRecord(record));
+    }
+
+    /** Applies {@code record}, and returns the highest timestamp that it concerns. */
+    long applyRecord(Message record) {
+        return switch (record) {
+            case Payload(Proposal proposal) -> applyProposal(proposal);
+            case Vote vote -> applyToInstance(vote.id(), true, instance -> instance.vote = vote.deps());
+            case AcceptOk ok ->
+                applyToInstance(ok.id(), true, instance -> {
+                    instance.acceptedBallot = ok.ballot();
+                    instance.acceptedDeps = ok.deps();
+                });
+            case Commit commit -> applyToInstance(commit.id(), false, instance -> applyCommit(instance, commit.deps()));
+            case AcceptNopOk ok -> {
+                CoordinatorLog log = getLog(ok.coordinator());
+                ok.intervals()
+                        .forEach(interval -> log.acceptedNopBallots.putCoalescing(interval.toRange(), ok.ballot()));
+                log.dropDecidedNopBallots();
+                yield getEnd(ok.intervals());
+            }
+            case CommitNop commit -> {
+                commit.intervals().forEach(interval -> applyNop(getLog(commit.coordinator()), interval));
+                yield getEnd(commit.intervals());
+            }
+            case Promise promise -> applyPromise(promise);
+            default -> throw new IllegalArgumentException("not a ledger record: " + record);
+        };
+    }
+
+    static long getEnd(List<Interval> intervals) {
+        return intervals.stream().mapToLong(Interval::through).max().orElse(0);
+    }
+
+    /**
+     * Continues from a durable snapshot. The instances up to {@code watermark} are decided, though perhaps not known
+     * here, and conflicts that a vote on them would have to report are dropped: so this replica no longer votes on them.
+     */
+    void adoptSnapshot(long watermark) {
+        for (CoordinatorLog log : logs) {
+            log.abstainedThrough = Math.max(log.abstainedThrough, watermark);
+        }
+        truncate(watermark - Proposal.STALENESS_BOUND_MICROS);
+    }
+
+    /** Removes instances from the conflict index. Every undecided instance must cover {@code through}. */
+    void unindexInstances(long through) {
+        for (CoordinatorLog log : logs) {
+            log.instances.listEntries(unindexedThrough, through).forEach(log.conflicts::remove);
+        }
+        unindexedThrough = Math.max(unindexedThrough, through);
+    }
+
+    /** Drops all state up to {@code through}, which must be the staleness bound or more below the executed watermark. */
+    void truncate(long through) {
+        if (through <= truncatedThrough) {
+            return;
+        }
+        unindexInstances(through);
+        truncatedThrough = through;
+        for (CoordinatorLog log : logs) {
+            for (Instance instance : log.instances.listEntries(0, through)) {
+                retainedBytes -= getByteCount(instance);
+            }
+            log.instances.removeEntries(0, through);
+            log.decided.add(new Interval(0, through));
+            log.known.add(new Interval(0, through));
+        }
+    }
+
+    /** Returns the lowest timestamp of a retained instance, or Long.MAX_VALUE. */
+    long findOldestTimestamp() {
+        return logs.stream()
+                .map(log -> log.instances.getFirst())
+                .filter(Objects::nonNull)
+                .mapToLong(instance -> instance.timestamp)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private long applyProposal(Proposal proposal) {
+        long timestamp = proposal.id().timestamp();
+        if (timestamp > truncatedThrough && getInstance(proposal.id()) == null) {
+            CoordinatorLog log = getLog(proposal.id().coordinator());
+            var instance = new Instance(proposal);
+            instance.isNop = log.decided.contains(timestamp);
+            log.instances.add(instance);
+            if (timestamp > unindexedThrough) {
+                log.conflicts.add(instance);
+            }
+            log.known.add(Interval.createSingleton(timestamp));
+            applyNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));
+            retainedBytes += getByteCount(instance);
+        }
+        return timestamp;
+    }
+
+    private long applyToInstance(InstanceId id, boolean isVote, Consumer<Instance> change) {
+        if (id.timestamp() > truncatedThrough) {
+            change.accept(Objects.requireNonNull(getInstance(id), "log record precedes its proposal"));
+        }
+        if (isVote) {
+            CoordinatorLog log = getLog(id.coordinator());
+            log.lastVotedTimestamp = Math.max(log.lastVotedTimestamp, id.timestamp());
+        }
+        return id.timestamp();
+    }
+
+    private void applyCommit(Instance instance, TimestampVector deps) {
+        checkState(!instance.isDecided(), "instance %s is decided, but now commits with %s", instance.id, deps);
+        instance.committedDeps = deps;
+        getLog(instance.id.coordinator()).decided.add(Interval.createSingleton(instance.timestamp));
+        newlyDecided.add(instance);
+    }
+
+    private void applyNop(CoordinatorLog log, Interval interval) {
+        if (interval.isEmpty()) {
+            return;
+        }
+        for (Instance instance : log.instances.listEntries(interval.after(), interval.through())) {
+            checkState(instance.committedDeps == null, "instance %s is committed, but now becomes Nop", instance.id);
+            if (!instance.isNop) {
+                instance.isNop = true;
+                newlyDecided.add(instance);
+            }
+        }
+        log.decided.add(interval);
+        log.known.add(interval);
+    }
+
+    private long applyPromise(Promise promise) {
+        CoordinatorLog log = getLog(promise.coordinator());
+        if (promise.ballot() == Ballots.NOP_ONLY) {
+            log.abstainedThrough = Math.max(log.abstainedThrough, promise.through());
+        } else {
+            log.promisedBallot = Math.max(log.promisedBallot, promise.ballot());
+            log.promisedThrough = Math.max(log.promisedThrough, promise.through());
+        }
+        return promise.through();
+    }
+
+    private static long getByteCount(Instance instance) {
+        return INSTANCE_OVERHEAD_BYTES + instance.proposal.batch().getByteCount();
+    }
+}

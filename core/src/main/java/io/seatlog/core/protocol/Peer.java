@@ -1,0 +1,68 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.message.Message.Heartbeat;
+import org.jspecify.annotations.Nullable;
+
+/** The volatile view of one other replica. Times are monotonic microseconds. */
+final class Peer {
+    private static final long GAP_MEMORY = 5_000_000;
+
+    final int index;
+
+    @Nullable
+    Heartbeat heartbeat;
+
+    long heartbeatReceivedAt;
+
+    /** When the latest heartbeat of this replica that the peer has echoed was sent. */
+    long echoSentAt;
+
+    /** A smoothed estimate; pessimistic before the first sample. */
+    long roundTripMicros = 300_000;
+
+    /** When the peer last announced a current timestamp. */
+    long announcedAt;
+
+    boolean isSuspected;
+
+    /** The peer takes no part in ballot 0 of this replica's timestamps up to here. */
+    long closedThrough;
+
+    long truncatedThrough;
+
+    private long longestGap;
+    private long longestGapAt;
+
+    Peer(int index) {
+        this.index = index;
+    }
+
+    void recordAnnouncement(long now) {
+        long gap = now - announcedAt;
+        // A long silence was a failure, and says nothing about the delays of a working peer.
+        if (gap < 2 * Timeouts.MAX_SUSPICION && (gap > longestGap || now - longestGapAt > GAP_MEMORY)) {
+            longestGap = gap;
+            longestGapAt = now;
+        }
+        announcedAt = now;
+    }
+
+    long getSuspicionTimeout() {
+        return Math.clamp(longestGap * 3 / 2, Timeouts.MIN_SUSPICION, Timeouts.MAX_SUSPICION);
+    }
+
+    long getRetransmissionTimeout() {
+        return roundTripMicros + Timeouts.RETRANSMISSION_MARGIN;
+    }
+
+    /** Whether messages pass in both directions. */
+    boolean isInContact(long now) {
+        return echoSentAt != 0
+                && now - heartbeatReceivedAt <= Timeouts.CONTACT
+                && now - echoSentAt <= 3 * Timeouts.CONTACT;
+    }
+
+    boolean isVoter() {
+        return heartbeat != null && heartbeat.announcement() != null;
+    }
+}

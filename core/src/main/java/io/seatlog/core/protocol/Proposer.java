@@ -1,0 +1,187 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Thresholds;
+import io.seatlog.core.model.TimestampVector;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs ballot 0 of this replica's instances: the fast path and the slow path. Its state is volatile; after a restart
+ * the open instances are recovered, so that ballot 0 never carries two values.
+ */
+final class Proposer {
+    private static final class Round {
+        final Proposal proposal;
+        TimestampVector voteUnion;
+        int voterMask;
+        int matchMask;
+        int acceptorMask;
+        long sentAt;
+
+        /** The value sent in Accept. Once it is set, there is no fast commit. */
+        @Nullable
+        TimestampVector acceptDeps;
+
+        Round(Proposal proposal, long sentAt) {
+            this.proposal = proposal;
+            this.voteUnion = proposal.initialDeps();
+            this.sentAt = sentAt;
+        }
+    }
+
+    private final int self;
+    private final Thresholds thresholds;
+    private final Acceptor acceptor;
+    private final Learner learner;
+    private final FailureDetector detector;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final Counters counters;
+
+    /** The undecided instances by timestamp, oldest first. */
+    private final Map<Long, Round> rounds = new LinkedHashMap<>();
+
+    Proposer(
+            CoreConfig config,
+            Acceptor acceptor,
+            Learner learner,
+            FailureDetector detector,
+            ClusterClock clock,
+            Outbox outbox,
+            Counters counters) {
+        this.self = config.self();
+        this.thresholds = config.thresholds();
+        this.acceptor = acceptor;
+        this.learner = learner;
+        this.detector = detector;
+        this.clock = clock;
+        this.outbox = outbox;
+        this.counters = counters;
+    }
+
+    void propose(Proposal proposal) {
+        counters.add(Metric.PROPOSED_INSTANCES_TOTAL, 1);
+        rounds.put(proposal.id().timestamp(), new Round(proposal, clock.getMonotonicMicros()));
+        acceptor.onPreAccept(self, proposal);
+        outbox.sendToPeers(new PreAccept(proposal));
+    }
+
+    void onVote(int sender, Vote vote) {
+        Round round = vote.id().coordinator() == self ? rounds.get(vote.id().timestamp()) : null;
+        if (round != null) {
+            round.voterMask |= 1 << sender;
+            round.matchMask |= vote.deps().equals(round.proposal.initialDeps()) ? 1 << sender : 0;
+            round.voteUnion = round.voteUnion.union(vote.deps());
+            advanceRound(round, true);
+        }
+    }
+
+    void onAcceptOk(int sender, AcceptOk ok) {
+        Round round = ok.id().coordinator() == self ? rounds.get(ok.id().timestamp()) : null;
+        if (round != null) {
+            round.acceptorMask |= 1 << sender;
+        }
+    }
+
+    void onDecided(Instance instance) {
+        Round round = rounds.remove(instance.timestamp);
+        if (round != null) {
+            boolean isFast = !instance.isNop && round.acceptDeps == null && hasFastQuorum(round);
+            counters.add(
+                    isFast ? Metric.FAST_PATH_COMMANDS_TOTAL : Metric.SLOW_PATH_COMMANDS_TOTAL,
+                    instance.proposal.batch().commandCount());
+        }
+    }
+
+    /** Drops the rounds that a snapshot has made obsolete. */
+    void removeRounds(long through) {
+        rounds.keySet().removeIf(timestamp -> timestamp <= through);
+    }
+
+    /** Returns the timestamp of the oldest undecided instance, or Long.MAX_VALUE. */
+    long getOldestTimestamp() {
+        return rounds.isEmpty() ? Long.MAX_VALUE : rounds.keySet().iterator().next();
+    }
+
+    /** Sends overdue requests again, oldest first and in a bounded amount, since the cause may be congestion. */
+    void retransmitRequests() {
+        if (rounds.isEmpty()) {
+            return;
+        }
+        long now = clock.getMonotonicMicros();
+        long timeout = detector.getRetransmissionTimeout();
+        int contactMask = detector.getContactMask();
+        long byteCount = 0;
+        for (Round round : List.copyOf(rounds.values())) {
+            if (now - round.sentAt < timeout || !acceptor.isOpenAtBallotZero(round.proposal.id())) {
+                continue;
+            }
+            round.sentAt = now;
+            TimestampVector deps = round.acceptDeps;
+            if (deps == null && thresholds.isQuorum(round.voterMask)) {
+                advanceRound(round, false);
+                continue;
+            }
+            Proposal proposal = round.proposal;
+            Message request = deps == null
+                    ? new PreAccept(proposal)
+                    : new Accept(proposal.id(), Ballots.COORDINATOR, deps, proposal);
+            outbox.sendToEach(contactMask & ~(deps == null ? round.voterMask : round.acceptorMask), request);
+            byteCount += MessageSizes.estimateBytes(proposal);
+            if (byteCount > MessageSizes.MAX_BATCH_BYTES / 4) {
+                return;
+            }
+        }
+    }
+
+    private void advanceRound(Round round, boolean mayWaitForVotes) {
+        Proposal proposal = round.proposal;
+        if (round.acceptDeps != null || !acceptor.isOpenAtBallotZero(proposal.id())) {
+            return;
+        }
+        if (hasFastQuorum(round)) {
+            // The Commit record is durable before anything reveals it. Otherwise this replica could restart, join a
+            // recovery quorum and turn an acknowledged instance into Nop.
+            learner.onCommit(proposal.id(), proposal.initialDeps());
+            outbox.sendToPeers(new Commit(proposal.id(), proposal.initialDeps()));
+        } else if (thresholds.isQuorum(round.voterMask) && !(mayWaitForVotes && canReachFastQuorum(round))) {
+            TimestampVector deps =
+                    round.voteUnion.union(createWideningDeps(proposal.id().timestamp()));
+            round.acceptDeps = deps;
+            round.sentAt = clock.getMonotonicMicros();
+            var accept = new Accept(proposal.id(), Ballots.COORDINATOR, deps, null);
+            outbox.sendToPeers(accept);
+            acceptor.onAccept(self, accept);
+        }
+    }
+
+    private boolean hasFastQuorum(Round round) {
+        return Integer.bitCount(round.matchMask) >= thresholds.getFastQuorumSize();
+    }
+
+    /** After one mismatch, more are likely, and the second round trip starts at once. */
+    private boolean canReachFastQuorum(Round round) {
+        int expectedMask = detector.getContactMask() & ~detector.getSuspectedMask();
+        return round.matchMask == round.voterMask
+                && Integer.bitCount(round.matchMask | expectedMask) >= thresholds.getFastQuorumSize();
+    }
+
+    /** Covering all earlier instances lets them prune their edges to this one, which ends chains of dependencies. */
+    private TimestampVector createWideningDeps(long timestamp) {
+        int suspectedMask = detector.getSuspectedMask();
+        return TimestampVector.create(
+                thresholds.replicaCount(), coordinator -> (suspectedMask >> coordinator & 1) == 0 ? timestamp : 0);
+    }
+}

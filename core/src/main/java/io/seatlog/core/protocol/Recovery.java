@@ -1,0 +1,174 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.message.Message.Waiting;
+import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, repeats and abandons this replica's recovery ballots, at most one per coordinator. */
+final class Recovery {
+    private static final class Slot {
+        @Nullable
+        RecoveryBallot ballot;
+
+        /** The highest ballot that this replica has heard of. */
+        long highestBallot;
+
+        /** When a ballot of another replica was last active. */
+        long rivalSeenAt;
+
+        long backoffMicros;
+        long progressAt;
+        long sentAt;
+    }
+
+    private final CoreConfig config;
+    private final Ledger ledger;
+    private final Membership membership;
+    private final FailureDetector detector;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final Counters counters;
+    private final RandomGenerator random;
+    private final List<Slot> slots = new ArrayList<>();
+    private final Set<InstanceId> wellWitnessed = new HashSet<>();
+
+    Recovery(
+            CoreConfig config,
+            Ledger ledger,
+            Membership membership,
+            FailureDetector detector,
+            ClusterClock clock,
+            Outbox outbox,
+            Counters counters,
+            RandomGenerator random) {
+        this.config = config;
+        this.ledger = ledger;
+        this.membership = membership;
+        this.detector = detector;
+        this.clock = clock;
+        this.outbox = outbox;
+        this.counters = counters;
+        this.random = random;
+        for (int coordinator = 0; coordinator < config.getReplicaCount(); coordinator++) {
+            slots.add(new Slot());
+        }
+    }
+
+    /** Starts a ballot over the coordinator's undecided timestamps up to {@code through}, replacing any current one. */
+    void startBallot(int coordinator, long through) {
+        CoordinatorLog log = ledger.getLog(coordinator);
+        List<Interval> gaps = log.decided.listGaps(new Interval(0, Math.min(through, membership.getLimit())));
+        if (gaps.isEmpty() || !membership.isVoting()) {
+            return;
+        }
+        Slot slot = slots.get(coordinator);
+        slot.highestBallot = Ballots.getNextBallot(
+                Math.max(slot.highestBallot, log.promisedBallot), config.self(), config.getReplicaCount());
+        // The own promise is logged in this step, so the ballot is not used again after a restart.
+        var request = new Recover(
+                coordinator,
+                slot.highestBallot,
+                List.copyOf(gaps.subList(0, Math.min(gaps.size(), MessageSizes.MAX_INTERVAL_COUNT))));
+        var ballot = new RecoveryBallot(request, config.thresholds(), ledger, outbox, counters);
+        slot.ballot = ballot;
+        slot.progressAt = clock.getMonotonicMicros();
+        slot.sentAt = slot.progressAt;
+        counters.add(Metric.RECOVERIES_TOTAL, 1);
+        ballot.sendRequests();
+    }
+
+    /** Notes a request or rejection in {@code ballot}, and yields to it if it is higher than the own one. */
+    void onBallotSeen(int coordinator, long ballot) {
+        Slot slot = slots.get(coordinator);
+        if (ballot <= Ballots.NOP_ONLY || ballot < slot.highestBallot) {
+            return;
+        }
+        if (ballot > slot.highestBallot) {
+            slot.highestBallot = ballot;
+            slot.ballot = null;
+            slot.backoffMicros = Timeouts.RECOVERY_STAGGER + random.nextLong(Timeouts.RECOVERY_STAGGER / 2);
+        }
+        if (Ballots.getOwner(ballot, config.getReplicaCount()) != config.self()) {
+            slot.rivalSeenAt = clock.getMonotonicMicros();
+        }
+    }
+
+    void onRecoverOk(int sender, RecoverOk reply) {
+        RecoveryBallot ballot = findBallot(reply.coordinator(), reply.ballot());
+        if (ballot != null) {
+            ballot.onRecoverOk(sender, reply);
+        }
+    }
+
+    void onValidateOk(int sender, ValidateOk reply) {
+        RecoveryBallot ballot = findBallot(reply.id().coordinator(), reply.ballot());
+        if (ballot != null) {
+            ballot.onValidateOk(sender, reply);
+        }
+    }
+
+    void onWaiting(Waiting waiting) {
+        if (waiting.matchCount() > config.thresholds().getMinimumWitnessCount()) {
+            wellWitnessed.add(waiting.id());
+        }
+    }
+
+    void runChecks(RecoveryTrigger trigger) {
+        wellWitnessed.removeIf(ledger::isDecided);
+        for (int coordinator = 0; coordinator < slots.size(); coordinator++) {
+            Slot slot = slots.get(coordinator);
+            continueBallot(slot);
+            long through = trigger.findRecoveryEnd(coordinator);
+            if (through > 0 && slot.ballot == null && !isRivalActive(slot)) {
+                startBallot(coordinator, through);
+            }
+        }
+    }
+
+    private void continueBallot(Slot slot) {
+        RecoveryBallot ballot = slot.ballot;
+        if (ballot == null) {
+            return;
+        }
+        long now = clock.getMonotonicMicros();
+        long retransmissionTimeout = detector.getRetransmissionTimeout();
+        ballot.resolveWaiting(wellWitnessed);
+        if (ballot.isFinished()
+                || !membership.isVoting()
+                || (ballot.getRequiredMask() & detector.getSuspectedMask()) != 0
+                || now - slot.progressAt > Math.max(Timeouts.RECOVERY_BALLOT, 3 * retransmissionTimeout)) {
+            slot.ballot = null;
+        } else if (now - Math.max(slot.sentAt, slot.progressAt) > retransmissionTimeout) {
+            slot.sentAt = now;
+            ballot.sendRequests();
+        }
+    }
+
+    private boolean isRivalActive(Slot slot) {
+        int owner = Ballots.getOwner(slot.highestBallot, config.getReplicaCount());
+        return clock.getMonotonicMicros() - slot.rivalSeenAt < slot.backoffMicros
+                && owner != config.self()
+                && (detector.getSuspectedMask() >> owner & 1) == 0;
+    }
+
+    private @Nullable RecoveryBallot findBallot(int coordinator, long number) {
+        Slot slot = slots.get(coordinator);
+        if (slot.ballot == null || slot.ballot.getBallot() != number) {
+            return null;
+        }
+        slot.progressAt = clock.getMonotonicMicros();
+        return slot.ballot;
+    }
+}

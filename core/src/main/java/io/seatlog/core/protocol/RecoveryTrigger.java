@@ -1,0 +1,103 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Interval;
+
+/** Decides which coordinators need a recovery ballot, and whether this replica is the one to start it. */
+final class RecoveryTrigger {
+    private final CoreConfig config;
+    private final Ledger ledger;
+    private final FailureDetector detector;
+    private final Abstentions abstentions;
+    private final ClusterClock clock;
+    private final long[] decidedThrough;
+    private final long[] advancedAt;
+    private final long[] neededSince;
+    private int stuckMask;
+
+    RecoveryTrigger(
+            CoreConfig config, Ledger ledger, FailureDetector detector, Abstentions abstentions, ClusterClock clock) {
+        this.config = config;
+        this.ledger = ledger;
+        this.detector = detector;
+        this.abstentions = abstentions;
+        this.clock = clock;
+        decidedThrough = new long[config.getReplicaCount()];
+        advancedAt = new long[config.getReplicaCount()];
+        neededSince = new long[config.getReplicaCount()];
+    }
+
+    /** Returns the coordinators whose decided prefix lags, and cannot be pulled from a peer. */
+    int getStuckMask() {
+        return stuckMask;
+    }
+
+    /** @param isOwnInstanceBlocked whether an own instance can no longer get a quorum in ballot 0 */
+    void updateStuckMask(boolean isOwnInstanceBlocked) {
+        long now = clock.getMonotonicMicros();
+        stuckMask = isOwnInstanceBlocked ? 1 << config.self() : 0;
+        for (int coordinator = 0; coordinator < decidedThrough.length; coordinator++) {
+            long through = ledger.getDecidedThrough(coordinator);
+            if (through > decidedThrough[coordinator] || advancedAt[coordinator] == 0) {
+                decidedThrough[coordinator] = through;
+                advancedAt[coordinator] = now;
+            }
+            long lag = clock.getClusterMicros() - through;
+            boolean hasStopped = now - advancedAt[coordinator] > Timeouts.STUCK_LAG / 2;
+            if (lag > (hasStopped ? 1 : 2) * Timeouts.STUCK_LAG && !isPeerAhead(coordinator, through)) {
+                stuckMask |= 1 << coordinator;
+            }
+        }
+    }
+
+    /** Returns the timestamp through which this replica should recover the coordinator now, or 0. */
+    long findRecoveryEnd(int coordinator) {
+        long now = clock.getMonotonicMicros();
+        long through = findNeededEnd(coordinator);
+        if (through == 0 || !detector.hasQuorum()) {
+            neededSince[coordinator] = 0;
+            return 0;
+        }
+        if (neededSince[coordinator] == 0) {
+            neededSince[coordinator] = now;
+        }
+        return now - neededSince[coordinator] >= getRank(coordinator) * Timeouts.RECOVERY_STAGGER ? through : 0;
+    }
+
+    private long findNeededEnd(int coordinator) {
+        int reporterMask = detector.getContactMask()
+                & detector.getPeerMask(
+                        peer -> peer.heartbeat != null && (peer.heartbeat.stuckMask() >> coordinator & 1) != 0);
+        if ((stuckMask >> coordinator & 1) != 0
+                && (coordinator == config.self() || config.thresholds().isQuorum(reporterMask | 1 << config.self()))) {
+            long now = clock.getClusterMicros();
+            return Math.max(now, ledger.getLog(coordinator).promisedThrough);
+        }
+        // The instances that a silent coordinator left open lie below the interval from which a quorum abstains.
+        Interval abstained = abstentions.getQuorumInterval(coordinator);
+        long through = ledger.getDecidedThrough(coordinator);
+        boolean isOpen =
+                coordinator != config.self() && through < abstained.after() && !isPeerAhead(coordinator, through);
+        return isOpen ? abstained.after() : 0;
+    }
+
+    private boolean isPeerAhead(int coordinator, long through) {
+        long now = clock.getMonotonicMicros();
+        return detector.getPeerMask(peer -> peer.heartbeat != null
+                        && peer.isInContact(now)
+                        && peer.heartbeat.decidedThrough().get(coordinator) > through)
+                != 0;
+    }
+
+    /** Returns how many able replicas precede this one, counting from the coordinator. */
+    private int getRank(int coordinator) {
+        int ableMask = detector.getContactMask() & ~detector.getSuspectedMask();
+        int rank = 0;
+        for (int replica = coordinator; replica != config.self(); replica = (replica + 1) % decidedThrough.length) {
+            Heartbeat heartbeat = detector.getPeer(replica).heartbeat;
+            rank += (ableMask >> replica & 1) != 0 && heartbeat != null && heartbeat.hasQuorum() ? 1 : 0;
+        }
+        return rank;
+    }
+}

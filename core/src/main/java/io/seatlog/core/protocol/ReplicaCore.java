@@ -1,0 +1,441 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.core.execution.ExecutorOutput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.Abstain;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.InstanceReport;
+import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Probe;
+import io.seatlog.core.message.Message.ProbeReply;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.ProposerState;
+import io.seatlog.core.message.Message.Pull;
+import io.seatlog.core.message.Message.PullDone;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.message.Message.SnapshotSaved;
+import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Validate;
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.message.Message.Waiting;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Proposal;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The protocol of one replica: inputs go in, and an {@link Output} comes out. Deterministic, and owned by one thread.
+ *
+ * <p>A driver constructs it, calls {@link #replayRecord} for the whole log, then {@link #setTime} and {@link #start}.
+ * Each turn afterwards is {@link #setTime}, any inputs, {@link #runTimers} and {@link #takeOutput}.
+ */
+public final class ReplicaCore {
+    private static final long CLEANUP_INTERVAL = 100_000;
+
+    private final int self;
+    private final Counters counters = new Counters();
+    private final Outbox outbox;
+    private final ClusterClock clock;
+    private final Ledger ledger;
+    private final FailureDetector detector;
+    private final Membership membership;
+    private final Acceptor acceptor;
+    private final Learner learner;
+    private final Stamper stamper;
+    private final Proposer proposer;
+    private final Abstentions abstentions;
+    private final RecoveryTrigger trigger;
+    private final Recovery recovery;
+    private final SnapshotFetcher snapshotFetcher;
+    private final SnapshotSender snapshotSender;
+    private final CatchUp catchUp;
+    private final ExecutorFeed feed;
+    private final Compaction compaction;
+    private final Submissions submissions;
+    private final Admission admission;
+    private final Heartbeats heartbeats;
+
+    /** The snapshot to restore at the start, or a peer's snapshot that is being saved. */
+    private @Nullable Snapshot pendingSnapshot;
+
+    private long requiredWatermark;
+    private long proposedAt;
+    private long checkedAt;
+    private long cleanedAt;
+
+    /**
+     * @param snapshot the last saved snapshot
+     * @param seed must differ between starts
+     */
+    public ReplicaCore(CoreConfig config, @Nullable Snapshot snapshot, long seed) {
+        var random = new SplittableRandom(seed);
+        self = config.self();
+        outbox = new Outbox(self, config.getReplicaCount());
+        clock = new ClusterClock(config.thresholds());
+        ledger = new Ledger(config.getReplicaCount(), outbox);
+        detector = new FailureDetector(config, clock, counters);
+        membership = new Membership(config, ledger, clock, outbox, random);
+        acceptor = new Acceptor(ledger, membership, outbox);
+        learner = new Learner(config.thresholds(), ledger, counters);
+        stamper = new Stamper(config, ledger, membership, detector, clock);
+        proposer = new Proposer(config, acceptor, learner, detector, clock, outbox, counters);
+        abstentions = new Abstentions(config, acceptor, detector, clock, counters);
+        trigger = new RecoveryTrigger(config, ledger, detector, abstentions, clock);
+        recovery = new Recovery(config, ledger, membership, detector, clock, outbox, counters, random);
+        snapshotFetcher = new SnapshotFetcher(clock, outbox);
+        snapshotSender = new SnapshotSender(clock, outbox, random);
+        catchUp = new CatchUp(ledger, detector, snapshotFetcher, clock, outbox);
+        feed = new ExecutorFeed(ledger, outbox);
+        compaction = new Compaction(config, ledger, feed, snapshotSender, clock, outbox);
+        submissions = new Submissions(config.maxBatchCommands(), clock, counters);
+        admission = new Admission(config, membership, detector, stamper, feed, submissions, clock);
+        heartbeats = new Heartbeats(config, ledger, stamper, membership.getRecords(), detector, clock, outbox);
+        pendingSnapshot = snapshot;
+        if (snapshot != null) {
+            ledger.adoptSnapshot(snapshot.watermark());
+        }
+    }
+
+    /** Returns the first log record of a replica of a new cluster. With an empty log, a replica rejoins instead. */
+    public static Output.LogRecord createInitialRecord(CoreConfig config) {
+        return new Output.LogRecord(new Envelope(0, 1, List.of(Membership.createInitialState(config))), 1);
+    }
+
+    /** @throws IllegalStateException if the log belongs to another replica or cluster */
+    public void replayRecord(Envelope record) {
+        outbox.restorePosition(record.position());
+        for (Message message : record.messages()) {
+            switch (message) {
+                case MembershipState state -> membership.restoreState(state);
+                case ProposerState state -> stamper.restoreState(state);
+                case SnapshotSaved(long watermark) -> requiredWatermark = watermark;
+                default -> ledger.applyRecord(message);
+            }
+            if (message instanceof Payload(Proposal proposal) && proposal.id().coordinator() == self) {
+                stamper.restoreState(new ProposerState(proposal.id().timestamp(), proposal.initialDeps()));
+            }
+        }
+        finishStep();
+    }
+
+    /** Whether the snapshot is as recent as the replayed log requires. Otherwise state has been lost. */
+    public boolean isLogComplete() {
+        return requiredWatermark <= (pendingSnapshot == null ? 0 : pendingSnapshot.watermark());
+    }
+
+    /** @param monotonicMicros positive, and never decreasing */
+    public void setTime(long monotonicMicros, long wallMicros) {
+        clock.setTime(monotonicMicros, wallMicros);
+    }
+
+    public void start() {
+        detector.start();
+        membership.start();
+        stamper.start();
+        compaction.start(pendingSnapshot == null ? 0 : pendingSnapshot.watermark());
+        if (pendingSnapshot != null) {
+            feed.restoreSnapshot(pendingSnapshot);
+            pendingSnapshot = null;
+        }
+    }
+
+    /** See {@link io.seatlog.command.CommandLog#submit}. The listener is called on the thread that owns this object. */
+    public void submit(Batch commands, Consumer<Results> listener) {
+        LogStatus.State state = admission.getState();
+        if (state != LogStatus.State.SERVING) {
+            submissions.refuse(commands, listener, Admission.getRefusal(state));
+        } else if (commands.commandCount() > 0) {
+            submissions.admit(commands, listener);
+        }
+    }
+
+    public void receive(int sender, Envelope envelope) {
+        boolean isCurrent = membership.onEnvelope(sender, envelope);
+        for (Message message : envelope.messages()) {
+            if (isCurrent || Membership.isProbeTraffic(message)) {
+                handleMessage(sender, message);
+                finishStep();
+            }
+        }
+    }
+
+    public void onExecutorOutput(ExecutorOutput output) {
+        switch (output) {
+            case ExecutorOutput.Executed executed -> submissions.onExecuted(executed.timestamp(), executed.results());
+            case ExecutorOutput.NotExecuted(long timestamp) -> submissions.onNotExecuted(timestamp);
+            case ExecutorOutput.Progress progress -> feed.onProgress(progress);
+            case ExecutorOutput.SnapshotCaptured(Snapshot snapshot) -> {
+                snapshotSender.onSnapshotCaptured(snapshot);
+                compaction.onSnapshotCaptured(snapshot);
+            }
+        }
+    }
+
+    /** Reports that an element of {@link Output#snapshots} is durable. */
+    public void onSnapshotSaved(Snapshot snapshot) {
+        counters.add(Metric.SNAPSHOTS_SAVED_TOTAL, 1);
+        compaction.onSnapshotSaved(snapshot);
+        membership.appendState();
+        outbox.appendRecord(stamper.getState(), 0);
+        if (snapshot != pendingSnapshot) {
+            return;
+        }
+        pendingSnapshot = null;
+        snapshotFetcher.finishInstallation();
+        if (snapshot.watermark() > ledger.getDecidedWatermark()) {
+            counters.add(Metric.SNAPSHOTS_INSTALLED_TOTAL, 1);
+            ledger.adoptSnapshot(snapshot.watermark());
+            proposer.removeRounds(snapshot.watermark());
+            submissions.expireFlights(Long.MAX_VALUE);
+            feed.restoreSnapshot(snapshot);
+        }
+    }
+
+    /** Proposes the queued commands and runs what is due. */
+    public void runTimers() {
+        long now = clock.getMonotonicMicros();
+        boolean isHeartbeatDue = now >= heartbeats.getDueTime();
+        if (isHeartbeatDue || now - checkedAt >= Timeouts.CHECK_INTERVAL) {
+            checkedAt = now;
+            runChecks();
+        }
+        proposeBatches();
+        if (isHeartbeatDue) {
+            heartbeats.sendHeartbeats(trigger.getStuckMask());
+        }
+        if (now - cleanedAt >= CLEANUP_INTERVAL) {
+            cleanedAt = now;
+            submissions.expireFlights(now);
+            learner.removeDecided();
+        }
+        finishStep();
+    }
+
+    /** Returns the monotonic time by which {@link #runTimers} must be called again. */
+    public long getNextDeadline() {
+        long deadline = heartbeats.getDueTime();
+        return submissions.hasQueuedCommands() ? Math.min(deadline, proposedAt + Timeouts.BATCH_INTERVAL) : deadline;
+    }
+
+    public Output takeOutput() {
+        feed.feedProposals();
+        return outbox.takeOutput(membership.getRecords().getIncarnation(self), membership::isPeerOpen);
+    }
+
+    /** Starts a recovery ballot now, as the failure detector would. It is safe at any time. */
+    public void startRecovery(int coordinator, long through) {
+        recovery.startBallot(coordinator, through);
+        finishStep();
+    }
+
+    /** Refuses all further commands. */
+    public void stopAdmission() {
+        admission.stop();
+    }
+
+    public LogStatus getStatus() {
+        ExecutorOutput.Progress progress = feed.getProgress();
+        Map<Metric, Long> metrics = counters.copyMetrics();
+        metrics.put(Metric.EXECUTED_COMMANDS_TOTAL, progress.executedCommandCount());
+        metrics.put(Metric.IN_FLIGHT_COMMANDS, submissions.getInFlightCommandCount());
+        metrics.put(Metric.EXECUTION_LAG_MICROS, admission.getExecutionLagMicros());
+        metrics.put(Metric.EXECUTED_WATERMARK_MICROS, progress.watermark());
+        metrics.put(Metric.DECIDED_WATERMARK_MICROS, ledger.getDecidedWatermark());
+        metrics.put(Metric.GRAPH_INSTANCES, (long) progress.graphInstanceCount());
+        metrics.put(Metric.LARGEST_COMPONENT_INSTANCES, (long) progress.largestComponentSize());
+        metrics.put(Metric.RETAINED_BYTES, ledger.getRetainedBytes());
+        metrics.put(Metric.DEDUPLICATION_BYTES, progress.deduplicationBytes());
+        List<Integer> suspected = detector.getPeers().stream()
+                .filter(peer -> peer.isSuspected)
+                .map(peer -> peer.index)
+                .toList();
+        return new LogStatus(admission.getState(), suspected, metrics);
+    }
+
+    public Map<RecoveryBranch, Long> getRecoveryBranchCounts() {
+        return counters.copyBranches();
+    }
+
+    private void runChecks() {
+        membership.runChecks();
+        detector.updateSuspicions();
+        abstentions.abstainFromSuspects();
+        finishStep();
+        trigger.updateStuckMask(proposer.getOldestTimestamp() <= stamper.findBlockedThrough());
+        recovery.runChecks(trigger);
+        finishStep();
+        proposer.retransmitRequests();
+        catchUp.runChecks();
+        snapshotFetcher.runChecks();
+        compaction.runChecks();
+        admission.updateState();
+        finishStep();
+    }
+
+    private void proposeBatches() {
+        long now = clock.getMonotonicMicros();
+        boolean isDue = now - proposedAt >= Timeouts.BATCH_INTERVAL;
+        while (isDue ? submissions.hasQueuedCommands() : submissions.hasFullBatch()) {
+            long timestamp = stamper.getNextTimestamp();
+            if (!admission.canPropose(timestamp)) {
+                submissions.refuseQueued(Outcome.NO_QUORUM);
+                return;
+            }
+            proposedAt = now;
+            proposer.propose(stamper.createProposal(timestamp, submissions.takeBatch(timestamp)));
+            finishStep();
+        }
+    }
+
+    /** Handles the messages to this replica and the decisions that the current input has caused. */
+    private void finishStep() {
+        while (true) {
+            for (Instance instance = ledger.pollDecided(); instance != null; instance = ledger.pollDecided()) {
+                feed.onDecided(instance);
+                if (instance.id.coordinator() == self) {
+                    proposer.onDecided(instance);
+                }
+            }
+            Message message = outbox.pollOwnMessage();
+            if (message == null) {
+                return;
+            }
+            handleMessage(self, message);
+        }
+    }
+
+    private void handleMessage(int sender, Message message) {
+        switch (message) {
+            case PreAccept(Proposal proposal) -> {
+                acceptor.onPreAccept(sender, proposal);
+                onProposalReceived(sender, proposal.id());
+            }
+            case Vote vote -> proposer.onVote(sender, vote);
+            case Accept accept -> {
+                recovery.onBallotSeen(accept.id().coordinator(), accept.ballot());
+                acceptor.onAccept(sender, accept);
+                onProposalReceived(sender, accept.id());
+            }
+            case AcceptOk ok -> {
+                proposer.onAcceptOk(sender, ok);
+                learner.onAcceptOk(sender, ok);
+            }
+            case Commit commit -> learner.onCommit(commit.id(), commit.deps());
+            case Payload(Proposal proposal) -> storeProposal(proposal);
+            case Abstain abstain -> {
+                onPeerClosed(sender, abstain.coordinator(), abstain.interval().through());
+                abstentions.onAbstain(sender, abstain);
+            }
+            case Recover recover -> {
+                recovery.onBallotSeen(recover.coordinator(), recover.ballot());
+                acceptor.onRecover(sender, recover);
+            }
+            case RecoverOk reply -> onRecoverOk(sender, reply);
+            case Promise promise -> {
+                onPeerClosed(sender, promise.coordinator(), promise.through());
+                recovery.onBallotSeen(promise.coordinator(), promise.ballot());
+            }
+            case Validate validate -> {
+                recovery.onBallotSeen(validate.proposal().id().coordinator(), validate.ballot());
+                storeProposal(validate.proposal());
+                acceptor.onValidate(sender, validate);
+            }
+            case ValidateOk reply -> recovery.onValidateOk(sender, reply);
+            case Waiting waiting -> recovery.onWaiting(waiting);
+            case AcceptNop accept -> {
+                recovery.onBallotSeen(accept.coordinator(), accept.ballot());
+                acceptor.onAcceptNop(sender, accept);
+            }
+            case AcceptNopOk ok -> learner.onAcceptNopOk(sender, ok);
+            case CommitNop commit -> ledger.commitNops(commit.coordinator(), commit.intervals());
+            case Pull pull -> catchUp.onPull(sender, pull);
+            case PullDone(int coordinator) -> catchUp.onPullDone(sender, coordinator);
+            case Truncated(long through) -> {
+                if (sender != self) {
+                    detector.getPeer(sender).truncatedThrough = through;
+                }
+            }
+            case SnapshotRequest request -> snapshotSender.onRequest(sender, request);
+            case SnapshotPart part -> onSnapshotPart(sender, part);
+            case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+            case Probe probe -> membership.onProbe(sender, probe);
+            case ProbeReply reply -> membership.onProbeReply(sender, reply);
+            case MembershipState _, ProposerState _, SnapshotSaved _ -> {}
+        }
+    }
+
+    private void storeProposal(Proposal proposal) {
+        ledger.storeProposal(proposal);
+        learner.onProposalReceived(proposal.id());
+    }
+
+    private void onProposalReceived(int sender, InstanceId id) {
+        learner.onProposalReceived(id);
+        if (sender != self && sender == id.coordinator()) {
+            detector.onTimestampAnnounced(sender, id.timestamp());
+        }
+    }
+
+    private void onPeerClosed(int sender, int coordinator, long through) {
+        if (coordinator == self && sender != self) {
+            Peer peer = detector.getPeer(sender);
+            peer.closedThrough = Math.max(peer.closedThrough, through);
+        }
+    }
+
+    private void onRecoverOk(int sender, RecoverOk reply) {
+        for (InstanceReport report : reply.instances()) {
+            storeProposal(report.proposal());
+            if (report.committedDeps() != null) {
+                learner.onCommit(report.proposal().id(), report.committedDeps());
+            }
+        }
+        ledger.commitNops(reply.coordinator(), reply.committedNops());
+        recovery.onRecoverOk(sender, reply);
+    }
+
+    private void onHeartbeat(int sender, Heartbeat heartbeat) {
+        membership.onHeartbeat(sender, heartbeat);
+        detector.onHeartbeat(sender, heartbeat);
+        Announcement announcement = heartbeat.announcement();
+        if (announcement != null) {
+            ledger.markUnused(sender, announcement.unused());
+        }
+    }
+
+    private void onSnapshotPart(int sender, SnapshotPart part) {
+        Snapshot snapshot = snapshotFetcher.onPart(sender, part);
+        if (snapshot == null) {
+            return;
+        }
+        if (compaction.saveSnapshot(snapshot)) {
+            pendingSnapshot = snapshot;
+        } else {
+            snapshotFetcher.finishInstallation();
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Receives a peer's snapshot, with a window of outstanding requests for its parts. */
+final class SnapshotFetcher {
+    private static final int WINDOW_PARTS = 48;
+    private static final long PART_TIMEOUT = 1_000_000;
+    private static final long TRANSFER_TIMEOUT = 3_000_000;
+
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final Map<Integer, byte[]> parts = new TreeMap<>();
+    private final Map<Integer, Long> requestTimes = new LinkedHashMap<>();
+    private int source = -1;
+    private long snapshotId;
+    private int nextIndex;
+    private long progressAt;
+    private boolean isInstalling;
+
+    SnapshotFetcher(ClusterClock clock, Outbox outbox) {
+        this.clock = clock;
+        this.outbox = outbox;
+    }
+
+    boolean isActive() {
+        return source >= 0 || isInstalling;
+    }
+
+    /** Returns false if a transfer is already under way. */
+    boolean startTransfer(int peer) {
+        if (isActive()) {
+            return false;
+        }
+        source = peer;
+        snapshotId = 0;
+        nextIndex = 1;
+        progressAt = clock.getMonotonicMicros();
+        requestPart(0);
+        return true;
+    }
+
+    /** Returns the snapshot once it is complete. No other transfer starts until {@link #finishInstallation}. */
+    @Nullable
+    Snapshot onPart(int sender, SnapshotPart part) {
+        if (sender != source
+                || (snapshotId != 0 && part.snapshotId() != snapshotId)
+                || requestTimes.remove(part.partIndex()) == null) {
+            return null;
+        }
+        snapshotId = part.snapshotId();
+        progressAt = clock.getMonotonicMicros();
+        parts.put(part.partIndex(), part.data());
+        while (nextIndex < part.partCount() && requestTimes.size() < WINDOW_PARTS) {
+            requestPart(nextIndex++);
+        }
+        if (!requestTimes.isEmpty()) {
+            return null;
+        }
+        var snapshot = Snapshot.decodeParts(new ArrayList<>(parts.values()));
+        endTransfer();
+        isInstalling = true;
+        return snapshot;
+    }
+
+    void finishInstallation() {
+        isInstalling = false;
+    }
+
+    void runChecks() {
+        long now = clock.getMonotonicMicros();
+        if (source >= 0 && now - progressAt > TRANSFER_TIMEOUT) {
+            endTransfer();
+        }
+        // While parts keep arriving, the others are queued rather than lost.
+        if (source >= 0 && now - progressAt > PART_TIMEOUT / 2) {
+            for (var request : new ArrayList<>(requestTimes.entrySet())) {
+                if (now - request.getValue() > PART_TIMEOUT) {
+                    requestPart(request.getKey());
+                }
+            }
+        }
+    }
+
+    private void requestPart(int index) {
+        requestTimes.put(index, clock.getMonotonicMicros());
+        outbox.send(source, new SnapshotRequest(snapshotId, index));
+    }
+
+    private void endTransfer() {
+        source = -1;
+        parts.clear();
+        requestTimes.clear();
+    }
+}

@@ -1,0 +1,80 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/** Serves snapshots to lagging peers. Each is captured on request and sent from memory. */
+final class SnapshotSender {
+    /** After its last request, the peer has this long to install the snapshot and pull the instances that follow. */
+    private static final long TRANSFER_LIFETIME = 10_000_000;
+
+    private static final class Transfer {
+        final long snapshotId;
+        final long watermark;
+        final List<byte[]> parts;
+        long requestedAt;
+
+        Transfer(long snapshotId, Snapshot snapshot) {
+            this.snapshotId = snapshotId;
+            this.watermark = snapshot.watermark();
+            this.parts = snapshot.encodeParts();
+        }
+    }
+
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final RandomGenerator random;
+    private final Map<Integer, Transfer> transfers = new TreeMap<>();
+    private final Set<Integer> waitingPeers = new TreeSet<>();
+
+    SnapshotSender(ClusterClock clock, Outbox outbox, RandomGenerator random) {
+        this.clock = clock;
+        this.outbox = outbox;
+        this.random = random;
+    }
+
+    void onRequest(int sender, SnapshotRequest request) {
+        Transfer transfer = transfers.get(sender);
+        if (request.snapshotId() == 0) {
+            if (waitingPeers.add(sender)) {
+                outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
+            }
+        } else if (transfer != null
+                && transfer.snapshotId == request.snapshotId()
+                && request.partIndex() < transfer.parts.size()) {
+            sendPart(sender, transfer, request.partIndex());
+        }
+    }
+
+    void onSnapshotCaptured(Snapshot snapshot) {
+        for (int peer : waitingPeers) {
+            var transfer = new Transfer(random.nextLong() | 1, snapshot);
+            transfers.put(peer, transfer);
+            sendPart(peer, transfer, 0);
+        }
+        waitingPeers.clear();
+    }
+
+    /** Returns the lowest watermark from which a peer is about to continue, or Long.MAX_VALUE. */
+    long findPinnedWatermark() {
+        transfers.values().removeIf(transfer -> clock.getMonotonicMicros() - transfer.requestedAt > TRANSFER_LIFETIME);
+        return transfers.values().stream()
+                .mapToLong(transfer -> transfer.watermark)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private void sendPart(int peer, Transfer transfer, int index) {
+        transfer.requestedAt = clock.getMonotonicMicros();
+        outbox.sendBulk(
+                peer, new SnapshotPart(transfer.snapshotId, index, transfer.parts.size(), transfer.parts.get(index)));
+    }
+}

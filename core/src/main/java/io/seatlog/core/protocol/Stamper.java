@@ -1,0 +1,107 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.command.Batch;
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ProposerState;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the timestamp and the initial dependencies of this replica's instances, and announces unused timestamps. */
+final class Stamper {
+    private final CoreConfig config;
+    private final Ledger ledger;
+    private final Membership membership;
+    private final FailureDetector detector;
+    private final ClusterClock clock;
+
+    private long previousTimestamp;
+    private TimestampVector previousDeps;
+
+    /** The highest timestamp that may have been used or announced. */
+    private long lastTimestamp;
+
+    Stamper(CoreConfig config, Ledger ledger, Membership membership, FailureDetector detector, ClusterClock clock) {
+        this.config = config;
+        this.ledger = ledger;
+        this.membership = membership;
+        this.detector = detector;
+        this.clock = clock;
+        previousDeps = TimestampVector.createZero(config.getReplicaCount());
+    }
+
+    void restoreState(ProposerState state) {
+        previousTimestamp = Math.max(previousTimestamp, state.previousTimestamp());
+        previousDeps = previousDeps.union(state.previousDeps());
+    }
+
+    ProposerState getState() {
+        return new ProposerState(previousTimestamp, previousDeps);
+    }
+
+    /** Announcements are not logged, but the limit that bounds them is. */
+    void start() {
+        lastTimestamp = membership.getRecords().getLimit(config.self());
+    }
+
+    /** Returns the lowest timestamp that is not in the past and for which a quorum can still take part in ballot 0. */
+    long getNextTimestamp() {
+        CoordinatorLog log = ledger.getLog(config.self());
+        long closedThrough = Math.max(Math.max(log.getClosedThrough(), log.decided.getMaximum()), findBlockedThrough());
+        long usedThrough = Math.max(lastTimestamp, membership.getRejoinThrough());
+        return Math.max(clock.getClusterMicros(), Math.max(closedThrough, usedThrough) + 1);
+    }
+
+    /** Returns the timestamp through which too few of the peers in contact take part in ballot 0 to form a quorum. */
+    long findBlockedThrough() {
+        int contactMask = detector.getContactMask();
+        int requiredCount = config.thresholds().getQuorumSize() - 1;
+        long blockedThrough = 0;
+        for (Peer peer : detector.getPeers()) {
+            long timestamp = peer.closedThrough;
+            int openMask = contactMask & detector.getPeerMask(other -> other.closedThrough < timestamp);
+            if ((contactMask >> peer.index & 1) != 0 && Integer.bitCount(openMask) < requiredCount) {
+                blockedThrough = Math.max(blockedThrough, timestamp);
+            }
+        }
+        return blockedThrough;
+    }
+
+    /** {@code timestamp} comes from {@link #getNextTimestamp}, and the caller has checked it against the limit. */
+    Proposal createProposal(long timestamp, Batch batch) {
+        var id = new InstanceId(config.self(), timestamp);
+        long staleThrough = timestamp - Proposal.STALENESS_BOUND_MICROS;
+        previousDeps = previousDeps.union(TimestampVector.create(
+                config.getReplicaCount(),
+                coordinator -> coordinator == config.self()
+                        ? timestamp
+                        : Math.max(
+                                staleThrough,
+                                ledger.getLog(coordinator).instances.findLastNotCovering(id))));
+        var proposal = new Proposal(id, getUnusedAfter(), previousDeps, batch);
+        previousTimestamp = timestamp;
+        lastTimestamp = timestamp;
+        return proposal;
+    }
+
+    /** Gives up the timestamps until now. Returns null while this replica does not vote. */
+    @Nullable
+    Announcement announceUnused() {
+        if (!membership.isVoting()) {
+            return null;
+        }
+        lastTimestamp = Math.max(lastTimestamp, Math.min(getNextTimestamp() - 1, membership.getLimit()));
+        long after = getUnusedAfter();
+        var unused = new Interval(after, Math.max(after, Math.min(lastTimestamp, membership.getLimit())));
+        ledger.markUnused(config.self(), unused);
+        return new Announcement(unused);
+    }
+
+    /** After a lost disk, any timestamp up to the rejoin point may have been used. */
+    private long getUnusedAfter() {
+        return Math.max(previousTimestamp, membership.getRejoinThrough());
+    }
+}

@@ -1,0 +1,59 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.model.Proposal;
+
+/** The durations of the protocol, in microseconds. Safety depends on none of them. See docs/protocol.md. */
+final class Timeouts {
+    /** The shortest time between two proposals of batches that are not full. */
+    static final long BATCH_INTERVAL = 1_000;
+
+    static final long HEARTBEAT_INTERVAL = 25_000;
+
+    /** The shortest time between two runs of the periodic checks. */
+    static final long CHECK_INTERVAL = 5_000;
+
+    /** Silence after which a peer is suspected. It rises towards the maximum for a peer whose messages had gaps. */
+    static final long MIN_SUSPICION = 120_000;
+
+    static final long MAX_SUSPICION = 400_000;
+
+    /** Two-way contact with a peer needs a message this recent. */
+    static final long CONTACT = 600_000;
+
+    /** Added to a round trip before a request is sent again. */
+    static final long RETRANSMISSION_MARGIN = 150_000;
+
+    /** A prefix that lags this far is stuck if it has stopped advancing, or if it lags twice as far. */
+    static final long STUCK_LAG = 1_000_000;
+
+    /** The delay between one candidate recoverer and the next. */
+    static final long RECOVERY_STAGGER = 700_000;
+
+    /** A recovery ballot without progress for this long is replaced. */
+    static final long RECOVERY_BALLOT = 1_200_000;
+
+    /** How far ahead of the clock a replica abstains from a suspect's timestamps; it grows with the silence. */
+    static final long MIN_ABSTENTION_LEAD = 400_000;
+
+    static final long MAX_ABSTENTION_LEAD = Proposal.STALENESS_BOUND_MICROS + 700_000;
+    static final long ABSTENTION_STEP = 100_000;
+
+    /** How far ahead of the clock the timestamp limit is. It exceeds the abstention lead, a step and a round trip. */
+    static final long LIMIT_LEAD = 3_000_000;
+
+    static final long LIMIT_STEP = 400_000;
+
+    /** Commands are refused while the next timestamp is further ahead of the clock. */
+    static final long MAX_TIMESTAMP_LEAD = 1_000_000;
+
+    /** Commands are refused while execution lags further behind the clock. */
+    static final long MAX_EXECUTION_LAG = 2_500_000;
+
+    /** An admitted command is answered after this time, with OUTCOME_UNKNOWN if necessary. */
+    static final long REQUEST_DEADLINE = 2_500_000;
+
+    /** Executed instances stay in memory at most this long, for peers that lag. */
+    static final long RETENTION = 30_000_000;
+
+    private Timeouts() {}
+}

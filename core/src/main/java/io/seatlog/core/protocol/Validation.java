@@ -1,0 +1,93 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Thresholds;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether an instance that may have committed on the fast path can keep its initial dependencies. It can unless
+ * a suspect, a conflicting instance that it does not cover, commits without covering it.
+ */
+final class Validation {
+    final Proposal proposal;
+    final int matchCount;
+    private final int quorumMask;
+    private final Set<InstanceId> suspects = new LinkedHashSet<>();
+    private int replierMask;
+    private boolean hasCommittedSuspect;
+
+    Validation(Proposal proposal, int matchCount, int quorumMask) {
+        this.proposal = proposal;
+        this.matchCount = matchCount;
+        this.quorumMask = quorumMask;
+    }
+
+    /** Whether the outcome of {@link #evaluateReplies} or {@link #evaluateSuspects} keeps the initial dependencies. */
+    static boolean isValid(RecoveryBranch outcome) {
+        return outcome == RecoveryBranch.NO_SUSPECTS || outcome == RecoveryBranch.WAITING_SUSPECTS_CLEARED;
+    }
+
+    /** Returns the members of the recovery quorum that have not answered. */
+    int getMissingMask() {
+        return quorumMask & ~replierMask;
+    }
+
+    Set<InstanceId> getSuspects() {
+        return suspects;
+    }
+
+    /** Returns whether this was the last missing reply. */
+    boolean addReply(int sender, ValidateOk reply) {
+        if ((getMissingMask() >> sender & 1) == 0) {
+            return false;
+        }
+        replierMask |= 1 << sender;
+        hasCommittedSuspect |= reply.hasCommittedSuspect();
+        suspects.addAll(reply.suspects());
+        return getMissingMask() == 0;
+    }
+
+    RecoveryBranch evaluateReplies(Thresholds thresholds) {
+        if (hasCommittedSuspect) {
+            return RecoveryBranch.COMMITTED_SUSPECT;
+        }
+        if (suspects.isEmpty()) {
+            return RecoveryBranch.NO_SUSPECTS;
+        }
+        // With so few witnesses, a fast quorum would have to include every replica outside the recovery quorum. The
+        // coordinator of a suspect cannot have been part of it.
+        if (matchCount == thresholds.getMinimumWitnessCount()
+                && suspects.stream().anyMatch(suspect -> (quorumMask >> suspect.coordinator() & 1) == 0)) {
+            return RecoveryBranch.SUSPECT_COORDINATOR_OUTSIDE_QUORUM;
+        }
+        return RecoveryBranch.WAITING;
+    }
+
+    /**
+     * Returns null while the recovery has to wait.
+     *
+     * @param wellWitnessed instances with so many matching votes that no conflicting one can have had a fast quorum
+     */
+    @Nullable
+    RecoveryBranch evaluateSuspects(Ledger ledger, Set<InstanceId> wellWitnessed) {
+        for (var iterator = suspects.iterator(); iterator.hasNext(); ) {
+            InstanceId suspect = iterator.next();
+            if (ledger.isDecided(suspect)) {
+                Instance instance = ledger.getInstance(suspect);
+                if (instance != null
+                        && instance.committedDeps != null
+                        && !instance.committedDeps.covers(proposal.id())) {
+                    return RecoveryBranch.WAITING_SUSPECT_COMMITTED;
+                }
+                iterator.remove();
+            } else if (wellWitnessed.contains(suspect)) {
+                return RecoveryBranch.WAITING_SUSPECT_WAITING;
+            }
+        }
+        return suspects.isEmpty() ? RecoveryBranch.WAITING_SUSPECTS_CLEARED : null;
+    }
+}
