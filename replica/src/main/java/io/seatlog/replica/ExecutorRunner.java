@@ -1,0 +1,54 @@
+package io.seatlog.replica;
+
+import io.seatlog.core.execution.Executor;
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.message.MessageSizes;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Runs the executor on its own thread. */
+final class ExecutorRunner {
+    private final Executor executor;
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private final Worker<List<ExecutorInput>> worker;
+
+    ExecutorRunner(Executor executor, Consumer<Throwable> onFailure) {
+        this.executor = executor;
+        worker = new Worker<>("executor", this::executeInputs, onFailure);
+    }
+
+    Worker<?> getWorker() {
+        return worker;
+    }
+
+    long getBacklogBytes() {
+        return backlogBytes.get();
+    }
+
+    void addInputs(List<ExecutorInput> inputs) {
+        if (!inputs.isEmpty()) {
+            backlogBytes.addAndGet(countBytes(inputs));
+            worker.add(inputs);
+        }
+    }
+
+    private long executeInputs(List<List<ExecutorInput>> inputLists) {
+        for (List<ExecutorInput> inputs : inputLists) {
+            inputs.forEach(executor::addInput);
+            backlogBytes.addAndGet(-countBytes(inputs));
+        }
+        executor.executeReadyInstances();
+        return Worker.NO_TIMEOUT;
+    }
+
+    private static long countBytes(List<ExecutorInput> inputs) {
+        long byteCount = 0;
+        for (ExecutorInput input : inputs) {
+            if (input instanceof ExecutorInput.Proposed proposed) {
+                byteCount += MessageSizes.estimateBytes(proposed.proposal());
+            }
+        }
+        return byteCount;
+    }
+}

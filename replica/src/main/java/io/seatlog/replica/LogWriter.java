@@ -1,0 +1,108 @@
+package io.seatlog.replica;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.core.protocol.Output;
+import io.seatlog.storage.WriteAheadLog;
+import io.seatlog.transport.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Group commit, and the one place that enforces the durability rule of {@link Output}. */
+final class LogWriter {
+    private record EncodedOutput(Output output, List<byte[]> records, List<byte[]> messages, long byteCount) {}
+
+    private final WriteAheadLog log;
+    private final Transport transport;
+    private final ReplicaFaults faults;
+    private final Consumer<Output> onDurable;
+    private final EnvelopeEncoder encoder = new EnvelopeEncoder();
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private final Worker<EncodedOutput> worker;
+
+    /** @param onDurable releases an output's executor inputs and snapshots */
+    LogWriter(
+            WriteAheadLog log,
+            Transport transport,
+            ReplicaFaults faults,
+            Consumer<Output> onDurable,
+            Consumer<Throwable> onFailure) {
+        this.log = log;
+        this.transport = transport;
+        this.faults = faults;
+        this.onDurable = onDurable;
+        worker = new Worker<>("log", this::commitGroup, onFailure);
+    }
+
+    Worker<?> getWorker() {
+        return worker;
+    }
+
+    long getBacklogBytes() {
+        return backlogBytes.get();
+    }
+
+    /** Encodes on the calling thread, which overlaps with the sync in progress. Only one thread may call this. */
+    void addOutput(Output output) {
+        List<byte[]> records = output.records().stream()
+                .map(record -> encoder.encode(record.envelope()))
+                .toList();
+        List<byte[]> messages = output.transmissions().stream()
+                .map(transmission -> encoder.encode(transmission.envelope()))
+                .toList();
+        long byteCount = countBytes(records) + countBytes(messages);
+        backlogBytes.addAndGet(byteCount);
+        worker.add(new EncodedOutput(output, records, messages, byteCount));
+    }
+
+    private long commitGroup(List<EncodedOutput> group) {
+        int releasedCount = 0;
+        while (releasedCount < group.size() && group.get(releasedCount).records.isEmpty()) {
+            releaseOutput(group.get(releasedCount++));
+        }
+        List<EncodedOutput> remaining = group.subList(releasedCount, group.size());
+        if (!remaining.isEmpty()) {
+            remaining.forEach(this::appendRecords);
+            log.sync();
+            if (faults.getDiskDelayMillis() > 0) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(faults.getDiskDelayMillis()));
+            }
+            remaining.forEach(this::releaseOutput);
+        }
+        return Worker.NO_TIMEOUT;
+    }
+
+    private void appendRecords(EncodedOutput encoded) {
+        for (int index = 0; index < encoded.records.size(); index++) {
+            log.append(
+                    encoded.records.get(index),
+                    encoded.output.records().get(index).retainUntil());
+        }
+    }
+
+    private void releaseOutput(EncodedOutput encoded) {
+        Output output = encoded.output;
+        onDurable.accept(output);
+        for (int index = 0; index < encoded.messages.size(); index++) {
+            Output.Transmission transmission = output.transmissions().get(index);
+            transport.send(
+                    transmission.peer(),
+                    transmission.isBulk() ? Transport.Lane.BULK : Transport.Lane.CONSENSUS,
+                    encoded.messages.get(index));
+        }
+        if (output.truncateLogThrough() > 0) {
+            log.truncateThrough(output.truncateLogThrough());
+        }
+        backlogBytes.addAndGet(-encoded.byteCount);
+    }
+
+    private static long countBytes(List<byte[]> arrays) {
+        long byteCount = 0;
+        for (byte[] array : arrays) {
+            byteCount += array.length;
+        }
+        return byteCount;
+    }
+}

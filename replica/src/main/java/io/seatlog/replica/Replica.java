@@ -1,0 +1,261 @@
+package io.seatlog.replica;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.seatlog.command.Batch;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.command.StateMachine;
+import io.seatlog.core.execution.Executor;
+import io.seatlog.core.execution.ExecutorOutput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.storage.FileDisk;
+import io.seatlog.transport.Transport;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One running replica of a command log. Thread-safe.
+ *
+ * <p>Four threads each own one piece of state: the protocol, the write-ahead log, the state machine and the snapshot
+ * files. An exception on any of them stops the replica, and {@link #awaitTermination} reports it.
+ */
+public final class Replica implements CommandLog, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final int SEGMENT_BYTES = 32 << 20;
+    private static final long STATUS_INTERVAL_MICROS = 20_000;
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+    /** While more than this waits between the threads, commands are refused and messages are dropped like lost ones. */
+    private static final long MAX_BACKLOG_BYTES = 256L << 20;
+
+    // System.nanoTime() may be negative, and the protocol needs positive times that are not reused after a restart.
+    private static final long ORIGIN_NANOS = System.nanoTime();
+    private static final long ORIGIN_MICROS = System.currentTimeMillis() * 1000;
+
+    private final FileDisk disk;
+    private final ReplicaStorage storage;
+    private final ReplicaCore core;
+    private final Transport transport;
+    private final ReplicaFaults faults = new ReplicaFaults();
+    private final ThreadLocal<EnvelopeDecoder> decoder;
+    private final Worker<Runnable> protocolWorker;
+    private final Worker<Snapshot> snapshotWorker;
+    private final LogWriter logWriter;
+    private final ExecutorRunner executorRunner;
+    private final AtomicLong inputBacklogBytes = new AtomicLong();
+    private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
+    private final AtomicBoolean isClosed = new AtomicBoolean();
+    private volatile LogStatus status;
+    private long statusPublishedAt;
+
+    private Replica(
+            FileDisk disk,
+            CoreConfig config,
+            StateMachine stateMachine,
+            Transport transport,
+            ExecutionListener listener) {
+        this.disk = disk;
+        this.transport = transport;
+        storage = ReplicaStorage.open(disk, config, SEGMENT_BYTES, new SecureRandom().nextLong());
+        core = storage.core();
+        status = core.getStatus();
+        decoder = ThreadLocal.withInitial(() -> new EnvelopeDecoder(config.getReplicaCount()));
+        protocolWorker = new Worker<>("protocol", this::runProtocolTurn, this::stopAfterFailure);
+        snapshotWorker = new Worker<>("snapshot", this::saveSnapshots, this::stopAfterFailure);
+        executorRunner = new ExecutorRunner(
+                new Executor(config, stateMachine, listener, this::onExecutorOutput), this::stopAfterFailure);
+        logWriter = new LogWriter(storage.log(), transport, faults, this::onOutputDurable, this::stopAfterFailure);
+    }
+
+    /**
+     * Prepares the data directory of a member of a new cluster. Call it once per replica, and never to replace a lost
+     * disk: a replica that starts on an empty directory rejoins safely from its peers.
+     */
+    public static void initializeDataDirectory(ReplicaOptions options) {
+        try (var disk = new FileDisk(options.dataDirectory())) {
+            ReplicaStorage.initializeDisk(disk, options.createCoreConfig(), SEGMENT_BYTES);
+        }
+    }
+
+    /** Replays the data directory and starts. Takes ownership of {@code transport} and of an empty state machine. */
+    public static Replica start(
+            ReplicaOptions options, StateMachine stateMachine, Transport transport, ExecutionListener listener) {
+        var disk = new FileDisk(options.dataDirectory());
+        try {
+            var replica = new Replica(disk, options.createCoreConfig(), stateMachine, transport, listener);
+            replica.updateTime();
+            replica.core.start();
+            transport.start(replica::receiveMessage);
+            replica.listWorkers().forEach(Worker::start);
+            return replica;
+        } catch (RuntimeException exception) {
+            transport.close();
+            disk.close();
+            throw exception;
+        }
+    }
+
+    @Override
+    public void submit(Batch commands, Consumer<Results> listener) {
+        if (isClosed.get() || termination.isDone()) {
+            refuseCommands(commands, listener, Outcome.NO_QUORUM);
+        } else if (!offerInput(commands.getByteCount(), () -> core.submit(commands, listener))) {
+            refuseCommands(commands, listener, Outcome.OVERLOADED);
+        }
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        LogStatus current = status;
+        return isClosed.get() || termination.isDone()
+                ? new LogStatus(LogStatus.State.STOPPING, current.suspectedReplicas(), current.metrics())
+                : current;
+    }
+
+    public ReplicaFaults getFaults() {
+        return faults;
+    }
+
+    /** Waits until the replica is closed, or throws with the cause if it has failed. */
+    public void awaitTermination() throws InterruptedException, ExecutionException {
+        termination.get();
+    }
+
+    /** Refuses new commands, waits until the admitted ones are answered, and stops. */
+    @Override
+    public void close() {
+        if (isClosed.getAndSet(true)) {
+            return;
+        }
+        var stopped = new AtomicBoolean();
+        protocolWorker.add(() -> {
+            core.stopAdmission();
+            status = core.getStatus();
+            stopped.set(true);
+        });
+        long deadline = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+        while (!termination.isDone()
+                && System.nanoTime() < deadline
+                && (!stopped.get() || status.metrics().getOrDefault(Metric.IN_FLIGHT_COMMANDS, 0L) > 0)) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+        }
+        listWorkers().forEach(Worker::requestStop);
+        listWorkers().forEach(Worker::awaitStop);
+        transport.close();
+        storage.log().close();
+        disk.close();
+        termination.complete(true);
+    }
+
+    private List<Worker<?>> listWorkers() {
+        return List.of(protocolWorker, logWriter.getWorker(), executorRunner.getWorker(), snapshotWorker);
+    }
+
+    private void receiveMessage(int peer, byte[] message) {
+        Envelope envelope = decoder.get().decode(message);
+        offerInput(message.length, () -> core.receive(peer, envelope));
+    }
+
+    private boolean offerInput(int byteCount, Runnable input) {
+        if (inputBacklogBytes.get() + logWriter.getBacklogBytes() + executorRunner.getBacklogBytes()
+                > MAX_BACKLOG_BYTES) {
+            return false;
+        }
+        inputBacklogBytes.addAndGet(byteCount);
+        protocolWorker.add(() -> {
+            inputBacklogBytes.addAndGet(-byteCount);
+            input.run();
+        });
+        return true;
+    }
+
+    private long runProtocolTurn(List<Runnable> inputs) {
+        updateTime();
+        inputs.forEach(Runnable::run);
+        core.runTimers();
+        Output output = core.takeOutput();
+        if (!output.isEmpty()) {
+            logWriter.addOutput(output);
+        }
+        long now = getMonotonicMicros();
+        if (now - statusPublishedAt >= STATUS_INTERVAL_MICROS) {
+            statusPublishedAt = now;
+            publishStatus();
+        }
+        return (core.getNextDeadline() - now) * 1000;
+    }
+
+    private void publishStatus() {
+        LogStatus previous = status;
+        status = core.getStatus();
+        // Under overload the state alternates many times a second.
+        if (status.state() != previous.state()
+                && status.state() != LogStatus.State.OVERLOADED
+                && previous.state() != LogStatus.State.OVERLOADED) {
+            LOGGER.info("State is {}", status.state());
+        }
+        if (!status.suspectedReplicas().equals(previous.suspectedReplicas())) {
+            LOGGER.info("Suspected replicas: {}", status.suspectedReplicas());
+        }
+    }
+
+    private void updateTime() {
+        long wallMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        core.setTime(getMonotonicMicros(), wallMicros + faults.getClockOffsetMillis() * 1000);
+    }
+
+    private void onOutputDurable(Output output) {
+        executorRunner.addInputs(output.executorInputs());
+        output.snapshots().forEach(snapshotWorker::add);
+    }
+
+    private void onExecutorOutput(ExecutorOutput output) {
+        if (output instanceof ExecutorOutput.Progress) {
+            protocolWorker.addWithoutWakeup(() -> core.onExecutorOutput(output));
+        } else {
+            protocolWorker.add(() -> core.onExecutorOutput(output));
+        }
+    }
+
+    private long saveSnapshots(List<Snapshot> snapshots) {
+        for (Snapshot snapshot : snapshots) {
+            storage.snapshotStore().save(snapshot.encodeParts());
+            protocolWorker.add(() -> core.onSnapshotSaved(snapshot));
+        }
+        return Worker.NO_TIMEOUT;
+    }
+
+    private void stopAfterFailure(Throwable cause) {
+        LOGGER.error("The replica has failed and stops", cause);
+        listWorkers().forEach(Worker::requestStop);
+        termination.completeExceptionally(cause);
+    }
+
+    private static void refuseCommands(Batch commands, Consumer<Results> listener, Outcome outcome) {
+        listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), outcome));
+    }
+
+    private static long getMonotonicMicros() {
+        return ORIGIN_MICROS + (System.nanoTime() - ORIGIN_NANOS) / 1000;
+    }
+}

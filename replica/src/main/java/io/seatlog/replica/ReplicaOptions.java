@@ -1,0 +1,63 @@
+package io.seatlog.replica;
+
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Thresholds;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The settings of one replica. Cluster ID, thresholds and retry window must be equal on all replicas, and cannot change.
+ *
+ * @param self the index of this replica, from 0
+ * @param retryWindow how long a retry of a request ID returns the first result
+ * @param maxBatchCommands the most commands in one consensus instance
+ */
+public record ReplicaOptions(
+        UUID clusterId,
+        Thresholds thresholds,
+        int self,
+        Path dataDirectory,
+        Duration retryWindow,
+        int maxBatchCommands) {
+    private static final long SNAPSHOT_INTERVAL_MICROS = 10_000_000;
+    private static final long RETENTION_BYTES = 256L << 20;
+    private static final int MIN_IN_FLIGHT_COMMANDS_PER_CORE = 16_384;
+    private static final int EARLY_EXECUTION_FILTER_BITS = 21;
+
+    /** Uses the most tolerant thresholds, a retry window of 60 s and batches of up to 8,192 commands. */
+    public ReplicaOptions(UUID clusterId, int replicaCount, int self, Path dataDirectory) {
+        this(clusterId, Thresholds.createDefault(replicaCount), self, dataDirectory, Duration.ofSeconds(60), 8192);
+    }
+
+    CoreConfig createCoreConfig() {
+        long retryWindowMicros = TimeUnit.MICROSECONDS.convert(retryWindow);
+        // The log stores this value, so the formula is part of its format.
+        long identity = 0;
+        for (long value : new long[] {
+            clusterId.getMostSignificantBits(),
+            clusterId.getLeastSignificantBits(),
+            thresholds.replicaCount(),
+            thresholds.maxFailures(),
+            thresholds.maxFastPathFailures(),
+            self,
+            retryWindowMicros
+        }) {
+            identity = (identity + value) * 0x9E3779B97F4A7C15L;
+        }
+        Runtime runtime = Runtime.getRuntime();
+        return new CoreConfig(
+                thresholds,
+                self,
+                identity,
+                retryWindowMicros,
+                maxBatchCommands,
+                SNAPSHOT_INTERVAL_MICROS,
+                Math.min(RETENTION_BYTES, runtime.maxMemory() / 8),
+                // Tiny batches have a much lower capacity.
+                MIN_IN_FLIGHT_COMMANDS_PER_CORE * runtime.availableProcessors() / (1 + 8 / maxBatchCommands),
+                runtime.maxMemory() / 2,
+                EARLY_EXECUTION_FILTER_BITS);
+    }
+}
