@@ -1,0 +1,185 @@
+package io.seatlog.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.command.StateMachine;
+import io.seatlog.transport.TransportOptions;
+import io.seatlog.transport.Transports;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ReplicaTest {
+    private static final int REPLICA_COUNT = 3;
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+    /** Adds the payload to one counter, and fails on a negative payload. */
+    private static final class Counter implements StateMachine {
+        private long value;
+
+        @Override
+        public void execute(Command command, long timestampMicros, ByteWriter result) {
+            long amount = command.readPayload().readSignedVarint();
+            if (amount < 0) {
+                throw new IllegalArgumentException("negative amount " + amount);
+            }
+            value += amount;
+            result.writeVarint(value);
+        }
+
+        @Override
+        public List<byte[]> captureSnapshot() {
+            var output = new ByteWriter(8);
+            output.writeLong(value);
+            return List.of(output.toByteArray());
+        }
+
+        @Override
+        public void restoreSnapshot(List<byte[]> parts) {
+            value = ByteReader.wrap(parts.getFirst()).readLong();
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    private final List<InetSocketAddress> addresses = new ArrayList<>();
+    private final Replica[] replicas = new Replica[REPLICA_COUNT];
+    private long requestCount;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            try (var socket = new ServerSocket(0)) {
+                addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort()));
+            }
+        }
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            Replica.initializeDataDirectory(createOptions(index, "replica-" + index));
+            startReplica(index, "replica-" + index);
+        }
+    }
+
+    @AfterEach
+    void stopCluster() {
+        for (Replica replica : replicas) {
+            replica.close();
+        }
+    }
+
+    @Test
+    void keepsStateAcrossRestartOfAllReplicas() throws Exception {
+        assertThat(addToCounter(0, 5)).isEqualTo(5);
+        assertThat(addToCounter(1, 2)).isEqualTo(7);
+        stopCluster();
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            startReplica(index, "replica-" + index);
+        }
+        assertThat(addToCounter(2, 1)).isEqualTo(8);
+    }
+
+    @Test
+    void rejoinsFromEmptyDirectoryAndVotesAgain() throws Exception {
+        addToCounter(0, 5);
+        replicas[0].close();
+        addToCounter(1, 2);
+        startReplica(0, "empty");
+        assertThat(addToCounter(0, 1)).isEqualTo(8);
+        replicas[1].close();
+        assertThat(addToCounter(2, 1)).isEqualTo(9);
+    }
+
+    @Test
+    void rejoinsAfterDamageAndKeepsTheDamagedFiles() throws Exception {
+        addToCounter(0, 5);
+        replicas[0].close();
+        try (var files = Files.list(directory.resolve("replica-0"))) {
+            for (Path file : files.filter(path -> path.toFile().length() > 8192).toList()) {
+                byte[] content = Files.readAllBytes(file);
+                for (int offset = 4096; offset < 8192; offset++) {
+                    content[offset] ^= 1;
+                }
+                Files.write(file, content);
+            }
+        }
+        startReplica(0, "replica-0");
+        assertThat(addToCounter(0, 1)).isEqualTo(6);
+        assertThat(directory.resolve("replica-0")).isDirectoryContaining("glob:**/damaged-*");
+    }
+
+    @Test
+    void rejectsDirectoryOfAnotherReplica() throws Exception {
+        addToCounter(0, 1);
+        replicas[0].close();
+        replicas[1].close();
+        assertThatThrownBy(() -> startReplica(0, "replica-1")).hasMessageContaining("belongs to another replica");
+        assertThatThrownBy(() -> Replica.initializeDataDirectory(createOptions(0, "replica-0")))
+                .hasMessageContaining("already holds a log");
+    }
+
+    @Test
+    void stopsWhenTheStateMachineThrows() throws Exception {
+        addToCounter(0, 1);
+        replicas[0].submit(createCommand(-1).build(), _ -> {});
+        assertThatThrownBy(replicas[0]::awaitTermination)
+                .isInstanceOf(ExecutionException.class)
+                .hasRootCauseMessage("negative amount -1");
+        assertThat(replicas[0].getStatus().state()).isEqualTo(LogStatus.State.STOPPING);
+    }
+
+    private ReplicaOptions createOptions(int index, String name) {
+        return new ReplicaOptions(CLUSTER_ID, REPLICA_COUNT, index, directory.resolve(name));
+    }
+
+    private void startReplica(int index, String name) {
+        replicas[index] = Replica.start(
+                createOptions(index, name),
+                new Counter(),
+                Transports.create(new TransportOptions(CLUSTER_ID, 0, index, addresses)),
+                new ExecutionListener() {});
+    }
+
+    private BatchBuilder createCommand(long amount) {
+        var payload = new ByteWriter(8);
+        payload.writeSignedVarint(amount);
+        return new BatchBuilder()
+                .addCommand(System.currentTimeMillis() << 16 | 0x7000, ++requestCount, new long[] {1}, 1, payload);
+    }
+
+    /** Retries under one request ID until the command has executed. */
+    private long addToCounter(int index, long amount) throws Exception {
+        var batch = createCommand(amount).build();
+        while (true) {
+            var future = new CompletableFuture<Results>();
+            replicas[index].submit(batch, future::complete);
+            Results results = future.get();
+            if (results.getOutcome(0) == Outcome.EXECUTED || results.getOutcome(0) == Outcome.DUPLICATE) {
+                return results.readResult(0, new ByteReader()).readVarint();
+            }
+            Thread.sleep(20);
+        }
+    }
+}
