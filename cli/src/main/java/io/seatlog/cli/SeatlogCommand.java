@@ -25,6 +25,7 @@ import picocli.CommandLine.ScopeType;
             SubmitCommand.Refund.class,
             GetCommand.class,
             StatusCommand.class,
+            BenchCommand.class,
             HelpCommand.class,
         })
 public final class SeatlogCommand {

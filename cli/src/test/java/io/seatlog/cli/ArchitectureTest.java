@@ -43,7 +43,7 @@ class ArchitectureTest {
                     Set.of("api", "config", "command", "seats", "applier", "replica", "core", "storage", "transport")),
             entry("client", Set.of("api")),
             entry("cluster", Set.of("api", "config", "client")),
-            entry("bench", Set.of("api", "config", "client", "cluster")),
+            entry("bench", Set.of("api", "config", "client", "cluster", "command", "seats")),
             entry("cli", Set.of("api", "config", "client", "cluster", "bench", "server")));
     private static final String[] DETERMINISTIC_PACKAGES = {
         "io.seatlog.command..", "io.seatlog.seats..", "io.seatlog.applier..", "io.seatlog.core.."

@@ -1,0 +1,88 @@
+package io.seatlog.bench;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.seatlog.bench.report.BenchReport;
+import io.seatlog.cluster.LocalCluster;
+import io.seatlog.cluster.LocalClusterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** Runs open-loop load against a cluster, and checks the whole run. See docs/bench.md. */
+public final class Bench {
+    private static final int MAX_DELETE_ATTEMPTS = 50;
+
+    private Bench() {}
+
+    /**
+     * Returns when the check has finished. Violations are part of the report, not exceptions.
+     *
+     * @throws IllegalArgumentException if an option, the trace or the fault schedule is invalid
+     */
+    public static BenchReport runBenchmark(BenchOptions options, BenchListener listener)
+            throws IOException, InterruptedException {
+        switch (options.cluster()) {
+            case ClusterSource.Existing(Path configFile) -> {
+                try (LocalCluster cluster = LocalCluster.attach(configFile)) {
+                    return new BenchRun(options, cluster, listener).executeRun();
+                }
+            }
+            case ClusterSource.Owned owned -> {
+                Path directory = owned.dataDirectory();
+                return directory == null
+                        ? runInTemporaryDirectory(options, owned.options(), listener)
+                        : runInDirectory(options, owned.options(), directory, listener);
+            }
+        }
+    }
+
+    private static BenchReport runInDirectory(
+            BenchOptions options, LocalClusterOptions clusterOptions, Path directory, BenchListener listener)
+            throws IOException, InterruptedException {
+        listener.onPhase("Starting the cluster in " + directory);
+        try (LocalCluster cluster = LocalCluster.open(directory, clusterOptions)) {
+            return new BenchRun(options, cluster, listener).executeRun();
+        }
+    }
+
+    /** Keeps the directory if its logs can explain a failure. */
+    private static BenchReport runInTemporaryDirectory(
+            BenchOptions options, LocalClusterOptions clusterOptions, BenchListener listener)
+            throws IOException, InterruptedException {
+        Path directory = Files.createTempDirectory("seatlog-bench-");
+        var signalHook = new Thread(() -> deleteDirectory(directory));
+        Runtime.getRuntime().addShutdownHook(signalHook);
+        try {
+            BenchReport report = runInDirectory(options, clusterOptions, directory, listener);
+            if (report.isClean()) {
+                deleteDirectory(directory);
+            } else {
+                listener.onPhase("Keeping the logs and data of the replicas in " + directory);
+            }
+            return report;
+        } catch (IllegalArgumentException invalidInput) {
+            deleteDirectory(directory);
+            throw invalidInput;
+        } finally {
+            try {
+                Runtime.getRuntime().removeShutdownHook(signalHook);
+            } catch (IllegalStateException _) {
+                // A signal has arrived, and the hook is running.
+            }
+        }
+    }
+
+    /** Retries, because after a signal the replicas create files until another shutdown hook has stopped them. */
+    private static void deleteDirectory(Path directory) {
+        for (int attempt = 0; attempt < MAX_DELETE_ATTEMPTS && Files.exists(directory); attempt++) {
+            try {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            } catch (IOException _) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            }
+        }
+    }
+}

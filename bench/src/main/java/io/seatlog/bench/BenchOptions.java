@@ -1,0 +1,35 @@
+package io.seatlog.bench;
+
+import io.seatlog.cluster.FaultSchedule;
+import io.seatlog.cluster.LocalClusterOptions;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of a run.
+ *
+ * @param faults offsets count from the end of the warm-up
+ * @param warmup load that is checked but not measured: it precedes a generated workload, or is the start of a trace
+ * @param seed determines the arrivals and commands of a generated workload
+ */
+public record BenchOptions(
+        LoadSource load, ClusterSource cluster, @Nullable FaultSchedule faults, Duration warmup, long seed) {
+    public BenchOptions {
+        if (warmup.isNegative() || warmup.compareTo(Duration.ofDays(1)) > 0) {
+            throw new IllegalArgumentException("warmup is " + warmup.toMillis() + " ms; expected 0 to 24 h");
+        }
+    }
+
+    /** Creates the options for {@code load} on a temporary five-region cluster, without faults or warm-up. */
+    public BenchOptions(LoadSource load) {
+        this(load, new ClusterSource.Owned(LocalClusterOptions.DEFAULTS, null), null, Duration.ZERO, 1);
+    }
+
+    public BenchOptions withCluster(ClusterSource newCluster) {
+        return new BenchOptions(load, newCluster, faults, warmup, seed);
+    }
+
+    public BenchOptions withFaults(FaultSchedule newFaults) {
+        return new BenchOptions(load, cluster, newFaults, warmup, seed);
+    }
+}

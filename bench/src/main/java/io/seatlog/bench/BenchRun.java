@@ -1,0 +1,238 @@
+package io.seatlog.bench;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.seatlog.api.ReplicaStatus;
+import io.seatlog.bench.check.CheckedRun;
+import io.seatlog.bench.check.OnlineChecker;
+import io.seatlog.bench.load.GeneratorWarmup;
+import io.seatlog.bench.load.RegionLoad;
+import io.seatlog.bench.load.RunClock;
+import io.seatlog.bench.report.BenchReport;
+import io.seatlog.bench.report.Measurement;
+import io.seatlog.bench.workload.GeneratedWorkload;
+import io.seatlog.bench.workload.RequestIds;
+import io.seatlog.bench.workload.TraceWorkload;
+import io.seatlog.bench.workload.Workload;
+import io.seatlog.bench.workload.WorkloadProfile;
+import io.seatlog.client.Endpoint;
+import io.seatlog.cluster.FaultSchedule;
+import io.seatlog.cluster.LocalCluster;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+
+/** One run on a cluster that is up. */
+final class BenchRun {
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration START_DELAY = Duration.ofMillis(100);
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final long POLL_INTERVAL_MICROS = 50_000;
+    private static final double TRACE_WARMUP_RATE = 200_000;
+
+    private final BenchOptions options;
+    private final LocalCluster cluster;
+    private final ClusterConfig config;
+    private final BenchListener listener;
+    private final FaultInjector faultInjector;
+    private final boolean ownsCluster;
+
+    BenchRun(BenchOptions options, LocalCluster cluster, BenchListener listener) {
+        this.options = options;
+        this.cluster = cluster;
+        this.listener = listener;
+        config = cluster.getConfig();
+        ownsCluster = options.cluster() instanceof ClusterSource.Owned;
+        FaultSchedule faults = options.faults();
+        if (faults != null) {
+            cluster.checkSchedule(faults);
+        }
+        faultInjector = new FaultInjector(cluster, faults == null ? List.of() : faults.getFaults());
+    }
+
+    BenchReport executeRun() throws IOException, InterruptedException {
+        Workload workload = prepareWorkload();
+        var requestIds = new RequestIds(new SecureRandom().nextLong());
+        var checkedRun = new CheckedRun(
+                workload,
+                requestIds,
+                config.getReplicaNames(),
+                config.getSeatCount(),
+                config.getRetryWindow(),
+                ownsCluster);
+        List<RegionLoad> loads = new ArrayList<>();
+        ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+                .setNameFormat("load-%d")
+                .setDaemon(true)
+                .build());
+        try (var checker = new OnlineChecker(
+                checkedRun,
+                config.replicas().stream().map(ReplicaConfig::getGrpcAddress).toList())) {
+            var plan = new RegionLoad.Plan(
+                    workload, requestIds, checker.getLedger(), options.warmup().toNanos() / 1_000);
+            for (int region = 0; region < config.replicas().size(); region++) {
+                loads.add(new RegionLoad(plan, region, listEndpoints(region)));
+            }
+            checker.loadInitialState(awaitReadyReplicas(loads));
+            return runLoad(plan, loads, checker, threads);
+        } finally {
+            threads.shutdownNow();
+            threads.close();
+            loads.forEach(RegionLoad::close);
+        }
+    }
+
+    private Workload prepareWorkload() throws IOException, InterruptedException {
+        return switch (options.load()) {
+            case LoadSource.Generated(WorkloadProfile profile, double rate, Duration duration) -> {
+                var workload = new GeneratedWorkload(
+                        profile,
+                        options.seed(),
+                        rate,
+                        options.warmup(),
+                        duration,
+                        config.replicas().size(),
+                        config.getSeatCount());
+                checkHeapSize(rate * workload.getDurationMicros() / 1e6);
+                listener.onPhase("Warming up the load generator");
+                GeneratorWarmup.warmUpGenerator(profile, rate);
+                yield workload;
+            }
+            case LoadSource.Trace(Path file) -> {
+                listener.onPhase("Reading " + file);
+                var workload = TraceWorkload.load(file, config.getReplicaNames(), config.getSeatCount());
+                if (options.warmup().toNanos() / 1_000 >= workload.getDurationMicros()) {
+                    throw new IllegalArgumentException("warmup is %d ms, but the trace ends after %d ms"
+                            .formatted(options.warmup().toMillis(), workload.getDurationMicros() / 1_000));
+                }
+                GeneratorWarmup.warmUpGenerator(WorkloadProfile.ONSALE, TRACE_WARMUP_RATE);
+                yield workload;
+            }
+        };
+    }
+
+    private static void checkHeapSize(double commandCount) {
+        long neededMib = (long) (commandCount * 2 * Long.BYTES * 1.5) >> 20;
+        long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+        if (neededMib > heapMib) {
+            throw new IllegalArgumentException(
+                    "checking %.0f commands needs a heap of %d MiB, but the limit is %d MiB: lower the rate or the duration, or set -Xmx in SEATLOG_JAVA_OPTS"
+                            .formatted(commandCount, neededMib, heapMib));
+        }
+    }
+
+    /** A client is in its replica's region, so another replica is one emulated round trip away. */
+    private List<Endpoint> listEndpoints(int region) {
+        int replicaCount = config.replicas().size();
+        return IntStream.range(0, replicaCount)
+                .map(distance -> (region + distance) % replicaCount)
+                .mapToObj(index -> new Endpoint(
+                        config.replicas().get(index).host(),
+                        config.replicas().get(index).grpcPort(),
+                        Duration.ofMillis(config.emulation()
+                                .map(wan -> wan.rttMillis()[region][index])
+                                .orElse(0))))
+                .sorted(Comparator.comparing(Endpoint::emulatedRoundTrip))
+                .toList();
+    }
+
+    private List<String> awaitReadyReplicas(List<RegionLoad> loads) throws IOException, InterruptedException {
+        boolean isConnected = true;
+        for (RegionLoad load : loads) {
+            isConnected = isConnected && load.awaitConnected(CONNECT_TIMEOUT);
+        }
+        List<String> readyReplicas = config.getReplicaNames().stream()
+                .filter(name -> cluster.fetchStatus(name)
+                        .filter(ReplicaStatus::getReady)
+                        .isPresent())
+                .toList();
+        if (!isConnected || readyReplicas.isEmpty()) {
+            throw new IOException("no replica of %s is ready after %d s"
+                    .formatted(cluster.getConfigFile(), CONNECT_TIMEOUT.toSeconds()));
+        }
+        return readyReplicas;
+    }
+
+    private BenchReport runLoad(
+            RegionLoad.Plan plan, List<RegionLoad> loads, OnlineChecker checker, ExecutorService threads)
+            throws IOException, InterruptedException {
+        listener.onPhase(
+                plan.warmupMicros() > 0 ? "Sending the warm-up load, then the measured load" : "Sending the load");
+        RunClock clock = RunClock.startAfter(START_DELAY);
+        checker.setStartUnixMillis(clock.startUnixMillis());
+        List<Future<?>> tasks = new ArrayList<>();
+        for (RegionLoad load : loads) {
+            tasks.add(threads.submit(() -> {
+                load.runLoad(clock);
+                return null;
+            }));
+        }
+        tasks.add(threads.submit(() -> {
+            faultInjector.applyFaults(clock, plan.warmupMicros());
+            return null;
+        }));
+        clock.sleepUntil(plan.warmupMicros() - START_DELAY.toNanos() / 1_000);
+        try (var measurement = new Measurement(cluster, loads)) {
+            boolean isDone = false;
+            for (long endMicros = plan.warmupMicros() + SECOND_MICROS; !isDone; endMicros += SECOND_MICROS) {
+                while (!isDone && clock.getOffsetMicros() < endMicros) {
+                    clock.sleepUntil(Math.min(endMicros, clock.getOffsetMicros() + POLL_INTERVAL_MICROS));
+                    isDone = areTasksDone(tasks);
+                }
+                listener.onSecond(
+                        measurement.recordSecond(checker.countViolations(), faultInjector.takeAppliedFaults()));
+            }
+            measurement.finishMeasurement();
+            listener.onPhase("Checking the final state and the replies");
+            faultInjector.endFaults();
+            String workloadName = switch (options.load()) {
+                case LoadSource.Generated generated -> generated.profile().getName();
+                case LoadSource.Trace trace -> trace.file().toString();
+            };
+            return measurement.createReport(
+                    workloadName, options.seed(), plan, checker.finishCheck(listLiveReplicas(checker)));
+        }
+    }
+
+    /** Throws the exception of a task that has failed. */
+    private static boolean areTasksDone(List<Future<?>> tasks) throws IOException, InterruptedException {
+        List<Future<?>> doneTasks = tasks.stream().filter(Future::isDone).toList();
+        for (Future<?> task : doneTasks) {
+            try {
+                task.get();
+            } catch (ExecutionException failure) {
+                if (failure.getCause() instanceof IOException cause) {
+                    throw cause;
+                }
+                throw new IllegalStateException("the run failed: " + failure.getCause(), failure);
+            }
+        }
+        return doneTasks.size() == tasks.size();
+    }
+
+    /** Returns the replicas whose final state can be checked, and tells {@code checker} about the others. */
+    private List<String> listLiveReplicas(OnlineChecker checker) {
+        List<String> liveReplicas = new ArrayList<>();
+        for (String name : config.getReplicaNames()) {
+            if (cluster.isRunning(name) || cluster.fetchStatus(name).isPresent()) {
+                liveReplicas.add(name);
+            } else if (faultInjector.isRestarted(name) || (ownsCluster && !faultInjector.isStopped(name))) {
+                checker.addUnchecked("the final state of %s, which exited by itself; see %s"
+                        .formatted(name, cluster.getLogFile(name)));
+            } else {
+                checker.addNote(name + " was down at the end, so its final state was not compared");
+            }
+        }
+        return liveReplicas;
+    }
+}

@@ -1,0 +1,146 @@
+package io.seatlog.bench.check;
+
+import io.seatlog.api.Operation;
+import io.seatlog.api.Status;
+import io.seatlog.api.history.ExecutedInstance;
+import io.seatlog.bench.workload.Hashes;
+import io.seatlog.bench.workload.RequestIds;
+import io.seatlog.bench.workload.SeatRequest;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.Command;
+import io.seatlog.command.Outcome;
+import io.seatlog.seats.SeatPayload;
+import io.seatlog.seats.SeatResult;
+import java.util.Arrays;
+
+/** A reusable decoder of {@link ExecutedInstance}. An entry is one executed command. Not thread-safe. */
+final class DecodedInstance {
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
+    private final BatchReader batch = new BatchReader();
+    private final ByteReader resultsReader = new ByteReader();
+    private final ByteReader resultReader = new ByteReader();
+    private final SeatPayload payload = new SeatPayload();
+    private final SeatResult result = new SeatResult();
+    private int coordinator;
+    private long timestampMicros;
+    private int entryCount;
+    private int[] commandIndexes = {};
+    private int[] resultCodes = {};
+    private byte[] outcomes = {};
+    private long[] ledgerIndexes = {};
+
+    /** @throws IllegalArgumentException if the instance is malformed */
+    void load(ExecutedInstance instance, SequentialReplay replay) {
+        coordinator = instance.getCoordinator();
+        timestampMicros = instance.getTimestampMicros();
+        int commandCount = instance.getCommandCount();
+        batch.load(new Batch(instance.getBatch().toByteArray(), commandCount));
+        if (commandIndexes.length < commandCount) {
+            commandIndexes = Arrays.copyOf(commandIndexes, 2 * commandCount);
+            resultCodes = Arrays.copyOf(resultCodes, 2 * commandCount);
+            outcomes = Arrays.copyOf(outcomes, 2 * commandCount);
+            ledgerIndexes = Arrays.copyOf(ledgerIndexes, 2 * commandCount);
+        }
+        byte[] results = instance.getResults().toByteArray();
+        resultsReader.reset(results, 0, results.length);
+        for (entryCount = 0; resultsReader.getRemaining() > 0; entryCount++) {
+            long commandIndex = resultsReader.readVarint();
+            if (commandIndex < 0 || commandIndex >= commandCount || entryCount == commandCount) {
+                throw new IllegalArgumentException(
+                        "result " + entryCount + " has index " + commandIndex + " of " + commandCount + " commands");
+            }
+            commandIndexes[entryCount] = (int) commandIndex;
+            outcomes[entryCount] = (byte) resultsReader.readByte();
+            int start = resultsReader.skipBytes(resultsReader.readCount());
+            int end = resultsReader.getPosition();
+            resultCodes[entryCount] = start == end ? 0 : decodeResult(resultReader.reset(results, start, end));
+            Command command = getCommand(entryCount);
+            ledgerIndexes[entryCount] = replay.findLedgerIndex(command.getRequestIdHigh(), command.getRequestIdLow());
+        }
+    }
+
+    private int decodeResult(ByteReader bytes) {
+        Status status = switch (result.decode(bytes).getStatus()) {
+            case OK -> Status.OK;
+            case SEAT_UNAVAILABLE -> Status.SEAT_UNAVAILABLE;
+            case NOT_HELD -> Status.NOT_HELD;
+            case ALREADY_PURCHASED -> Status.ALREADY_PURCHASED;
+            case NOT_PURCHASED -> Status.NOT_PURCHASED;
+            case INVALID -> Status.INVALID;
+        };
+        int failedSeat = result.getFailedSeat();
+        return RequestLedger.encodeResult(status, failedSeat >= 0 ? failedSeat : result.getExpiresAtMillis());
+    }
+
+    long getTimestampMicros() {
+        return timestampMicros;
+    }
+
+    BatchReader getBatch() {
+        return batch;
+    }
+
+    int getEntryCount() {
+        return entryCount;
+    }
+
+    Command getCommand(int entry) {
+        return batch.moveTo(commandIndexes[entry]);
+    }
+
+    Outcome getOutcome(int entry) {
+        return OUTCOMES[outcomes[entry]];
+    }
+
+    int getResultCode(int entry) {
+        return resultCodes[entry];
+    }
+
+    long getLedgerIndex(int entry) {
+        return ledgerIndexes[entry];
+    }
+
+    /** Returns a hash that distinguishes the attempts of one request. */
+    int computeSiteHash(int entry) {
+        return (int) Hashes.mixBits((timestampMicros << 4) + coordinator + ((long) commandIndexes[entry] << 44));
+    }
+
+    /** Returns false if the entry is not a valid seat command. */
+    boolean loadRequest(int entry, int seatCount, SeatRequest request) {
+        Command command = getCommand(entry);
+        request.seatCount = Math.min(command.getKeyCount(), SeatRequest.MAX_SEAT_COUNT);
+        boolean isValid = request.seatCount > 0 && request.seatCount == command.getKeyCount();
+        for (int index = 0; index < request.seatCount; index++) {
+            long key = command.getKey(index);
+            isValid &= key >= 0 && key < seatCount;
+            request.seats[index] = (int) key;
+        }
+        if (!isValid || !payload.decode(command.readPayload())) {
+            return false;
+        }
+        request.operation = switch (payload.getOperation()) {
+            case HOLD -> Operation.HOLD;
+            case RELEASE -> Operation.RELEASE;
+            case PURCHASE -> Operation.PURCHASE;
+            case EXTEND -> Operation.EXTEND;
+            case REFUND -> Operation.REFUND;
+            case READ -> SeatModel.READ;
+        };
+        request.owner = payload.getOwner();
+        request.ttlMillis = payload.getTtlMillis();
+        return true;
+    }
+
+    String describeEntry(int entry) {
+        Command command = getCommand(entry);
+        return "request %s (coordinator %d, timestamp %d, index %d)"
+                .formatted(
+                        RequestIds.formatId(command.getRequestIdHigh(), command.getRequestIdLow()),
+                        coordinator,
+                        timestampMicros,
+                        commandIndexes[entry]);
+    }
+}

@@ -1,0 +1,175 @@
+package io.seatlog.bench.check;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusException;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.BlockingClientCall;
+import io.seatlog.api.history.HistoryChunk;
+import io.seatlog.api.history.HistoryEvent;
+import io.seatlog.api.history.HistoryGrpc;
+import io.seatlog.api.history.StateRequest;
+import java.net.InetSocketAddress;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds one replica's history stream to its {@link ReplicaHistory}, and reconnects for as long as it is open.
+ *
+ * <p>A queue separates receiving from checking, so that little is lost with a killed replica even if the checker lags.
+ * When the queue is full, flow control stops the stream; the replica then buffers, and finally sends a gap.
+ */
+final class HistoryFollower implements AutoCloseable {
+    private static final int QUEUE_BYTES =
+            (int) Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 32);
+    private static final int MAX_CHUNK_BYTES = 64 << 20;
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
+    private static final long POLL_INTERVAL_MILLIS = 50;
+
+    /** A history that is silent for this long no longer keeps others from extending the model. */
+    private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
+
+    final ReplicaHistory history;
+
+    private final Findings findings;
+    private final ManagedChannel channel;
+    private final BlockingQueue<HistoryChunk> chunks = new LinkedBlockingQueue<>();
+    private final Semaphore freeBytes = new Semaphore(QUEUE_BYTES);
+    private final Thread receiver;
+    private final Thread processor;
+    private volatile @Nullable StateRequest stateRequest;
+    private volatile String lastError = "none";
+    private volatile long latestTimestampMicros;
+    private volatile long lastProgressNanos = System.nanoTime();
+
+    HistoryFollower(ReplicaHistory history, InetSocketAddress address, Findings findings) {
+        this.history = history;
+        this.findings = findings;
+        channel = NettyChannelBuilder.forAddress(address, InsecureChannelCredentials.create())
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                .maxInboundMessageSize(MAX_CHUNK_BYTES)
+                .build();
+        receiver = Thread.ofPlatform()
+                .daemon()
+                .name("history-" + history.getName())
+                .start(this::receiveChunks);
+        processor =
+                Thread.ofPlatform().daemon().name("check-" + history.getName()).start(this::processChunks);
+    }
+
+    /** Requests the state, again on each new connection, until it has arrived. */
+    void requestState(long minWatermarkMicros) {
+        lastProgressNanos = System.nanoTime();
+        stateRequest = StateRequest.newBuilder()
+                .setMinWatermarkMicros(minWatermarkMicros)
+                .build();
+    }
+
+    /** Returns the highest timestamp or watermark received, or 0. */
+    long getLatestTimestampMicros() {
+        return latestTimestampMicros;
+    }
+
+    long getNanosSinceProgress() {
+        return System.nanoTime() - lastProgressNanos;
+    }
+
+    boolean hasFailed() {
+        return !processor.isAlive();
+    }
+
+    String describeStall() {
+        return freeBytes.availablePermits() < QUEUE_BYTES
+                ? "its history waits for commands that no history has delivered"
+                : "last stream error: " + lastError;
+    }
+
+    private void receiveChunks() {
+        try {
+            while (true) {
+                var call = HistoryGrpc.newBlockingV2Stub(channel).follow();
+                try {
+                    readCall(call);
+                } catch (StatusException exception) {
+                    lastError = String.valueOf(exception.getMessage());
+                } finally {
+                    call.cancel("the checker has closed the stream", null);
+                }
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+                channel.resetConnectBackoff();
+            }
+        } catch (InterruptedException _) {
+            // Closed.
+        }
+    }
+
+    private void readCall(BlockingClientCall<StateRequest, HistoryChunk> call)
+            throws InterruptedException, StatusException {
+        StateRequest sentRequest = null;
+        while (true) {
+            StateRequest request = stateRequest;
+            if (request != null && request != sentRequest && call.write(request)) {
+                sentRequest = request;
+            }
+            HistoryChunk chunk;
+            try {
+                chunk = call.read(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException _) {
+                continue;
+            }
+            if (chunk == null) {
+                return;
+            }
+            for (HistoryEvent event : chunk.getEventsList()) {
+                long timestampMicros =
+                        Math.max(event.getWatermarkMicros(), event.getInstance().getTimestampMicros());
+                latestTimestampMicros = Math.max(latestTimestampMicros, timestampMicros);
+                if (event.getStatePage().getLast()) {
+                    stateRequest = null;
+                }
+            }
+            freeBytes.acquire(countPermits(chunk));
+            chunks.add(chunk);
+        }
+    }
+
+    private static int countPermits(HistoryChunk chunk) {
+        return Math.min(QUEUE_BYTES, chunk.getSerializedSize() + 100 * chunk.getEventsCount());
+    }
+
+    private void processChunks() {
+        try {
+            while (true) {
+                HistoryChunk chunk = chunks.poll(SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                history.setDelivering(chunk != null);
+                if (chunk != null) {
+                    for (HistoryEvent event : chunk.getEventsList()) {
+                        while (!history.processEvent(event)) {
+                            Thread.sleep(2);
+                        }
+                    }
+                    freeBytes.release(countPermits(chunk));
+                    lastProgressNanos = System.nanoTime();
+                }
+            }
+        } catch (InterruptedException _) {
+            // Closed.
+        } catch (RuntimeException exception) {
+            history.setDelivering(false);
+            findings.addUnchecked("the rest of the history of " + history.getName() + ", after " + exception);
+        }
+    }
+
+    @Override
+    public void close() {
+        receiver.interrupt();
+        processor.interrupt();
+        Uninterruptibles.joinUninterruptibly(processor);
+        channel.shutdownNow();
+    }
+}

@@ -1,0 +1,111 @@
+package io.seatlog.bench.check;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Checks a run while it goes on, from the history streams of the replicas. */
+public final class OnlineChecker implements AutoCloseable {
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration SUBSCRIBE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration MIN_FINISH_TIMEOUT = Duration.ofMinutes(3);
+
+    /** Covers commands with an unknown outcome that are still being decided when the load ends. */
+    private static final long FINAL_STATE_DELAY_MICROS = 500_000;
+
+    private final CheckedRun run;
+    private final HistoryChecker checker;
+    private final List<HistoryFollower> followers;
+
+    /** @param addresses the gRPC address of each replica */
+    public OnlineChecker(CheckedRun run, List<InetSocketAddress> addresses) {
+        this.run = run;
+        checker = new HistoryChecker(run);
+        followers = IntStream.range(0, addresses.size())
+                .mapToObj(index ->
+                        new HistoryFollower(checker.histories.get(index), addresses.get(index), checker.findings))
+                .toList();
+    }
+
+    public RequestLedger getLedger() {
+        return checker.ledger;
+    }
+
+    /** Copies the state of the first of {@code readyReplicas} into the model. Call before the first submission. */
+    public void loadInitialState(List<String> readyReplicas) throws IOException, InterruptedException {
+        HistoryFollower source = getFollower(readyReplicas.getFirst());
+        source.history.expectInitialState();
+        source.requestState(System.currentTimeMillis() * 1000);
+        if (!waitUntil(checker.replay::isInitialized, STALL_TIMEOUT)) {
+            throw new IOException("replica %s sent no initial state within %d s; %s"
+                    .formatted(source.history.getName(), STALL_TIMEOUT.toSeconds(), source.describeStall()));
+        }
+        // A late subscription only starts with a gap, which the report mentions.
+        var _ = waitUntil(
+                () -> readyReplicas.stream().allMatch(name -> getFollower(name).getLatestTimestampMicros() > 0),
+                SUBSCRIBE_TIMEOUT);
+    }
+
+    /** Sets the time at which the offsets of replies are 0. */
+    public void setStartUnixMillis(long unixMillis) {
+        checker.replay.setStartUnixMillis(unixMillis);
+    }
+
+    public long countViolations() {
+        return checker.findings.countViolations();
+    }
+
+    public void addNote(String message) {
+        checker.findings.addNote(message);
+    }
+
+    public void addUnchecked(String message) {
+        checker.findings.addUnchecked(message);
+    }
+
+    /** Compares the final state of each of {@code liveReplicas}, then all replies. Call after the last reply. */
+    public CheckReport finishCheck(List<String> liveReplicas) throws InterruptedException {
+        long latestMicros = followers.stream()
+                .mapToLong(HistoryFollower::getLatestTimestampMicros)
+                .reduce(System.currentTimeMillis() * 1000, Math::max);
+        List<HistoryFollower> liveFollowers =
+                liveReplicas.stream().map(this::getFollower).toList();
+        liveFollowers.forEach(follower -> follower.requestState(latestMicros + FINAL_STATE_DELAY_MICROS));
+        var _ = waitUntil(
+                () -> liveFollowers.stream()
+                        .allMatch(follower -> follower.history.isStateCompared()
+                                || follower.hasFailed()
+                                || follower.getNanosSinceProgress() > STALL_TIMEOUT.toNanos()),
+                MIN_FINISH_TIMEOUT.plusNanos(run.workload().getDurationMicros() * 1000));
+        close();
+        for (HistoryFollower follower : liveFollowers) {
+            if (!follower.history.isStateCompared()) {
+                addUnchecked("the final state of " + follower.history.getName() + "; " + follower.describeStall());
+            }
+        }
+        return checker.createReport();
+    }
+
+    private HistoryFollower getFollower(String name) {
+        return followers.get(run.replicaNames().indexOf(name));
+    }
+
+    private static boolean waitUntil(BooleanSupplier condition, Duration timeout) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                return false;
+            }
+            Thread.sleep(10);
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        followers.forEach(HistoryFollower::close);
+    }
+}

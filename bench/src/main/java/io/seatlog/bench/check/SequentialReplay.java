@@ -1,0 +1,246 @@
+package io.seatlog.bench.check;
+
+import io.seatlog.api.Status;
+import io.seatlog.api.history.StatePage;
+import io.seatlog.bench.workload.RequestIds;
+import io.seatlog.bench.workload.SeatRequest;
+import io.seatlog.bench.workload.Workload;
+import io.seatlog.command.Outcome;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * Executes each command on the model when the first replica reports it. Each history without a gap contains the
+ * predecessors of all its commands, so any interleaving of such histories gives a valid order. Thread-safe.
+ */
+final class SequentialReplay {
+    /** Commands are counted by timestamp interval, of 2^17 microseconds each. */
+    static final int INTERVAL_BITS = 17;
+
+    private static final int CONFLICT_CODE = RequestLedger.encodeResult(Status.REQUEST_ID_CONFLICT, 0);
+
+    private final CheckedRun run;
+    private final RequestLedger ledger;
+    private final Findings findings;
+    private final SeatModel model;
+    private final Map<UUID, Long> foreignIndexes = new HashMap<>();
+    private final Long2LongHashMap countsByInterval = new Long2LongHashMap(0);
+    private final SeatRequest executedRequest = new SeatRequest();
+    private final SeatRequest submittedRequest = new SeatRequest();
+    private int position;
+    private long foreignCount;
+    private long startUnixMillis;
+    private volatile boolean initialized;
+    private volatile long initialWatermarkMicros;
+    private volatile long initialHorizonMicros;
+    private volatile long watermarkMicros;
+
+    SequentialReplay(CheckedRun run, RequestLedger ledger, Findings findings) {
+        this.run = run;
+        this.ledger = ledger;
+        this.findings = findings;
+        model = new SeatModel(run.seatCount());
+    }
+
+    synchronized void setStartUnixMillis(long unixMillis) {
+        startUnixMillis = unixMillis;
+    }
+
+    synchronized void loadInitialState(StatePage page) {
+        for (int index = 0; index < page.getOwnersCount(); index++) {
+            model.setSeat(page.getFirstSeat() + index, page.getOwners(index), page.getExpiriesMs(index));
+        }
+        watermarkMicros = page.getWatermarkMicros();
+        initialWatermarkMicros = page.getWatermarkMicros();
+        initialHorizonMicros = page.getHorizonMicros();
+        initialized = page.getLast();
+    }
+
+    boolean isInitialized() {
+        return initialized;
+    }
+
+    /** Returns a timestamp through which the initial state reflects every command. */
+    long getInitialWatermarkMicros() {
+        return initialWatermarkMicros;
+    }
+
+    /** Returns a timestamp after which the initial state reflects no command. */
+    long getInitialHorizonMicros() {
+        return initialHorizonMicros;
+    }
+
+    /** Returns a timestamp through which the model has executed every command. */
+    long getWatermarkMicros() {
+        return watermarkMicros;
+    }
+
+    synchronized void advanceWatermark(long newWatermarkMicros) {
+        watermarkMicros = Math.max(watermarkMicros, newWatermarkMicros);
+    }
+
+    synchronized long getCommandCount() {
+        return position;
+    }
+
+    synchronized long getForeignCount() {
+        return foreignCount;
+    }
+
+    synchronized Map<Long, Long> copyCountsByInterval() {
+        return Map.copyOf(countsByInterval);
+    }
+
+    long findLedgerIndex(long requestIdHigh, long requestIdLow) {
+        long index = run.requestIds().decodeIndex(requestIdHigh, requestIdLow);
+        return index != Workload.NO_INDEX ? index : findForeignIndex(new UUID(requestIdHigh, requestIdLow));
+    }
+
+    private long findForeignIndex(UUID requestId) {
+        synchronized (foreignIndexes) {
+            int count = foreignIndexes.size();
+            if (count == RequestLedger.MAX_FOREIGN_COUNT) {
+                throw new IllegalStateException("other clients submitted more than " + count + " commands");
+            }
+            return foreignIndexes.computeIfAbsent(requestId, _ -> RequestLedger.FIRST_FOREIGN_INDEX + count);
+        }
+    }
+
+    /** Returns true if the entry affects the seats, and neither the model nor its initial state reflects it. */
+    boolean isPending(DecodedInstance instance, int entry) {
+        long index = instance.getLedgerIndex(entry);
+        if (instance.getOutcome(entry) != Outcome.EXECUTED
+                || RequestLedger.getPosition(ledger.getExecution(index)) != 0) {
+            return false;
+        }
+        return index < RequestLedger.FIRST_FOREIGN_INDEX
+                || instance.getTimestampMicros() > Math.min(watermarkMicros, initialHorizonMicros);
+    }
+
+    synchronized void executePendingCommands(DecodedInstance instance) {
+        int previousPosition = position;
+        for (int entry = 0; entry < instance.getEntryCount(); entry++) {
+            if (isPending(instance, entry)) {
+                if (position == previousPosition) {
+                    model.prefetchSeats(
+                            instance.getBatch().getAllKeys(),
+                            instance.getBatch().getTotalKeyCount());
+                }
+                executeCommand(instance, entry);
+            }
+        }
+        if (position > previousPosition) {
+            long interval = instance.getTimestampMicros() >> INTERVAL_BITS;
+            countsByInterval.put(interval, countsByInterval.get(interval) + position - previousPosition);
+        }
+    }
+
+    private void executeCommand(DecodedInstance instance, int entry) {
+        position = Math.incrementExact(position);
+        long index = instance.getLedgerIndex(entry);
+        int siteHash = instance.computeSiteHash(entry);
+        if (!instance.loadRequest(entry, run.seatCount(), executedRequest)) {
+            reportUnsubmitted(instance, entry, "is not a valid command");
+            ledger.recordExecution(index, position, siteHash, instance.getResultCode(entry));
+            return;
+        }
+        Status status = model.executeCommand(executedRequest, instance.getTimestampMicros());
+        int resultCode = RequestLedger.encodeResult(status, model.getDetail());
+        if (index >= RequestLedger.FIRST_FOREIGN_INDEX) {
+            foreignCount++;
+            if (run.isExclusive()) {
+                reportUnsubmitted(instance, entry, "has an ID that no client used: " + executedRequest);
+            }
+        } else if (RequestLedger.isSubmitted(ledger.getReply(index))) {
+            checkSubmissions(instance, entry, resultCode);
+            return;
+        } else {
+            reportUnsubmitted(instance, entry, "has an ID that no client used: " + executedRequest);
+        }
+        ledger.recordExecution(index, position, siteHash, resultCode);
+    }
+
+    /** Records the expected reply of each submission with the entry's request ID, and checks the real-time order. */
+    private void checkSubmissions(DecodedInstance instance, int entry, int resultCode) {
+        // The ID holds the scheduled time, rounded down, and no request is sent before that.
+        long submissionMillis =
+                RequestIds.getUnixMillis(instance.getCommand(entry).getRequestIdHigh());
+        long predecessorMillis = model.recordSubmission(executedRequest, submissionMillis) - startUnixMillis;
+        int siteHash = instance.computeSiteHash(entry);
+        boolean isSubmitted = false;
+        long index = instance.getLedgerIndex(entry);
+        for (; index != Workload.NO_INDEX; index = run.workload().getNextRepeat(index)) {
+            run.workload().loadRequest(index, submittedRequest);
+            boolean hasSameContent = submittedRequest.hasSameContent(executedRequest);
+            ledger.recordExecution(index, position, siteHash, hasSameContent ? resultCode : CONFLICT_CODE);
+            long reply = ledger.getReply(index);
+            isSubmitted |= hasSameContent && RequestLedger.isSubmitted(reply);
+            // A reply that has not arrived yet is later than the submission of everything that has executed.
+            long replyMicros = RequestLedger.getReplyOffsetMicros(reply);
+            if (RequestLedger.isAcknowledged(reply) && replyMicros < predecessorMillis * 1000) {
+                findings.addViolation(
+                        ViolationKind.REAL_TIME_ORDER,
+                        "%s was acknowledged at %d us, but executed after a command submitted at %d ms"
+                                .formatted(instance.describeEntry(entry), replyMicros, predecessorMillis));
+            }
+        }
+        if (!isSubmitted) {
+            reportUnsubmitted(instance, entry, "has content that no client sent with this ID: " + executedRequest);
+        }
+    }
+
+    private void reportUnsubmitted(DecodedInstance instance, int entry, String reason) {
+        findings.addViolation(ViolationKind.UNSUBMITTED_COMMAND_EXECUTED, instance.describeEntry(entry) + " " + reason);
+    }
+
+    /** Returns the result code of the request's one execution, which may be that of a repeat with other content. */
+    int findResultCode(long index) {
+        int resultCode = RequestLedger.getResultCode(ledger.getExecution(index));
+        while (resultCode == CONFLICT_CODE && (index = run.workload().getNextRepeat(index)) != Workload.NO_INDEX) {
+            resultCode = RequestLedger.getResultCode(ledger.getExecution(index));
+        }
+        return resultCode;
+    }
+
+    synchronized void recordExpiry(DecodedInstance instance, int entry) {
+        long index = instance.getLedgerIndex(entry);
+        if (index >= RequestLedger.FIRST_FOREIGN_INDEX || !RequestLedger.isSubmitted(ledger.getReply(index))) {
+            return;
+        }
+        long ageMillis = instance.getTimestampMicros() / 1000
+                - RequestIds.getUnixMillis(instance.getCommand(entry).getRequestIdHigh());
+        if (ageMillis >= 0 && ageMillis < run.retryWindow().toMillis()) {
+            findings.addViolation(
+                    ViolationKind.WRONG_RESULT, instance.describeEntry(entry) + " expired at age " + ageMillis + " ms");
+        }
+        for (; index != Workload.NO_INDEX; index = run.workload().getNextRepeat(index)) {
+            ledger.recordExpiry(index);
+        }
+    }
+
+    /** Returns the number of seats that it could not compare, because the model has later commands on them. */
+    synchronized int compareState(String replicaName, StatePage page) {
+        int skippedCount = 0;
+        for (int index = 0; index < page.getOwnersCount(); index++) {
+            int seat = page.getFirstSeat() + index;
+            if (model.getLatestTimestampMicros(seat) > page.getWatermarkMicros()) {
+                skippedCount++;
+            } else if (model.getOwner(seat) != page.getOwners(index)
+                    || model.getExpiryMillis(seat) != page.getExpiriesMs(index)) {
+                findings.addViolation(
+                        ViolationKind.DIVERGENT_STATE,
+                        "seat %d on %s has owner %d and expiry %d; expected %d and %d"
+                                .formatted(
+                                        seat,
+                                        replicaName,
+                                        page.getOwners(index),
+                                        page.getExpiriesMs(index),
+                                        model.getOwner(seat),
+                                        model.getExpiryMillis(seat)));
+            }
+        }
+        return skippedCount;
+    }
+}

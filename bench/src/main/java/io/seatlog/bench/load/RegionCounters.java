@@ -1,0 +1,63 @@
+package io.seatlog.bench.load;
+
+import io.seatlog.api.Status;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.SingleWriterRecorder;
+
+/** What one region measured after the warm-up. One thread at a time records; any thread reads. */
+public final class RegionCounters {
+    /** Longer latencies are recorded as this value. */
+    static final long MAX_LATENCY_MICROS = 1L << 30;
+
+    private static final int SIGNIFICANT_DIGITS = 3;
+    private static final int STATUS_NUMBER_LIMIT = 64;
+
+    public enum Counter {
+        /** Commands that were sent more than once. */
+        RETRIED,
+        SUCCESSFUL_HOLDS,
+        SUCCESSFUL_PURCHASES,
+        /** The largest latency of any final status, executed or not. */
+        SLOWEST_ANSWER_MICROS,
+        LAST_EXECUTION_OFFSET_MICROS
+    }
+
+    private final AtomicLongArray values = new AtomicLongArray(STATUS_NUMBER_LIMIT + Counter.values().length);
+    private final SingleWriterRecorder latencies = new SingleWriterRecorder(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
+
+    public static Histogram createHistogram() {
+        return new Histogram(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
+    }
+
+    void countStatus(Status status) {
+        values.setOpaque(status.getNumber(), values.getPlain(status.getNumber()) + 1);
+    }
+
+    void incrementCounter(Counter counter) {
+        raiseCounter(counter, getValue(counter) + 1);
+    }
+
+    void raiseCounter(Counter counter, long value) {
+        if (value > getValue(counter)) {
+            values.setOpaque(STATUS_NUMBER_LIMIT + counter.ordinal(), value);
+        }
+    }
+
+    void recordLatency(long latencyMicros) {
+        latencies.recordValue(latencyMicros);
+    }
+
+    public long getCount(Status status) {
+        return status == Status.UNRECOGNIZED ? 0 : values.getOpaque(status.getNumber());
+    }
+
+    public long getValue(Counter counter) {
+        return values.getOpaque(STATUS_NUMBER_LIMIT + counter.ordinal());
+    }
+
+    /** Returns the latencies of the commands that executed since the previous call, in microseconds. */
+    public Histogram takeLatencies() {
+        return latencies.getIntervalHistogram();
+    }
+}

@@ -1,0 +1,153 @@
+package io.seatlog.bench.load;
+
+import io.seatlog.api.Operation;
+import io.seatlog.api.Status;
+import io.seatlog.bench.check.RequestLedger;
+import io.seatlog.bench.load.RegionCounters.Counter;
+import io.seatlog.bench.workload.RequestIds;
+import io.seatlog.bench.workload.SeatRequest;
+import io.seatlog.bench.workload.Workload;
+import io.seatlog.client.BatchClient;
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
+import io.seatlog.client.Statuses;
+import java.time.Duration;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** The client of one region. It submits each request at its scheduled time, whatever has been answered. */
+public final class RegionLoad implements AutoCloseable {
+    /** Requests that fall due within this time share a batch, which delays them by half of it on average. */
+    private static final long FLUSH_INTERVAL_MICROS = 500;
+
+    /** A tag is the submission index above the low bits of the scheduled offset. */
+    private static final int TAG_TIME_BITS = Long.SIZE - Workload.INDEX_BITS;
+
+    private static final long TAG_TIME_MASK = (1L << TAG_TIME_BITS) - 1;
+
+    /** Above the client's own limit on a request, after which it reports a final status. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final int MAX_IN_FLIGHT = 16_000_000;
+
+    private final Plan plan;
+    private final int region;
+    private final BatchClient client;
+    private final RegionCounters counters = new RegionCounters();
+    private final Histogram submitDelays = RegionCounters.createHistogram();
+    private final SeatRequest answeredRequest = new SeatRequest();
+    private volatile RunClock clock = RunClock.startAfter(Duration.ZERO);
+    private long offeredCount;
+
+    /** What all regions of a run share. Requests scheduled before {@code warmupMicros} are checked but not counted. */
+    public record Plan(Workload workload, RequestIds requestIds, RequestLedger ledger, long warmupMicros) {}
+
+    /** @param endpoints the replicas, nearest first */
+    public RegionLoad(Plan plan, int region, List<Endpoint> endpoints) {
+        this.plan = plan;
+        this.region = region;
+        client = new BatchClient(new ClientOptions(endpoints).withMaxInFlight(MAX_IN_FLIGHT), this::recordResult);
+    }
+
+    public boolean awaitConnected(Duration timeout) throws InterruptedException {
+        return client.awaitConnected(timeout);
+    }
+
+    public RegionCounters getCounters() {
+        return counters;
+    }
+
+    /** Valid after {@link #runLoad}. */
+    public long getOfferedCount() {
+        return offeredCount;
+    }
+
+    /** Returns, per batch, the microseconds from its first scheduled time to its flush. Valid after {@link #runLoad}. */
+    public Histogram getSubmitDelays() {
+        return submitDelays;
+    }
+
+    /** Submits the region's requests, and returns when each has its final status. */
+    public void runLoad(RunClock runClock) throws InterruptedException {
+        clock = runClock;
+        var request = new SeatRequest();
+        Workload.Arrivals arrivals = plan.workload.openArrivals(region);
+        boolean hasArrival = arrivals.advanceCursor();
+        long nextFlushMicros = 0;
+        while (hasArrival) {
+            long firstOffsetMicros = arrivals.getOffsetMicros();
+            runClock.sleepUntil(Math.max(firstOffsetMicros, nextFlushMicros));
+            long nowMicros = runClock.getOffsetMicros();
+            hasArrival = submitDueRequests(arrivals, request, nowMicros, runClock.startUnixMillis());
+            client.flush();
+            nextFlushMicros = nowMicros + FLUSH_INTERVAL_MICROS;
+            if (firstOffsetMicros >= plan.warmupMicros) {
+                submitDelays.recordValue(
+                        Math.min(runClock.getOffsetMicros() - firstOffsetMicros, RegionCounters.MAX_LATENCY_MICROS));
+            }
+        }
+        long deadlineMicros = runClock.getOffsetMicros() + DRAIN_TIMEOUT.toMillis() * 1_000;
+        while (client.getInFlightCount() > 0 && runClock.getOffsetMicros() < deadlineMicros) {
+            Thread.sleep(5);
+        }
+        client.close();
+    }
+
+    /** Returns false after the last arrival. */
+    private boolean submitDueRequests(
+            Workload.Arrivals arrivals, SeatRequest request, long nowMicros, long startUnixMillis) {
+        while (arrivals.getOffsetMicros() <= nowMicros) {
+            long index = arrivals.getIndex();
+            long originalIndex = plan.workload.getOriginal(index);
+            long unixMillis = startUnixMillis + arrivals.getOriginalOffsetMicros() / 1_000;
+            plan.workload.loadRequest(index, request);
+            plan.ledger.recordSubmission(index);
+            client.submit(
+                    (index << TAG_TIME_BITS) | (arrivals.getOffsetMicros() & TAG_TIME_MASK),
+                    plan.requestIds.encodeHigh(originalIndex, unixMillis),
+                    plan.requestIds.encodeLow(originalIndex, unixMillis),
+                    request.operation,
+                    request.seats,
+                    request.seatCount,
+                    request.owner,
+                    request.ttlMillis);
+            offeredCount += arrivals.getOffsetMicros() >= plan.warmupMicros ? 1 : 0;
+            if (!arrivals.advanceCursor()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void recordResult(long tag, Status status, long detail, int attemptCount) {
+        long nowMicros = clock.getOffsetMicros();
+        long index = tag >>> TAG_TIME_BITS;
+        long latencyMicros = (nowMicros - tag) & TAG_TIME_MASK;
+        plan.ledger.recordReply(index, status, detail, nowMicros);
+        if (nowMicros - latencyMicros < plan.warmupMicros) {
+            return;
+        }
+        counters.countStatus(status);
+        counters.raiseCounter(Counter.SLOWEST_ANSWER_MICROS, latencyMicros);
+        if (attemptCount > 1) {
+            counters.incrementCounter(Counter.RETRIED);
+        }
+        if (Statuses.isExecuted(status)) {
+            counters.recordLatency(latencyMicros);
+            counters.raiseCounter(Counter.LAST_EXECUTION_OFFSET_MICROS, nowMicros);
+        }
+        if (status == Status.OK && plan.workload.getOriginal(index) == index) {
+            plan.workload.loadRequest(index, answeredRequest);
+            if (answeredRequest.operation == Operation.HOLD) {
+                counters.incrementCounter(Counter.SUCCESSFUL_HOLDS);
+            } else if (answeredRequest.operation == Operation.PURCHASE) {
+                counters.incrementCounter(Counter.SUCCESSFUL_PURCHASES);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}

@@ -1,0 +1,199 @@
+package io.seatlog.bench.report;
+
+import io.seatlog.api.Status;
+import io.seatlog.bench.check.CheckReport;
+import io.seatlog.bench.load.RegionCounters;
+import io.seatlog.bench.load.RegionCounters.Counter;
+import io.seatlog.bench.load.RegionLoad;
+import io.seatlog.client.Statuses;
+import io.seatlog.cluster.LocalCluster;
+import io.seatlog.command.Metric;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.HdrHistogram.Histogram;
+
+/** Collects the measurements of a run from the end of its warm-up, second by second. One thread uses it. */
+public final class Measurement implements AutoCloseable {
+    /** A drain up to this long is ordinary latency. A longer one counts as time that the commands took. */
+    private static final long DRAIN_ALLOWANCE_MICROS = 1_000_000;
+
+    private final LocalCluster cluster;
+    private final List<String> names;
+    private final List<RegionLoad> loads;
+    private final List<ReplicaMonitor> monitors;
+    private final List<Histogram> regionLatencies;
+    private final List<TimelineSecond> timeline = new ArrayList<>();
+    private final Map<String, BenchReport.Replica> replicas = new LinkedHashMap<>();
+    private final Duration initialCpuTime = readCpuTime();
+    private Duration cpuTime = Duration.ZERO;
+    private long previousRefusedCount;
+    private long previousUnknownCount;
+
+    /** @param loads one per replica, in the order of the cluster's configuration */
+    public Measurement(LocalCluster cluster, List<RegionLoad> loads) {
+        this.cluster = cluster;
+        this.loads = loads;
+        names = cluster.getConfig().getReplicaNames();
+        monitors = names.stream().map(name -> new ReplicaMonitor(cluster, name)).toList();
+        regionLatencies =
+                loads.stream().map(_ -> RegionCounters.createHistogram()).toList();
+    }
+
+    /** Ends the current second of the timeline, and returns it. */
+    public TimelineSecond recordSecond(long violationCount, List<String> faults) {
+        Histogram latencies = RegionCounters.createHistogram();
+        Map<String, Double> regionMaximums = new LinkedHashMap<>();
+        for (int region = 0; region < loads.size(); region++) {
+            Histogram interval = loads.get(region).getCounters().takeLatencies();
+            latencies.add(interval);
+            regionLatencies.get(region).add(interval);
+            regionMaximums.put(names.get(region), interval.getMaxValue() / 1e3);
+        }
+        long refusedCount = countResults(loads, Statuses::isRefused);
+        long unknownCount = countResults(loads, Status.OUTCOME_UNKNOWN::equals);
+        LatencySummary summary = LatencySummary.summarizeMicros(latencies);
+        timeline.add(new TimelineSecond(
+                timeline.size() + 1,
+                latencies.getTotalCount(),
+                refusedCount - previousRefusedCount,
+                unknownCount - previousUnknownCount,
+                summary.p50(),
+                summary.p99(),
+                summary.max(),
+                regionMaximums,
+                findMaximum(monitor -> monitor.takeMaximum(Metric.EXECUTION_LAG_MICROS)) / 1_000,
+                findMaximum(monitor -> monitor.takeMaximum(Metric.GRAPH_INSTANCES)),
+                findMaximum(monitor -> cluster.getRssMib(monitor.name)),
+                findMaximum(monitor -> cluster.getDiskBytes(monitor.name)) >> 20,
+                violationCount,
+                faults));
+        previousRefusedCount = refusedCount;
+        previousUnknownCount = unknownCount;
+        return timeline.getLast();
+    }
+
+    /** Takes the final CPU times, memory sizes and metrics. Call after the last reply, before the final check. */
+    public void finishMeasurement() {
+        cpuTime = readCpuTime().minus(initialCpuTime);
+        monitors.forEach(monitor -> replicas.put(monitor.name, monitor.finishMonitoring()));
+    }
+
+    public BenchReport createReport(String workloadName, long seed, RegionLoad.Plan plan, CheckReport check) {
+        Histogram latencies = RegionCounters.createHistogram();
+        Histogram submitDelays = RegionCounters.createHistogram();
+        regionLatencies.forEach(latencies::add);
+        loads.forEach(load -> submitDelays.add(load.getSubmitDelays()));
+        long endMicros = Math.max(
+                plan.workload().getDurationMicros(),
+                findLargestValue(Counter.LAST_EXECUTION_OFFSET_MICROS) - DRAIN_ALLOWANCE_MICROS);
+        double seconds = (endMicros - plan.warmupMicros()) / 1e6;
+        long executedCount = countResults(loads, Statuses::isExecuted);
+        long fastCount = sumIncreases(Metric.FAST_PATH_COMMANDS_TOTAL);
+        return new BenchReport(
+                workloadName,
+                seed,
+                seconds,
+                loads.stream().mapToLong(RegionLoad::getOfferedCount).sum(),
+                executedCount,
+                countResults(loads, Statuses::isRefused),
+                countResults(loads, Status.OUTCOME_UNKNOWN::equals),
+                countResults(loads, Status.INVALID::equals),
+                sumValues(Counter.RETRIED),
+                check.countViolations(),
+                executedCount / seconds,
+                sumValues(Counter.SUCCESSFUL_HOLDS) / seconds,
+                sumValues(Counter.SUCCESSFUL_PURCHASES) / seconds,
+                (double) fastCount / Math.max(1, fastCount + sumIncreases(Metric.SLOW_PATH_COMMANDS_TOTAL)),
+                LatencySummary.summarizeMicros(latencies),
+                timeline.stream().mapToDouble(TimelineSecond::p99Ms).max().orElse(0),
+                findLargestValue(Counter.SLOWEST_ANSWER_MICROS) / 1e3,
+                LatencySummary.summarizeMicros(submitDelays),
+                countByStatus(),
+                summarizeRegions(),
+                replicas.values().stream()
+                        .mapToLong(BenchReport.Replica::peakRssMib)
+                        .max()
+                        .orElse(0),
+                replicas.values().stream()
+                        .mapToDouble(BenchReport.Replica::cpuSeconds)
+                        .sum(),
+                cpuTime.toMillis() / 1e3,
+                replicas,
+                check,
+                List.copyOf(timeline));
+    }
+
+    private Map<String, Long> countByStatus() {
+        Map<String, Long> counts = new LinkedHashMap<>();
+        for (Status status : Status.values()) {
+            if (status != Status.STATUS_UNSPECIFIED && status != Status.UNRECOGNIZED) {
+                counts.put(status.name(), countResults(loads, status::equals));
+            }
+        }
+        return counts;
+    }
+
+    private Map<String, BenchReport.Region> summarizeRegions() {
+        Map<String, BenchReport.Region> regions = new LinkedHashMap<>();
+        for (int region = 0; region < loads.size(); region++) {
+            RegionLoad load = loads.get(region);
+            regions.put(
+                    names.get(region),
+                    new BenchReport.Region(
+                            load.getOfferedCount(),
+                            countResults(List.of(load), Statuses::isExecuted),
+                            countResults(List.of(load), Statuses::isRefused),
+                            load.getCounters().getCount(Status.OUTCOME_UNKNOWN),
+                            load.getCounters().getValue(Counter.RETRIED),
+                            LatencySummary.summarizeMicros(regionLatencies.get(region)),
+                            load.getCounters().getValue(Counter.SLOWEST_ANSWER_MICROS) / 1e3));
+        }
+        return regions;
+    }
+
+    private static long countResults(List<RegionLoad> regions, Predicate<Status> filter) {
+        return Arrays.stream(Status.values())
+                .filter(filter)
+                .flatMapToLong(status ->
+                        regions.stream().mapToLong(load -> load.getCounters().getCount(status)))
+                .sum();
+    }
+
+    private long sumValues(Counter counter) {
+        return loads.stream()
+                .mapToLong(load -> load.getCounters().getValue(counter))
+                .sum();
+    }
+
+    private long findLargestValue(Counter counter) {
+        return loads.stream()
+                .mapToLong(load -> load.getCounters().getValue(counter))
+                .max()
+                .orElse(0);
+    }
+
+    private long sumIncreases(Metric counter) {
+        return monitors.stream()
+                .mapToLong(monitor -> monitor.getIncrease(counter))
+                .sum();
+    }
+
+    private long findMaximum(ToLongFunction<ReplicaMonitor> gauge) {
+        return monitors.stream().mapToLong(gauge).max().orElse(0);
+    }
+
+    private static Duration readCpuTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    }
+
+    @Override
+    public void close() {
+        monitors.forEach(ReplicaMonitor::close);
+    }
+}

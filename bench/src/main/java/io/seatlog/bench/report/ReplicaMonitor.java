@@ -1,0 +1,92 @@
+package io.seatlog.bench.report;
+
+import io.seatlog.api.ReplicaStatus;
+import io.seatlog.cluster.LocalCluster;
+import io.seatlog.command.Metric;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Polls one replica on a thread of its own, so that a paused replica delays no other measurement. Thread-safe. */
+final class ReplicaMonitor implements AutoCloseable {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    final String name;
+
+    private final LocalCluster cluster;
+    private final Thread poller;
+    private final Map<Metric, Long> increases = new EnumMap<>(Metric.class);
+    private final Map<Metric, Long> maximums = new EnumMap<>(Metric.class);
+    private final double initialCpuSeconds;
+    private Map<String, Long> metrics = Map.of();
+    private @Nullable String state;
+
+    ReplicaMonitor(LocalCluster cluster, String name) {
+        this.cluster = cluster;
+        this.name = name;
+        initialCpuSeconds = cluster.getCpuSeconds(name);
+        poller = Thread.ofPlatform().daemon().name("monitor-" + name).start(this::pollUntilClosed);
+    }
+
+    private void pollUntilClosed() {
+        try {
+            while (true) {
+                Optional<ReplicaStatus> status = cluster.fetchStatus(name);
+                if (!Thread.currentThread().isInterrupted()) {
+                    recordStatus(status);
+                }
+                Thread.sleep(POLL_INTERVAL);
+            }
+        } catch (InterruptedException _) {
+            // Closed.
+        }
+    }
+
+    private synchronized void recordStatus(Optional<ReplicaStatus> status) {
+        state = status.map(ReplicaStatus::getState).orElse(null);
+        if (status.isEmpty()) {
+            return;
+        }
+        for (Metric metric : Metric.values()) {
+            String key = metric.name().toLowerCase(Locale.ROOT);
+            long value = status.get().getMetricsOrDefault(key, 0);
+            long previousValue = metrics.getOrDefault(key, value);
+            // A counter that has decreased was reset by a restart.
+            increases.merge(metric, value >= previousValue ? value - previousValue : value, Long::sum);
+            if (!"STARTING".equals(state) && !"REJOINING".equals(state)) {
+                maximums.merge(metric, value, Math::max);
+            }
+        }
+        metrics = status.get().getMetricsMap();
+    }
+
+    /** Returns how much a counter has grown since the first poll, across restarts. */
+    synchronized long getIncrease(Metric counter) {
+        return increases.getOrDefault(counter, 0L);
+    }
+
+    /** Returns the largest value of a gauge since the previous call, or 0 if the replica has not answered. */
+    synchronized long takeMaximum(Metric gauge) {
+        Long maximum = maximums.remove(gauge);
+        return maximum == null ? 0 : maximum;
+    }
+
+    /** Stops polling, and returns the replica's last measurements. */
+    BenchReport.Replica finishMonitoring() {
+        close();
+        double cpuSeconds = Math.round(1e3 * (cluster.getCpuSeconds(name) - initialCpuSeconds)) / 1e3;
+        recordStatus(cluster.fetchStatus(name));
+        synchronized (this) {
+            return new BenchReport.Replica(state, cluster.getPeakRssMib(name), cpuSeconds, new TreeMap<>(metrics));
+        }
+    }
+
+    @Override
+    public void close() {
+        poller.interrupt();
+    }
+}

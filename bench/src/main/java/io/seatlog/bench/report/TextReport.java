@@ -1,0 +1,111 @@
+package io.seatlog.bench.report;
+
+import com.google.errorprone.annotations.FormatMethod;
+import io.seatlog.bench.check.CheckReport;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** The readable forms of the measurements. */
+public final class TextReport {
+    private final StringBuilder text = new StringBuilder();
+
+    private TextReport() {}
+
+    /** Returns one line of live progress. */
+    public static String formatSecond(TimelineSecond second) {
+        var line = new TextReport();
+        line.appendText(
+                "%4d s %,10d executed   p50 %5.0f  p99 %5.0f  max %5.0f ms   lag %5d ms   RSS %,5d MiB",
+                second.second(),
+                second.executed(),
+                second.p50Ms(),
+                second.p99Ms(),
+                second.maxMs(),
+                second.executionLagMs(),
+                second.rssMib());
+        line.appendCount(second.refused(), "refused");
+        line.appendCount(second.unknown(), "unknown");
+        line.appendCount(second.violations(), "VIOLATIONS");
+        second.faults().forEach(fault -> line.appendText("   [%s]", fault));
+        return line.text.toString();
+    }
+
+    public static String formatReport(BenchReport report) {
+        var output = new TextReport();
+        output.appendTotals(report);
+        output.appendText(
+                "%n%-12s %8s %8s %8s %8s %8s %10s %10s %10s%n",
+                "Latency, ms", "mean", "p50", "p99", "p99.9", "max", "refused", "unknown", "retried");
+        report.regions()
+                .forEach((name, region) -> output.appendLatencyRow(
+                        name, region.latencyMs(), region.refused(), region.unknown(), region.retried()));
+        output.appendLatencyRow("all", report.latencyMs(), report.refused(), report.unknown(), report.retried());
+        output.appendText(
+                "Worst second's p99 %.1f ms; slowest answer %.1f ms; generator's p99 delay %.2f ms%n%n",
+                report.worstSecondP99Ms(),
+                report.slowestAnswerMs(),
+                report.submitDelayMs().p99());
+        output.appendCheck(report.check());
+        return output.text.toString();
+    }
+
+    private void appendTotals(BenchReport report) {
+        appendText("Workload     %s, seed %d, %.1f s%n", report.workload(), report.seed(), report.durationSeconds());
+        appendText(
+                "Commands     %,d offered, %,d executed, %,d refused, %,d unknown%n",
+                report.offered(), report.executed(), report.refused(), report.unknown());
+        appendText(
+                "Per second   %,.0f executed; %,.0f successful holds, %,.0f successful purchases%n",
+                report.executedPerSecond(), report.successfulHoldsPerSecond(), report.successfulPurchasesPerSecond());
+        appendText(
+                "Statuses     %s%n",
+                report.statusCounts().entrySet().stream()
+                        .filter(entry -> entry.getValue() > 0)
+                        .map(entry -> String.format(Locale.ROOT, "%s %,d", entry.getKey(), entry.getValue()))
+                        .collect(Collectors.joining(", ")));
+        appendText("Fast path    %.1f%%%n", 100 * report.fastPathRatio());
+        appendText(
+                "Resources    largest replica %,d MiB; %.1f cores for the replicas, %.1f for the load and the checker%n",
+                report.peakRssMib(),
+                report.replicaCpuSeconds() / report.durationSeconds(),
+                report.generatorCpuSeconds() / report.durationSeconds());
+    }
+
+    private void appendLatencyRow(String name, LatencySummary latency, long refused, long unknown, long retried) {
+        appendText(
+                "%-12s %8.1f %8.1f %8.1f %8.1f %8.1f %,10d %,10d %,10d%n",
+                name,
+                latency.mean(),
+                latency.p50(),
+                latency.p99(),
+                latency.p999(),
+                latency.max(),
+                refused,
+                unknown,
+                retried);
+    }
+
+    private void appendCheck(CheckReport check) {
+        appendText(
+                "Check        %s: %,d violations in %,d replayed commands; final state compared on %s%n",
+                check.verdict(),
+                check.countViolations(),
+                check.checkedCommands(),
+                check.verifiedReplicas().isEmpty() ? "no replica" : String.join(", ", check.verifiedReplicas()));
+        check.violationCounts().forEach((kind, count) -> appendText("Violations   %,d of the kind %s%n", count, kind));
+        check.examples().forEach(example -> appendText("Example      %s%n", example));
+        check.unchecked().forEach(message -> appendText("NOT CHECKED  %s%n", message));
+        check.notes().forEach(message -> appendText("Note         %s%n", message));
+    }
+
+    private void appendCount(long count, String label) {
+        if (count > 0) {
+            appendText("   %,d %s", count, label);
+        }
+    }
+
+    @FormatMethod
+    private void appendText(String format, Object... arguments) {
+        text.append(String.format(Locale.ROOT, format, arguments));
+    }
+}

@@ -1,0 +1,127 @@
+package io.seatlog.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.bench.check.CheckReport.Verdict;
+import io.seatlog.bench.check.ViolationKind;
+import io.seatlog.bench.report.BenchReport;
+import io.seatlog.bench.report.TextReport;
+import io.seatlog.bench.report.TimelineSecond;
+import io.seatlog.bench.workload.WorkloadProfile;
+import io.seatlog.cluster.FaultSchedule;
+import io.seatlog.seats.SeatInventory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs the generator and the checker over gRPC. */
+class BenchTest {
+    private static final int SEAT_COUNT = 100_000;
+    private static final LoadSource LOAD =
+            new LoadSource.Generated(WorkloadProfile.ONSALE, 3_000, Duration.ofSeconds(1));
+
+    @TempDir
+    Path directory;
+
+    private SequencedCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new SequencedCluster(3, SEAT_COUNT, directory.resolve("cluster.toml"));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    private BenchReport runBench(LoadSource load, Duration warmup, BenchListener listener) throws Exception {
+        var source = new ClusterSource.Existing(directory.resolve("cluster.toml"));
+        return Bench.runBenchmark(new BenchOptions(load, source, null, warmup, 1), listener);
+    }
+
+    @Test
+    void checksASecondRunOnTheStateOfTheFirst() throws Exception {
+        BenchReport first = runBench(LOAD, Duration.ZERO, new BenchListener() {});
+        BenchReport second = runBench(LOAD, Duration.ofMillis(500), new BenchListener() {});
+
+        for (BenchReport report : List.of(first, second)) {
+            assertThat(report.check().verdict())
+                    .as(TextReport.formatReport(report))
+                    .isEqualTo(Verdict.CLEAN);
+            assertThat(report.check().verifiedReplicas()).hasSize(3);
+            assertThat(report.executed()).isEqualTo(report.offered()).isBetween(2_700L, 3_300L);
+            assertThat(report.timeline().stream()
+                            .mapToLong(TimelineSecond::executed)
+                            .sum())
+                    .isEqualTo(report.executed());
+            assertThat(report.successfulHoldsPerSecond()).isPositive();
+        }
+        assertThat(first.check().checkedCommands()).isEqualTo(first.executed());
+        assertThat(second.check().checkedCommands()).isGreaterThan(second.executed() + 1_000);
+        JsonNode json = JsonMapper.shared().readTree(first.formatJson());
+        assertThat(json.propertyNames())
+                .contains("offered", "executed", "refused", "unknown", "violations", "executedPerSecond")
+                .contains("fastPathRatio", "worstSecondP99Ms", "peakRssMib", "statusCounts");
+        assertThat(json.at("/regions/tokyo/latencyMs").propertyNames())
+                .containsExactly("mean", "p50", "p99", "p999", "max");
+    }
+
+    @Test
+    void replaysATraceWithARetryAndAConflict() throws Exception {
+        Path trace = Files.writeString(directory.resolve("trace.csv"), """
+                offset_us,region,request_id,operation,seats,owner,ttl_ms
+                0,sydney,a,hold,1;2,7,60000
+                0,tokyo,a,hold,1;2,7,60000
+                1000,frankfurt,b,hold,5,8,60000
+                1000,tokyo,b,hold,6,8,60000
+                """);
+
+        BenchReport report = runBench(new LoadSource.Trace(trace), Duration.ZERO, new BenchListener() {});
+
+        assertThat(report.check().verdict()).as(TextReport.formatReport(report)).isEqualTo(Verdict.CLEAN);
+        assertThat(report.statusCounts()).containsEntry("OK", 3L).containsEntry("REQUEST_ID_CONFLICT", 1L);
+        assertThat(report.check().checkedCommands()).isEqualTo(2);
+    }
+
+    @Test
+    void reportsAReplicaThatSilentlyLosesItsState() throws Exception {
+        SequencedCluster.Member member = cluster.members.getLast();
+        BenchReport report = runBench(LOAD, Duration.ZERO, new BenchListener() {
+            @Override
+            public void onSecond(TimelineSecond second) {
+                member.executor.execute(
+                        () -> member.inventory.restoreSnapshot(new SeatInventory(SEAT_COUNT).captureSnapshot()));
+            }
+        });
+
+        assertThat(report.isClean()).isFalse();
+        assertThat(report.violations()).isPositive();
+        assertThat(report.check().violationCounts()).containsKey(ViolationKind.DIVERGENT_STATE);
+        assertThat(TextReport.formatReport(report)).contains("VIOLATED", "on frankfurt");
+    }
+
+    @Test
+    void everyScenarioLoads() throws IOException {
+        assertThat(Scenario.listScenarios())
+                .extracting(Scenario::name)
+                .contains("soak")
+                .doesNotHaveDuplicates();
+        for (Scenario scenario : Scenario.listScenarios()) {
+            FaultSchedule faults = scenario.loadFaults();
+            if (faults != null) {
+                faults.checkTargets(List.of("sydney", "tokyo", "frankfurt", "virginia", "sao-paulo"));
+                assertThat(faults.getFaults().getLast().offsetMs())
+                        .isLessThan(scenario.load().duration().toMillis());
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.seatlog.bench;
+
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Results;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.Setting;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.FrontEnd;
+import io.seatlog.server.FrontEndOptions;
+import io.seatlog.server.history.HistoryRecorder;
+import io.seatlog.server.history.HistoryService;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Real front ends, inventories and history services in one process, ordered by a lock instead of consensus. Its main
+ * method gives the load generator a target that is faster than a real cluster.
+ */
+final class SequencedCluster implements AutoCloseable {
+    private static final List<String> NAMES = List.of("sydney", "tokyo", "frankfurt", "virginia", "sao-paulo");
+
+    final List<Member> members = new ArrayList<>();
+
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private long timestampMicros;
+
+    final class Member implements CommandLog {
+        final SeatInventory inventory;
+        final ExecutorService executor = Executors.newSingleThreadExecutor();
+        final HistoryRecorder recorder;
+        final CommandApplier applier;
+        final BatchReader reader = new BatchReader();
+        final FrontEnd frontEnd;
+
+        Member(String name, int seatCount) throws IOException {
+            inventory = new SeatInventory(seatCount);
+            applier = new CommandApplier(inventory, 10_000_000);
+            recorder = new HistoryRecorder(inventory, true);
+            var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+            frontEnd = FrontEnd.start(
+                    this,
+                    new FrontEndOptions(
+                            name, NAMES, seatCount, address, address, List.of(new HistoryService(recorder))));
+        }
+
+        @Override
+        public void submit(Batch commands, Consumer<Results> listener) {
+            orderBatch(this, commands, listener);
+        }
+
+        @Override
+        public LogStatus getStatus() {
+            return new LogStatus(LogStatus.State.SERVING, List.of(), Map.of());
+        }
+    }
+
+    SequencedCluster(int replicaCount, int seatCount, Path configFile) throws IOException {
+        List<ReplicaConfig> replicas = new ArrayList<>();
+        for (String name : NAMES.subList(0, replicaCount)) {
+            var member = new Member(name, seatCount);
+            members.add(member);
+            replicas.add(new ReplicaConfig(
+                    name, "127.0.0.1", members.size(), member.frontEnd.getGrpcPort(), member.frontEnd.getHttpPort()));
+        }
+        ClusterConfig.create(replicas)
+                .withSetting(Setting.SEAT_COUNT, seatCount)
+                .withSetting(Setting.RETRY_WINDOW_MS, 10_000)
+                .save(configFile);
+        var _ = timer.scheduleWithFixedDelay(this::advanceWatermark, 0, 10, TimeUnit.MILLISECONDS);
+    }
+
+    /** Runs five replicas until standard input ends. The argument is the path of the cluster.toml to write. */
+    public static void main(String[] arguments) throws IOException {
+        try (var _ = new SequencedCluster(NAMES.size(), 3_000_000, Path.of(arguments[0]))) {
+            System.in.readAllBytes();
+        }
+    }
+
+    private long takeTimestamp() {
+        timestampMicros = Math.max(timestampMicros + 1, System.currentTimeMillis() * 1000);
+        return timestampMicros;
+    }
+
+    private synchronized void orderBatch(Member coordinator, Batch commands, Consumer<Results> listener) {
+        long timestamp = takeTimestamp();
+        for (Member member : members) {
+            member.executor.execute(() -> {
+                Results results = member.applier.applyCommands(member.reader.load(commands), timestamp, null);
+                member.recorder.onExecuted(members.indexOf(coordinator), timestamp, commands, results);
+                if (member == coordinator) {
+                    listener.accept(results);
+                }
+            });
+        }
+    }
+
+    private synchronized void advanceWatermark() {
+        long watermark = takeTimestamp();
+        for (Member member : members) {
+            member.executor.execute(() -> {
+                member.applier.expireResults(watermark);
+                member.recorder.onWatermarkAdvanced(watermark);
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+        members.forEach(member -> member.frontEnd.close());
+        members.forEach(member -> member.executor.close());
+    }
+}
