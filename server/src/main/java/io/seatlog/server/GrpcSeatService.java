@@ -115,7 +115,7 @@ final class GrpcSeatService {
         }
     }
 
-    private static StatusRuntimeException convertInvalidInput(InvalidInputException exception) {
+    static StatusRuntimeException convertInvalidInput(InvalidInputException exception) {
         return Status.INVALID_ARGUMENT
                 .withDescription(exception.getProtoMessage())
                 .asRuntimeException();

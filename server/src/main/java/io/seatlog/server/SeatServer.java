@@ -1,0 +1,129 @@
+package io.seatlog.server;
+
+import io.grpc.BindableService;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.EmulationConfig;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.core.model.Thresholds;
+import io.seatlog.replica.Replica;
+import io.seatlog.replica.ReplicaOptions;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.transport.NetworkEmulation;
+import io.seatlog.transport.Transport;
+import io.seatlog.transport.TransportOptions;
+import io.seatlog.transport.Transports;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+
+/** One replica of the seat service: the inventory, the replicated log, the peer transport and the client APIs. */
+public final class SeatServer implements AutoCloseable {
+    private final Replica replica;
+    private final FrontEnd frontEnd;
+
+    private SeatServer(Replica replica, FrontEnd frontEnd) {
+        this.replica = replica;
+        this.frontEnd = frontEnd;
+    }
+
+    /**
+     * Prepares the data directory of a member of a new cluster. Never call it to replace a lost disk: a replica that
+     * starts on an empty directory rejoins from its peers, and this one would vote as if it had never voted.
+     */
+    public static void initializeDataDirectory(ClusterConfig config, String name, Path dataDirectory) {
+        Replica.initializeDataDirectory(createReplicaOptions(config, name, dataDirectory));
+    }
+
+    /**
+     * Returns once the replica listens. It accepts commands later, when it has a quorum and has caught up.
+     *
+     * @throws IOException if the gRPC or HTTP address is unavailable
+     */
+    public static SeatServer start(ClusterConfig config, String name, Path dataDirectory) throws IOException {
+        Optional<NetworkEmulation> network = config.emulation().map(SeatServer::createNetworkEmulation);
+        List<BindableService> services = new ArrayList<>();
+        Replica replica = Replica.start(
+                createReplicaOptions(config, name, dataDirectory),
+                new SeatInventory(config.getSeatCount()),
+                createTransport(config, name, network),
+                new ExecutionListener() {});
+        try {
+            config.emulation()
+                    .ifPresent(emulation -> services.add(new FaultInjectionService(
+                            config.getReplicaNames(),
+                            emulation.lossRatio(),
+                            network.orElseThrow(),
+                            replica.getFaults())));
+            ReplicaConfig self = config.getReplica(name);
+            var options = new FrontEndOptions(
+                    name,
+                    config.getReplicaNames(),
+                    config.getSeatCount(),
+                    self.getGrpcAddress(),
+                    self.getHttpAddress(),
+                    services);
+            return new SeatServer(replica, FrontEnd.start(replica, options));
+        } catch (IOException | RuntimeException exception) {
+            replica.close();
+            throw exception;
+        }
+    }
+
+    private static ReplicaOptions createReplicaOptions(ClusterConfig config, String name, Path dataDirectory) {
+        // The replica rejects a data directory with another ID. With the fingerprint in the ID, it also rejects a
+        // changed seat count, under which replaying the log would give other results.
+        UUID clusterId = config.clusterId();
+        var storedId = new UUID(
+                clusterId.getMostSignificantBits() ^ config.computeFingerprint(), clusterId.getLeastSignificantBits());
+        return new ReplicaOptions(
+                storedId,
+                new Thresholds(
+                        config.replicas().size(),
+                        config.thresholds().f(),
+                        config.thresholds().e()),
+                config.getReplicaIndex(name),
+                dataDirectory,
+                config.getRetryWindow(),
+                config.getMaxBatchCommands());
+    }
+
+    private static NetworkEmulation createNetworkEmulation(EmulationConfig emulation) {
+        var network = new NetworkEmulation(emulation.rttMillis());
+        network.setLossRatio(emulation.lossRatio());
+        network.setJitterMillis(emulation.jitterMillis());
+        return network;
+    }
+
+    private static Transport createTransport(ClusterConfig config, String name, Optional<NetworkEmulation> network) {
+        var options = new TransportOptions(
+                config.clusterId(),
+                config.computeFingerprint(),
+                config.getReplicaIndex(name),
+                config.replicas().stream().map(ReplicaConfig::getPeerAddress).toList());
+        return network.isPresent() ? Transports.createEmulated(options, network.get()) : Transports.create(options);
+    }
+
+    /**
+     * Waits until the replica has stopped. Call {@link #close} afterwards in either case.
+     *
+     * @throws ExecutionException with the cause, such as a failed fsync or a full disk, if the replica has failed
+     */
+    public void awaitTermination() throws InterruptedException, ExecutionException {
+        replica.awaitTermination();
+    }
+
+    /** Refuses new commands, answers the admitted ones, and stops. A concurrent call waits for the first. */
+    @Override
+    public synchronized void close() {
+        try {
+            replica.close();
+        } finally {
+            frontEnd.close();
+        }
+    }
+}
