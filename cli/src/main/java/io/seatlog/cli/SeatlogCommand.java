@@ -18,6 +18,8 @@ import picocli.CommandLine.ScopeType;
         usageHelpAutoWidth = true,
         subcommands = {
             ClusterCommand.class,
+            InitCommand.class,
+            ServerCommand.class,
             SubmitCommand.Hold.class,
             SubmitCommand.Extend.class,
             SubmitCommand.Release.class,

@@ -1,0 +1,41 @@
+package io.seatlog.cli;
+
+import io.seatlog.cluster.PidFile;
+import io.seatlog.cluster.ReplicaProgram;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.server.SeatServer;
+import java.nio.file.Files;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "server",
+        description = {"Run one replica until SIGINT or SIGTERM.", "On an empty directory it rejoins from its peers."})
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class ServerCommand implements Callable<Integer> {
+    @Mixin
+    private ReplicaOptions replica;
+
+    @Override
+    public Integer call() throws Exception {
+        ReplicaProgram.haltWhenOwnerExits();
+        ClusterConfig config = ClusterConfig.load(replica.configFile);
+        String name = config.getReplica(replica.name).name();
+        SoftHeapLimit.startAdjusting();
+
+        Files.createDirectories(replica.dataDirectory);
+        var pidFile = new PidFile(replica.dataDirectory, name);
+        long pid = ProcessHandle.current().pid();
+        // Start-up can take long, so write the ID early, unless another process may turn out to own the directory.
+        if (pidFile.findProcess().isEmpty()) {
+            pidFile.write(pid);
+        }
+        try (SeatServer server = SeatServer.start(config, name, replica.dataDirectory);
+                var _ = new ShutdownHandler(server)) {
+            pidFile.write(pid);
+            server.awaitTermination();
+        }
+        return ExitCode.OK;
+    }
+}
