@@ -1,5 +1,6 @@
 package io.seatlog.config;
 
+import io.seatlog.core.model.Thresholds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,15 +26,17 @@ import java.util.UUID;
 public record ClusterConfig(
         UUID clusterId,
         List<ReplicaConfig> replicas,
-        FaultThresholds thresholds,
+        Thresholds thresholds,
         Map<Setting, Long> settings,
         Optional<EmulationConfig> emulation) {
-    public static final int MAX_REPLICA_COUNT = 15;
+    public static final int MAX_REPLICA_COUNT = Thresholds.MAX_REPLICA_COUNT;
 
     public ClusterConfig {
         replicas = List.copyOf(replicas);
         checkReplicas(replicas);
-        thresholds.checkLegal(replicas.size());
+        if (thresholds.replicaCount() != replicas.size()) {
+            throw Checks.createError("n", thresholds.replicaCount(), replicas.size() + ", the number of replicas");
+        }
         var allSettings = new EnumMap<Setting, Long>(Setting.class);
         for (Setting setting : Setting.values()) {
             long value = settings.getOrDefault(setting, setting.getDefaultValue());
@@ -48,7 +51,7 @@ public record ClusterConfig(
 
     /** Returns a new cluster with a random ID, default settings and no emulation. */
     public static ClusterConfig create(List<ReplicaConfig> replicas) {
-        var thresholds = FaultThresholds.resolve(replicas.size(), null, null);
+        var thresholds = Thresholds.createDefault(replicas.size());
         return new ClusterConfig(UUID.randomUUID(), replicas, thresholds, Map.of(), Optional.empty());
     }
 
@@ -67,7 +70,7 @@ public record ClusterConfig(
         return new ClusterConfig(clusterId, replicas, thresholds, newSettings, emulation);
     }
 
-    public ClusterConfig withThresholds(FaultThresholds newThresholds) {
+    public ClusterConfig withThresholds(Thresholds newThresholds) {
         return new ClusterConfig(clusterId, replicas, newThresholds, settings, emulation);
     }
 
@@ -109,9 +112,13 @@ public record ClusterConfig(
         return replicas.get(getReplicaIndex(name));
     }
 
-    /** Returns a hash of everything on which replicas must agree. Addresses and tuning may differ between them. */
+    /**
+     * Returns a hash of everything on which replicas must agree. Addresses and tuning may differ between them.
+     * Data directories store it, so the formula is part of their format.
+     */
     public long computeFingerprint() {
-        var text = new StringBuilder(getReplicaNames() + " f=" + thresholds.f() + " e=" + thresholds.e());
+        var text = new StringBuilder(
+                getReplicaNames() + " f=" + thresholds.maxFailures() + " e=" + thresholds.maxFastPathFailures());
         settings.forEach((setting, value) -> {
             if (setting.isAgreementRequired()) {
                 text.append(' ').append(setting.getKey()).append('=').append(value);
@@ -122,10 +129,6 @@ public record ClusterConfig(
     }
 
     private static void checkReplicas(List<ReplicaConfig> replicas) {
-        if (replicas.isEmpty() || replicas.size() > MAX_REPLICA_COUNT) {
-            throw new IllegalArgumentException(
-                    "replicas has " + replicas.size() + " entries: expected 1 to " + MAX_REPLICA_COUNT);
-        }
         var names = new HashSet<String>();
         var keysByAddress = new HashMap<String, String>();
         for (ReplicaConfig replica : replicas) {

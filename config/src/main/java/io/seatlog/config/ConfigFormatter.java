@@ -15,8 +15,8 @@ final class ConfigFormatter {
         var lines = new StringJoiner("\n", "", "\n");
         lines.add("cluster_id = \"" + config.clusterId() + "\"");
         lines.add("# The cluster survives f crashes, and keeps its fast path with up to e.");
-        lines.add("f = " + config.thresholds().f());
-        lines.add("e = " + config.thresholds().e());
+        lines.add("f = " + config.thresholds().maxFailures());
+        lines.add("e = " + config.thresholds().maxFastPathFailures());
         config.settings().forEach((setting, value) -> {
             lines.add("# " + setting.getDescription());
             lines.add(setting.getKey() + " = " + value);

@@ -1,5 +1,6 @@
 package io.seatlog.config;
 
+import io.seatlog.core.model.Thresholds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -44,8 +45,8 @@ final class ConfigParser {
 
     private static ClusterConfig parseCluster(TomlTable table) {
         Optional<String> clusterId = table.findString("cluster_id");
-        Integer f = table.findInt("f").orElse(null);
-        Integer e = table.findInt("e").orElse(null);
+        Optional<Integer> f = table.findInt("f");
+        Optional<Integer> e = table.findInt("e");
         var settings = new EnumMap<Setting, Long>(Setting.class);
         for (Setting setting : Setting.values()) {
             table.findLong(setting.getKey()).ifPresent(value -> settings.put(setting, value));
@@ -56,12 +57,23 @@ final class ConfigParser {
         var config = new ClusterConfig(
                 parseClusterId(table.requireValue("cluster_id", clusterId)),
                 replicaTables.stream().map(ConfigParser::parseReplica).toList(),
-                FaultThresholds.resolve(replicaTables.size(), f, e),
+                resolveThresholds(replicaTables.size(), f, e),
                 settings,
                 Optional.empty());
         return emulationTable
                 .map(emulation -> config.withEmulation(parseEmulation(emulation, config.getReplicaNames())))
                 .orElse(config);
+    }
+
+    private static Thresholds resolveThresholds(int replicaCount, Optional<Integer> f, Optional<Integer> e) {
+        if (replicaCount < 1 || replicaCount > Thresholds.MAX_REPLICA_COUNT) {
+            throw new IllegalArgumentException(
+                    "replicas has " + replicaCount + " entries: expected 1 to " + Thresholds.MAX_REPLICA_COUNT);
+        }
+        int maxFailures = f.orElse(Thresholds.createDefault(replicaCount).maxFailures());
+        return e.isPresent()
+                ? new Thresholds(replicaCount, maxFailures, e.get())
+                : Thresholds.createDefault(replicaCount, maxFailures);
     }
 
     private static UUID parseClusterId(String text) {

@@ -3,6 +3,7 @@ package io.seatlog.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.seatlog.core.model.Thresholds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -60,7 +61,7 @@ class ClusterConfigTest {
     void appliesDefaultsAndMirrorsRttMatrix() throws IOException {
         ClusterConfig config = loadText(SAMPLE);
         assertThat(config.getReplica("sydney")).isEqualTo(new ReplicaConfig("sydney", "127.0.0.1", 7200, 7100, 7000));
-        assertThat(config.thresholds()).isEqualTo(new FaultThresholds(1, 1));
+        assertThat(config.thresholds()).isEqualTo(new Thresholds(3, 1, 1));
         assertThat(config.getSeatCount()).isEqualTo(3_000_000);
         assertThat(config.getRetryWindow()).isEqualTo(Duration.ofSeconds(60));
         assertThat(config.getMaxBatchCommands()).isEqualTo(8192);
@@ -93,7 +94,7 @@ class ClusterConfigTest {
         Path file = directory.resolve("saved.toml");
         for (ClusterConfig config : List.of(
                 loadText(SAMPLE).withSetting(Setting.SEAT_COUNT, 10),
-                ClusterConfig.create(createReplicas(15)).withThresholds(new FaultThresholds(3, 2)),
+                ClusterConfig.create(createReplicas(15)).withThresholds(new Thresholds(15, 3, 2)),
                 ClusterConfig.create(createReplicas(1)).withEmulation(EmulationConfig.createWithoutDelay(1)))) {
             config.save(file);
             assertThat(ClusterConfig.load(file)).isEqualTo(config);
@@ -104,16 +105,14 @@ class ClusterConfigTest {
     @CsvSource({"1,0,0", "2,0,0", "3,1,1", "4,1,1", "5,2,2", "7,3,2", "8,3,3", "9,4,3", "15,7,4"})
     void choosesLargestThresholds(int replicaCount, int expectedF, int expectedE) {
         assertThat(ClusterConfig.create(createReplicas(replicaCount)).thresholds())
-                .isEqualTo(new FaultThresholds(expectedF, expectedE));
+                .isEqualTo(new Thresholds(replicaCount, expectedF, expectedE));
     }
 
-    @ParameterizedTest
-    @CsvSource({"0,0,0,replicas has 0", "16,1,1,replicas has 16", "7,3,3,e = 3", "5,1,2,e = 2", "4,2,1,f = 2"})
-    void rejectsIllegalThresholds(int replicaCount, int f, int e, String expectedMessage) {
+    @Test
+    void rejectsFileWithoutReplicas() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() ->
-                        ClusterConfig.create(createReplicas(replicaCount)).withThresholds(new FaultThresholds(f, e)))
-                .withMessageContaining(expectedMessage);
+                .isThrownBy(() -> loadText(SAMPLE.substring(0, SAMPLE.indexOf("[["))))
+                .withMessageContaining("replicas has 0 entries");
     }
 
     @ParameterizedTest
@@ -122,7 +121,9 @@ class ClusterConfigTest {
             '# settings'      | seat_count = 0        | seat_count = 0: expected an integer from 1
             '# settings'      | seat_count = "9"      | seat_count = "9": expected an integer
             '# settings'      | seat_count = 1.5      | seat_count = 1.5
-            '# settings'      | f = -1                | f = -1
+            '# settings'      | f = -1                | f=-1
+            '# settings'      | f = 2                 | n=3, f=2
+            '# settings'      | e = 2                 | n=3, f=1, e=2
             '# settings'      | f 1                   | line 2 (f 1)
             9d44"             | 9d4"                  | cluster_id = "0b8f6c1e-52a4-4c57-9d0e-3f1a7b2c9d4"
             peer_port = 7201  | peerport = 7201       | unknown key replicas[1].peerport = 7201
@@ -155,11 +156,13 @@ class ClusterConfigTest {
                         config,
                         config.withSetting(Setting.SEAT_COUNT, 10),
                         config.withSetting(Setting.RETRY_WINDOW_MS, 5000),
-                        config.withThresholds(new FaultThresholds(1, 0)),
-                        config.withThresholds(new FaultThresholds(0, 0)),
+                        config.withThresholds(new Thresholds(3, 1, 0)),
+                        config.withThresholds(new Thresholds(3, 0, 0)),
                         loadText(SAMPLE.replace("tokyo", "osaka"))))
                 .extracting(ClusterConfig::computeFingerprint)
                 .doesNotHaveDuplicates();
+        // Data directories store this value.
+        assertThat(config.computeFingerprint()).isEqualTo(0x92B7B5240A7D3462L);
         ClusterConfig retuned = loadText(SAMPLE.replace("7200", "9200")).withSetting(Setting.MAX_BATCH_COMMANDS, 1);
         assertThat(retuned.computeFingerprint()).isEqualTo(config.computeFingerprint());
     }

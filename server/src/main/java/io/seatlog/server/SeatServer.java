@@ -5,7 +5,6 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
-import io.seatlog.core.model.Thresholds;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
 import io.seatlog.seats.SeatInventory;
@@ -82,10 +81,7 @@ public final class SeatServer implements AutoCloseable {
                 clusterId.getMostSignificantBits() ^ config.computeFingerprint(), clusterId.getLeastSignificantBits());
         return new ReplicaOptions(
                 storedId,
-                new Thresholds(
-                        config.replicas().size(),
-                        config.thresholds().f(),
-                        config.thresholds().e()),
+                config.thresholds(),
                 config.getReplicaIndex(name),
                 dataDirectory,
                 config.getRetryWindow(),
