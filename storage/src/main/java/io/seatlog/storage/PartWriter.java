@@ -10,8 +10,11 @@ import java.util.List;
 
 /** Writes the new parts of one snapshot into the lowest blocks of the data file that the previous one does not use. */
 final class PartWriter {
-    // A log write that arrives during a snapshot waits for at most one step.
-    private static final int STEP_BYTES = 128 << 10;
+    // A log write that arrives during a snapshot waits for one step, but each step costs a sync. Large saves take
+    // larger steps, so that they finish before the next one is due.
+    private static final int MIN_STEP_BYTES = 128 << 10;
+    private static final int MAX_STEP_BYTES = 1 << 20;
+    private static final int TARGET_STEP_COUNT = 2048;
 
     private final Disk disk;
     private final int blockBytes;
@@ -22,10 +25,11 @@ final class PartWriter {
     private long bufferOffset;
     private int nextBlock;
 
-    PartWriter(Disk disk, List<StoredPart> previousParts, long snapshotBytes) {
+    PartWriter(Disk disk, List<StoredPart> previousParts, long newBytes) {
         this.disk = disk;
         this.blockBytes = disk.getBlockBytes();
-        this.buffer = new byte[(int) Math.min(STEP_BYTES, snapshotBytes)];
+        int stepBytes = Math.clamp(newBytes / TARGET_STEP_COUNT, MIN_STEP_BYTES, MAX_STEP_BYTES);
+        this.buffer = new byte[(int) Math.min(Blocks.roundUp(stepBytes, blockBytes), newBytes)];
         for (StoredPart part : previousParts) {
             for (Extent extent : part.extents()) {
                 usedBlocks.set((int) (extent.offset() / blockBytes), (int) Math.ceilDiv(extent.getEnd(), blockBytes));
@@ -65,7 +69,10 @@ final class PartWriter {
     }
 
     private void writeBuffer() {
-        if (unsyncedBytes >= STEP_BYTES) {
+        if (bufferedBytes == 0) {
+            return;
+        }
+        if (unsyncedBytes >= buffer.length) {
             disk.sync(SNAPSHOT_DATA);
             unsyncedBytes = 0;
         }

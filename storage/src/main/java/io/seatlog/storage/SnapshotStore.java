@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,17 +70,16 @@ public final class SnapshotStore {
             disk.create(SNAPSHOT_DATA);
             disk.syncDirectory();
         }
-        long snapshotBytes = parts.stream()
-                .mapToLong(part -> Blocks.roundUp(part.length, disk.getBlockBytes()))
-                .sum();
-        long maxFileBytes = MAX_SIZE_FACTOR * snapshotBytes;
-        var writer = new PartWriter(disk, storedParts, snapshotBytes);
+        long maxFileBytes = MAX_SIZE_FACTOR * sumPaddedBytes(parts.stream());
+        // A part near the end of a mostly free file is rewritten, so that the file can shrink.
+        locations.values().removeIf(location -> location.getEnd() > maxFileBytes);
+        long newBytes = sumPaddedBytes(parts.stream().filter(part -> !locations.containsKey(part)));
+        var writer = new PartWriter(disk, storedParts, newBytes);
         List<StoredPart> newParts = new ArrayList<>(parts.size());
         Map<byte[], StoredPart> newLocations = createLocationMap();
         for (byte[] part : parts) {
             StoredPart location = locations.get(part);
-            // A part near the end of a mostly free file is rewritten, so that the file can shrink.
-            if (location == null || location.getEnd() > maxFileBytes) {
+            if (location == null) {
                 location = writer.writePart(part);
             }
             newParts.add(location);
@@ -90,6 +90,11 @@ public final class SnapshotStore {
         storedParts = newParts;
         locations = newLocations;
         shrinkDataFile(Math.max(maxFileBytes, getRequiredFileBytes()));
+    }
+
+    private long sumPaddedBytes(Stream<byte[]> parts) {
+        return parts.mapToLong(part -> Blocks.roundUp(part.length, disk.getBlockBytes()))
+                .sum();
     }
 
     private void shrinkDataFile(long targetBytes) {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Five logs on one disk, each with a snapshot every 10 s, all at the same instant. Records arrive open loop, one per
@@ -25,17 +26,24 @@ final class StorageBenchmark {
     private static final int WINDOW_SNAPSHOT_COUNT = 6;
 
     private final int recordBytes;
-    private final int newChunkCount;
+    private final List<List<byte[]>> pageSets;
+    private final List<List<byte[]>> chunkSets;
     private final int recordCount;
     private final int segmentBytes;
-    private final long startNanos = System.nanoTime() + 1_000_000_000;
+    private final long startNanos;
     private final AtomicLong maxSaveNanos = new AtomicLong();
 
     private StorageBenchmark(int megabytesPerSecond, int newChunkCount, int seconds, int segmentMebibytes) {
         this.recordBytes = megabytesPerSecond * 1000;
-        this.newChunkCount = newChunkCount;
+        // Allocated in advance and used in rotation, so that garbage collection is not measured.
+        this.pageSets =
+                Stream.generate(() -> createParts(PAGE_MEBIBYTES)).limit(2).toList();
+        this.chunkSets = Stream.generate(() -> createParts(newChunkCount))
+                .limit(WINDOW_SNAPSHOT_COUNT + 1)
+                .toList();
         this.recordCount = seconds * 1000;
         this.segmentBytes = segmentMebibytes << 20;
+        this.startNanos = System.nanoTime() + 2_000_000_000;
     }
 
     public static void main(String[] arguments) throws InterruptedException, ExecutionException {
@@ -96,14 +104,11 @@ final class StorageBenchmark {
     }
 
     private void saveSnapshots(SnapshotStore store, AtomicLong savedPosition) {
-        // To fit in memory, two sets of arrays alternate as pages and a ring of sets forms the window.
-        List<List<byte[]>> pageSets = List.of(createParts(PAGE_MEBIBYTES), createParts(PAGE_MEBIBYTES));
-        List<List<byte[]>> chunkSets = new ArrayList<>();
         for (int round = 1; round * RECORDS_PER_SNAPSHOT < recordCount; round++) {
-            chunkSets.add(
-                    chunkSets.size() > WINDOW_SNAPSHOT_COUNT ? chunkSets.removeFirst() : createParts(newChunkCount));
-            List<byte[]> parts = new ArrayList<>(pageSets.get(round % 2));
-            chunkSets.reversed().stream().limit(WINDOW_SNAPSHOT_COUNT).forEach(parts::addAll);
+            List<byte[]> parts = new ArrayList<>(pageSets.get(round % pageSets.size()));
+            for (int age = 0; age < Math.min(round, WINDOW_SNAPSHOT_COUNT); age++) {
+                parts.addAll(chunkSets.get((round - age) % chunkSets.size()));
+            }
             waitUntilDue(round * RECORDS_PER_SNAPSHOT);
             long saveStartNanos = System.nanoTime();
             store.save(parts);
