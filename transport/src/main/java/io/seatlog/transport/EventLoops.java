@@ -26,6 +26,8 @@ import java.util.concurrent.TimeUnit;
 final class EventLoops implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
+    private static final io.netty.channel.unix.RawUnixChannelOption TCP_CONGESTION = new io.netty.channel.unix.RawUnixChannelOption("TCP_CONGESTION", 6, 13, 16);
+
     private final boolean usesEpoll = Epoll.isAvailable();
     private final EventLoopGroup group;
     private final List<EventLoop> loops = new ArrayList<>();
@@ -59,6 +61,7 @@ final class EventLoops implements AutoCloseable {
                 .group(loop)
                 .channel(usesEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(TCP_CONGESTION, System.getProperty("tcpCongestion") == null ? null : java.nio.ByteBuffer.allocateDirect(16).put(0, System.getProperty("tcpCongestion").getBytes(java.nio.charset.StandardCharsets.US_ASCII)))
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     }
 

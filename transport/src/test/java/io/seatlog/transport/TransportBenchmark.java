@@ -105,6 +105,12 @@ final class TransportBenchmark {
                         Path.of(directory, "replica-" + self + ".pem"),
                         Path.of(directory, "replica-" + self + "-key.pem"));
         TransportOptions options = new TransportOptions(CLUSTER_ID, 0, self, addresses, credentials);
+        if (Integer.getInteger("quicStreams") != null) {
+            return new QuicTransport(options, Integer.getInteger("quicStreams"));
+        }
+        if (Integer.getInteger("copies") != null) {
+            return new RedundantTcpTransport(options, Integer.getInteger("connections"), Integer.getInteger("copies"));
+        }
         Carrier carrier = Carrier.valueOf(System.getProperty("carrier", "AUTO"));
         Integer roundTripMillis = Integer.getInteger("roundTripMillis");
         if (roundTripMillis == null) {
