@@ -2,6 +2,8 @@ package io.seatlog.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -16,8 +18,12 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import io.seatlog.transport.Transport.Lane;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,8 +31,8 @@ import java.util.concurrent.TimeUnit;
 /** One thread for each lane and one for incoming datagrams, on epoll where it is available and otherwise on NIO. */
 final class EventLoops implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
-
-    private static final io.netty.channel.unix.RawUnixChannelOption TCP_CONGESTION = new io.netty.channel.unix.RawUnixChannelOption("TCP_CONGESTION", 6, 13, 16);
+    private static final RawUnixChannelOption TCP_CONGESTION =
+            new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, /* length= */ 16);
 
     private final boolean usesEpoll = Epoll.isAvailable();
     private final EventLoopGroup group;
@@ -61,8 +67,18 @@ final class EventLoops implements AutoCloseable {
                 .group(loop)
                 .channel(usesEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .option(TCP_CONGESTION, System.getProperty("tcpCongestion") == null ? null : java.nio.ByteBuffer.allocateDirect(16).put(0, System.getProperty("tcpCongestion").getBytes(java.nio.charset.StandardCharsets.US_ASCII)))
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    }
+
+    /** Returns false if the kernel lacks BBR or does not allow it for this process. */
+    boolean trySelectBbr(Channel tcpChannel) {
+        ByteBuffer name =
+                ByteBuffer.allocateDirect(TCP_CONGESTION.length()).put(0, "bbr".getBytes(StandardCharsets.US_ASCII));
+        try {
+            return usesEpoll && tcpChannel.config().setOption(TCP_CONGESTION, name);
+        } catch (ChannelException e) {
+            return false;
+        }
     }
 
     Bootstrap createUdpSocket(EventLoop loop) {
@@ -75,8 +91,16 @@ final class EventLoops implements AutoCloseable {
                 : bootstrap.channel(NioDatagramChannel.class);
     }
 
+    /** Runs the writes that are already scheduled, then closes all channels. */
     @Override
     public void close() {
-        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        boolean mayBlock = loops.stream().noneMatch(EventLoop::inEventLoop);
+        if (mayBlock && !group.isShuttingDown()) {
+            loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+        }
+        Future<?> termination = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        if (mayBlock) {
+            termination.awaitUninterruptibly();
+        }
     }
 }

@@ -72,9 +72,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void sendHello(Channel channel) {
-        if (endpoint.carrier() == Carrier.UDP
-                || (endpoint.carrier() == Carrier.AUTO && !TransportOptions.isLoopback(address))) {
+        boolean isRemote = !TransportOptions.isLoopback(address);
+        if (endpoint.carrier() == Carrier.UDP || (endpoint.carrier() == Carrier.AUTO && isRemote)) {
             streamId = RANDOM.nextLong() | 1;
+        } else if (isRemote && !endpoint.loops().trySelectBbr(channel)) {
+            endpoint.failureLog().logOnce("TCP BBR is not available, so packet loss will limit the peer throughput");
         }
         var _ = channel.writeAndFlush(Hello.encode(endpoint.options(), key.peer(), key.lane(), streamId));
     }

@@ -2,10 +2,12 @@ package io.seatlog.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.concurrent.Future;
 import io.seatlog.transport.Transport.Lane;
 import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
@@ -120,6 +122,13 @@ final class OutboundLink {
         }
     }
 
+    private static void reportWriteFailure(Future<? super Void> write) {
+        Channel channel = ((ChannelFuture) write).channel();
+        if (!write.isSuccess() && channel.isActive()) {
+            channel.pipeline().fireExceptionCaught(write.cause());
+        }
+    }
+
     private void drainQueue() {
         drainScheduled.set(false);
         queue.dropFramesBefore(System.nanoTime() - maxAgeNanos);
@@ -131,7 +140,7 @@ final class OutboundLink {
             Frame frame;
             while (channel.isWritable() && (frame = queue.pollFrame()) != null) {
                 ByteBuf output = channel.alloc().directBuffer(Frame.HEADER_BYTES + frame.message().length);
-                channel.write(frame.encode(output)).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+                channel.write(frame.encode(output)).addListener(OutboundLink::reportWriteFailure);
             }
             channel.flush();
         } catch (OutOfMemoryError e) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.transport.TestCluster.Node;
 import io.seatlog.transport.Transport.Lane;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,6 +80,15 @@ class DeliveryTest {
         sender.transport().send(0, Lane.CONSENSUS, createMessage(5));
         sender.transport().send(0, Lane.CONSENSUS, createMessage(13));
         assertThat(receiver.takeMessage().message()).hasSize(5);
+        assertDelivery();
+    }
+
+    @Test
+    void resolvesHostNames() throws InterruptedException {
+        cluster.close();
+        cluster.addresses.replaceAll(address -> InetSocketAddress.createUnresolved("localhost", address.getPort()));
+        sender = startNode(1);
+        receiver = startNode(0);
         assertDelivery();
     }
 

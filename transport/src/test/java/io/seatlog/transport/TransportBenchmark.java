@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -32,6 +34,7 @@ final class TransportBenchmark {
             .map(parts -> new InetSocketAddress(parts[0], Integer.parseInt(parts[1])))
             .toList();
     private final List<long[]> linkDelays = new ArrayList<>();
+    private final Set<Integer> connectedPeers = ConcurrentHashMap.newKeySet();
     private final AtomicLong bulkBytes = new AtomicLong();
 
     public static void main(String[] arguments) throws Exception {
@@ -52,7 +55,11 @@ final class TransportBenchmark {
         int[] replicas = only == null ? IntStream.range(0, addresses.size()).toArray() : new int[] {only};
         List<Transport> transports =
                 Arrays.stream(replicas).mapToObj(this::startTransport).toList();
-        Thread.sleep(Duration.ofSeconds(3));
+        while (only != null && connectedPeers.size() < addresses.size() - 1) {
+            sendToPeers(only, transports.getFirst(), new byte[1]);
+            Thread.sleep(Duration.ofMillis(100));
+        }
+        Thread.sleep(Duration.ofSeconds(1));
         List<Thread> senders = IntStream.range(0, replicas.length)
                 .mapToObj(index -> Thread.ofPlatform().start(() -> sendTraffic(replicas[index], transports.get(index))))
                 .toList();
@@ -80,12 +87,13 @@ final class TransportBenchmark {
             }
         }
         transport.start((peer, message) -> {
+            connectedPeers.add(peer);
             if (message.length == BULK_MESSAGE_BYTES) {
                 bulkBytes.addAndGet(message.length);
                 transport.send(peer, Lane.CONSENSUS, new byte[0]);
             } else if (message.length == 0) {
                 transport.send(peer, Lane.BULK, new byte[BULK_MESSAGE_BYTES]);
-            } else {
+            } else if (message.length > 1) {
                 ByteBuffer fields = ByteBuffer.wrap(message);
                 int index = fields.getInt();
                 if (index >= 0 && delays[peer][index] == NOT_RECEIVED) {
@@ -105,12 +113,6 @@ final class TransportBenchmark {
                         Path.of(directory, "replica-" + self + ".pem"),
                         Path.of(directory, "replica-" + self + "-key.pem"));
         TransportOptions options = new TransportOptions(CLUSTER_ID, 0, self, addresses, credentials);
-        if (Integer.getInteger("quicStreams") != null) {
-            return new QuicTransport(options, Integer.getInteger("quicStreams"));
-        }
-        if (Integer.getInteger("copies") != null) {
-            return new RedundantTcpTransport(options, Integer.getInteger("connections"), Integer.getInteger("copies"));
-        }
         Carrier carrier = Carrier.valueOf(System.getProperty("carrier", "AUTO"));
         Integer roundTripMillis = Integer.getInteger("roundTripMillis");
         if (roundTripMillis == null) {
@@ -135,13 +137,17 @@ final class TransportBenchmark {
             int batchBytes = random.nextInt(100) == 0 ? 100_000 : 2_000 + random.nextInt(spreadBytes);
             byte[] message = new byte[index % 2 == 0 ? random.nextInt(100, 200) : batchBytes];
             ByteBuffer.wrap(message).putInt(index).putLong(System.nanoTime());
-            for (int peer = 0; peer < addresses.size(); peer++) {
-                if (peer != self) {
-                    transport.send(peer, Lane.CONSENSUS, message);
-                }
-            }
+            sendToPeers(self, transport, message);
             for (int sent = 0; self == 0 && index == firstIndex && sent < bulkWindowMib; sent++) {
                 transport.send(1, Lane.BULK, new byte[BULK_MESSAGE_BYTES]);
+            }
+        }
+    }
+
+    private void sendToPeers(int self, Transport transport, byte[] message) {
+        for (int peer = 0; peer < addresses.size(); peer++) {
+            if (peer != self) {
+                transport.send(peer, Lane.CONSENSUS, message);
             }
         }
     }

@@ -17,7 +17,7 @@ import java.util.Map;
 /** Receives all datagram streams on one socket, and passes each stream's bytes to its TCP channel as reads. */
 public final class DatagramListener extends SimpleChannelInboundHandler<DatagramPacket> {
     /** A request, which the kernel may reduce. */
-    private static final int RECEIVE_BUFFER_BYTES = Integer.getInteger("receiveBuffer", 8 << 20);
+    private static final int RECEIVE_BUFFER_BYTES = 8 << 20;
 
     private record Stream(StreamReceiver receiver, Channel connection) {}
 

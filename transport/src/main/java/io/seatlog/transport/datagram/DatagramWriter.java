@@ -12,6 +12,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.DatagramPacket;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
@@ -78,21 +79,25 @@ public final class DatagramWriter extends ChannelDuplexHandler {
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
         unsent.addBuffer((ByteBuf) message);
         promise.trySuccess();
+        updateWritability(context.channel());
     }
 
     @Override
     public void flush(ChannelHandlerContext context) {
-        ChannelOutboundBuffer outboundBuffer = context.channel().unsafe().outboundBuffer();
-        if (outboundBuffer == null) { // The channel is closed.
-            return;
-        }
-        if (socket != null) {
+        if (socket != null && context.channel().isActive()) {
             long nowNanos = System.nanoTime();
             long delayNanos = sender.sendDatagrams(nowNanos);
             socket.flush();
             scheduleFlush(context, nowNanos, delayNanos);
+            updateWritability(context.channel());
         }
-        outboundBuffer.setUserDefinedWritability(1, unsent.getReadableBytes() <= MAX_UNSENT_BYTES);
+    }
+
+    private void updateWritability(Channel connection) {
+        ChannelOutboundBuffer outboundBuffer = connection.unsafe().outboundBuffer();
+        if (outboundBuffer != null) {
+            outboundBuffer.setUserDefinedWritability(1, unsent.getReadableBytes() <= MAX_UNSENT_BYTES);
+        }
     }
 
     private void scheduleFlush(ChannelHandlerContext context, long nowNanos, long delayNanos) {
@@ -136,7 +141,10 @@ public final class DatagramWriter extends ChannelDuplexHandler {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            connection.fireExceptionCaught(cause);
+            // ICMP errors are left to the connection's timeout, which can tell a firewall from a stopped peer.
+            if (cause instanceof ProtocolException || !(cause instanceof IOException)) {
+                connection.fireExceptionCaught(cause);
+            }
         }
     }
 

@@ -12,6 +12,9 @@ final class RateController {
     private static final long MIN_DELAY_CHANGE_NANOS = 3_000_000;
     private static final long BASE_DELAY_PERIOD_NANOS = 30_000_000_000L;
 
+    /** A queue that outlasts this much backing off is other traffic's, and yielding to it would starve the stream. */
+    private static final long FOREIGN_QUEUE_NANOS = 1_500_000_000;
+
     /** Keeps a few random losses in a small sample from counting as heavy loss. */
     private static final int TOLERATED_LOST_BYTES = 8 * Datagram.MAX_BYTES;
 
@@ -20,7 +23,9 @@ final class RateController {
 
     private final RatePolicy policy;
     private double bytesPerSecond;
-    private double increase = 1;
+    private double increase;
+    private long queuedNanos;
+    private long congestedNanos;
     private double lossRatio;
     private long changeNanos;
     private @Nullable Acknowledgment sampleStart;
@@ -35,6 +40,7 @@ final class RateController {
     RateController(RatePolicy policy, long nowNanos) {
         this.policy = policy;
         bytesPerSecond = policy.initialBytesPerSecond;
+        increase = policy.maxIncrease;
         changeNanos = nowNanos;
         basePeriodStartNanos = nowNanos;
     }
@@ -94,22 +100,35 @@ final class RateController {
 
         boolean hasQueue = secondHalfDelayNanos - baseDelayNanos > policy.maxQueueNanos;
         long delayChangeNanos = secondHalfDelayNanos - firstHalfDelayNanos;
-        if (lostBytes > policy.maxLossRatio * sentBytes + TOLERATED_LOST_BYTES
-                || (hasQueue && delayChangeNanos > MIN_DELAY_CHANGE_NANOS)) {
-            // At most to a third, so that a short outage or a paused receiver does not reset the limit.
-            double target = Math.min(DECREASE_FACTOR * deliveryRate, DECREASE_FACTOR * bytesPerSecond);
-            bytesPerSecond = Math.max(target, Math.max(bytesPerSecond / 3, MIN_BYTES_PER_SECOND));
-            increase = MIN_INCREASE;
-            return true;
-        }
-        // A queue that neither grows nor drains belongs to other traffic, and yielding to it would starve this stream.
+        boolean hasHeavyLoss = lostBytes > policy.maxLossRatio * sentBytes + TOLERATED_LOST_BYTES;
+        boolean isGrowing = hasQueue && delayChangeNanos > MIN_DELAY_CHANGE_NANOS;
         boolean isDraining = hasQueue && delayChangeNanos < -MIN_DELAY_CHANGE_NANOS;
+        long sampleNanos = Math.min(last.sendNanos() - first.sendNanos(), 2 * SAMPLE_NANOS);
+        queuedNanos = hasQueue ? queuedNanos + sampleNanos : 0;
+        boolean isOwnQueue = hasQueue && queuedNanos < policy.graceNanos + FOREIGN_QUEUE_NANOS;
+        if (hasHeavyLoss || isGrowing || (isOwnQueue && !isDraining)) {
+            congestedNanos = Math.min(congestedNanos + sampleNanos, 2 * policy.graceNanos);
+            return congestedNanos >= policy.graceNanos && decreaseRate(deliveryRate);
+        }
+        congestedNanos = Math.max(0, congestedNanos - sampleNanos / 8);
+        return !isDraining && increaseRate(sendRate);
+    }
+
+    /** At most to a third, so that one outage or a paused receiver does not reset the limit. */
+    private boolean decreaseRate(double deliveryRate) {
+        double target = DECREASE_FACTOR * Math.min(deliveryRate, bytesPerSecond);
+        bytesPerSecond = Math.max(target, Math.max(bytesPerSecond / 3, MIN_BYTES_PER_SECOND));
+        increase = MIN_INCREASE;
+        return true;
+    }
+
+    private boolean increaseRate(double sendRate) {
         double ceiling = Math.max(policy.initialBytesPerSecond, 3 * sendRate);
-        if (isDraining || bytesPerSecond >= ceiling) {
+        if (bytesPerSecond >= ceiling) {
             return false;
         }
         bytesPerSecond = Math.min(bytesPerSecond * (1 + increase), ceiling);
-        increase = Math.min(1.5 * increase, 1);
+        increase = Math.min(policy.increaseGrowth * increase, policy.maxIncrease);
         return true;
     }
 }

@@ -1,0 +1,82 @@
+package io.seatlog.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.transport.Transport.Lane;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import org.junit.jupiter.api.Test;
+
+/** The peer is a plain socket that accepts the hello and then stops reading or answering. */
+class StalledPeerTest {
+    @Test
+    void dropsMessagesBeyondQueueBound() throws IOException {
+        try (TestCluster cluster = new TestCluster();
+                ServerSocket server = bindPeer(cluster)) {
+            Transport transport = cluster.startNode(0).transport();
+            try (Socket socket = acceptConsensusLane(server)) {
+                byte[] message = new byte[1 << 20];
+                for (int count = 0; count < 1_000; count++) {
+                    transport.send(1, Lane.CONSENSUS, message);
+                }
+                DataInputStream input = new DataInputStream(socket.getInputStream());
+                int receivedCount = 0;
+                for (int length = input.readInt(); length > 0; length = input.readInt()) {
+                    input.skipNBytes(Long.BYTES + length);
+                    receivedCount++;
+                    socket.getOutputStream().write(0);
+                    transport.send(1, Lane.CONSENSUS, new byte[0]);
+                }
+                // The queue's 32 MiB, and what the socket buffers took.
+                assertThat(receivedCount).isBetween(1, 64);
+            }
+        }
+    }
+
+    @Test
+    void replacesSilentConnection() throws IOException {
+        try (TestCluster cluster = new TestCluster();
+                ServerSocket server = bindPeer(cluster)) {
+            cluster.startNode(0);
+            try (Socket silent = acceptConsensusLane(server)) {
+                assertThat(silent.getInputStream().read()).isEqualTo(-1);
+                acceptConsensusLane(server).close();
+            }
+        }
+    }
+
+    @Test
+    void dropsStaleFramesAndFreesTheirSpace() {
+        SendQueue queue = new SendQueue(2_500);
+        for (long sendNanos = 1; sendNanos <= 3; sendNanos++) {
+            queue.addFrame(new Frame(sendNanos, new byte[1_000]));
+        }
+        queue.dropFramesBefore(2);
+        queue.addFrame(new Frame(4, new byte[1_000]));
+        assertThat(queue.pollFrame().sendNanos()).isEqualTo(2);
+        assertThat(queue.pollFrame().sendNanos()).isEqualTo(4);
+        assertThat(queue.pollFrame()).isNull();
+    }
+
+    private static ServerSocket bindPeer(TestCluster cluster) throws IOException {
+        ServerSocket server = new ServerSocket();
+        server.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+        server.bind(cluster.addresses.get(1));
+        return server;
+    }
+
+    private static Socket acceptConsensusLane(ServerSocket server) throws IOException {
+        while (true) {
+            Socket socket = server.accept();
+            socket.setSoTimeout(server.getSoTimeout());
+            byte[] hello = socket.getInputStream().readNBytes(Hello.BYTES);
+            if (hello[Hello.BYTES - Long.BYTES - 1] == Lane.CONSENSUS.ordinal()) {
+                socket.getOutputStream().write(0);
+                return socket;
+            }
+            socket.close();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.seatlog.transport.datagram;
+
+import static io.seatlog.transport.datagram.SimulatedPath.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.net.ProtocolException;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All times are virtual, so the limits on delay do not depend on the machine. */
+class StreamTest {
+    @Property(seed = "1", tries = 60)
+    void deliversEveryByteUnderLossDuplicationAndReordering(
+            @ForAll long seed,
+            @ForAll @IntRange(max = 50) int lossPercent,
+            @ForAll @IntRange(min = 1, max = 40) int burstLength,
+            @ForAll @IntRange(max = 200) int jitterMillis)
+            throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(seed);
+        path.lossRatio = lossPercent / 100.0;
+        path.burstLength = burstLength;
+        path.jitterNanos = jitterMillis * MILLISECOND;
+        path.duplicateRatio = 0.1;
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.URGENT);
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int count = 0; count < 50; count++) {
+            stream.writeMessage(random.nextInt(1, random.nextBoolean() ? 200 : 30_000));
+            path.runMillis(random.nextInt(30));
+        }
+        path.runMillis(60_000);
+        assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.01, 1, 15, 1.35", "0.05, 1, 15, 1.55", "0.01, 5, 40, 1.35"})
+    void repairsLossWithoutRoundTrip(double lossRatio, int burstLength, double maxMillis, double maxWireRatio)
+            throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(1);
+        path.lossRatio = lossRatio;
+        path.burstLength = burstLength;
+        SimulatedPath.Stream stream = runConsensusTraffic(path);
+        assertThat(stream.getExtraDelayMillis(0.999)).isLessThan(maxMillis);
+        assertThat((double) path.offeredBytes / stream.writtenBytes).isLessThan(maxWireRatio);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.01, 0.05})
+    void lossModelAgreesWithStream(double lossRatio) throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(2);
+        path.lossRatio = lossRatio;
+        LossModel model = new LossModel();
+        SplittableRandom random = new SplittableRandom(2);
+        long[] modelNanos = random.ints(20_000, 0, 200)
+                .mapToLong(draw ->
+                        model.drawDelayNanos(SimulatedPath.getMessageBytes(draw), lossRatio, 250 * MILLISECOND, random))
+                .sorted()
+                .toArray();
+        assertThat(modelNanos[19_980] / 1e6)
+                .isPositive()
+                .isCloseTo(runConsensusTraffic(path).getExtraDelayMillis(0.999), within(3.0));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void fillsBottleneckWithoutFloodingIt(RatePolicy policy) throws ProtocolException {
+        for (long bufferMillis : new long[] {20, 250}) {
+            SimulatedPath path = new SimulatedPath(3);
+            path.bottleneckBytesPerSecond = 1e6;
+            path.bufferNanos = bufferMillis * MILLISECOND;
+            SimulatedPath.Stream stream = path.new Stream(policy);
+            stream.writeMessage(1L << 40);
+            path.runMillis(10_000);
+            long startOfferedBytes = path.offeredBytes;
+            long startDeliveredBytes = stream.deliveredBytes;
+            path.runMillis(15_000);
+            assertThat((path.offeredBytes - startOfferedBytes) / 15.0).isLessThan(1.1e6);
+            assertThat((stream.deliveredBytes - startDeliveredBytes) / 15.0).isGreaterThan(0.65e6);
+        }
+    }
+
+    @Test
+    void backgroundStreamYieldsToUrgentStream() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(4);
+        path.bottleneckBytesPerSecond = 5e6;
+        SimulatedPath.Stream background = path.new Stream(RatePolicy.BACKGROUND);
+        background.writeMessage(1L << 40);
+        assertThat(runConsensusTraffic(path).getExtraDelayMillis(0.5)).isLessThan(30);
+        assertThat(background.deliveredBytes).isGreaterThan(5_000_000);
+    }
+
+    @Test
+    void resumesAfterOutageThatFillsWindow() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(5);
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.URGENT);
+        path.lossRatio = 1;
+        stream.writeMessage(13_000_000);
+        path.runMillis(2_000);
+        path.lossRatio = 0;
+        path.runMillis(5_000);
+        assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
+    }
+
+    private static SimulatedPath.Stream runConsensusTraffic(SimulatedPath path) throws ProtocolException {
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.URGENT);
+        stream.writeConsensusTraffic(10);
+        path.runMillis(12_000);
+        assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
+        return stream;
+    }
+}
