@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The hashes and index segments of the next lookups, collected so that their cache misses overlap.
  *
  * <p>Java has no prefetch instruction, and a load stays in the processor's reorder buffer until its data arrives. The
- * loads therefore get a loop of their own, with very few instructions; see journal/executor-speed.md.
+ * loads therefore get a loop of their own, with very few instructions; see journal/applier-speed.md.
  */
 final class LookupBatch {
     private static final int SLOTS_PER_CACHE_LINE = 8;

@@ -1,0 +1,61 @@
+# Time per command in the applier
+
+## Problem
+
+One thread decodes, deduplicates and executes every command. The target was 70 ns per command. **It is not met:** the
+same code measures 170 to 230 ns, depending on the machine's other load.
+
+## Method
+
+    mvn -q test-compile -pl applier -am
+    java -XX:+UseZGC -Xms2g -Xmx2g -XX:+AlwaysPreTouch \
+      -cp command/target/classes:seats/target/classes:applier/target/classes:applier/target/test-classes \
+      io.seatlog.applier.ApplierBenchmark 400000 80 RECENT
+
+Batches have 400 commands. The machine is a 32-core AMD EPYC virtual machine (family 26, 1 MiB L2 per core) that ran
+builds at the same time; its load average was 4 to 9. Runs of one binary differ by up to 50%, so only large differences
+below mean anything. It has no hardware counters, and no huge pages for the shared memory that ZGC uses.
+
+## Roofline
+
+| Random 8-byte loads from | Dependent, ns | Independent, ns |
+|---|---|---|
+| 2 MB | 12.6 | 1.4 |
+| 8 MB | 130 | 6.1 |
+| 64 MB | 198 | 8.0 |
+
+A command touches about two index lines, and 0.7 lines of seats with their array headers. With perfect overlap that is
+about 27 ns; without any, over 400 ns. A cycle is 0.29 ns, so 70 ns would leave 150 cycles for all computation.
+
+## Changes
+
+Arguments `4000000 2 RECENT`, three alternating rounds, mean ns per command. Each row adds to the one above. Timers
+around the four phases were added for these runs.
+
+| Version | Total | Phase that the change targets |
+|---|---|---|
+| First version (51b3783): hash, look up the bucket and load the slot in one loop | 247, 354, 266 | index prefetch 60, 80, 64; decode 27, 33, 27 |
+| Slot loads in a loop of their own, two cache lines each | 238, 272, 198 | index prefetch 33, 41, 28; apply 135, 146, 112 |
+| Varints decoded by word | 289, 195, 189 | decode 26, 20, 19; apply 164, 115, 109 |
+| Seats checked in one pass, with a transition table | 339, 278, 167 | apply 201, 158, 96 |
+| Short results copied as one word | 278, 271, 203 | apply 155, 151, 112 |
+| Segment kept from the prefetch pass (8b80169) | 266, 195, 179 | apply 138, 102, 95 |
+
+Only the separate load loop is clearly above the noise: it halves its phase in every round. Word decoding is lower
+in every round too, by less. The last three rows remove instructions and branches, but their gains are unproven.
+Loading one index line instead of two saved 7 ns in the prefetch and cost 15 ns in the apply phase (one run).
+
+Wrong guesses:
+
+- That a load anywhere in a loop is a prefetch. With the hash and six dependent pointer loads around it, the phase took
+  60 ns per command, as if only two or three misses overlapped.
+- That cache misses dominate. With 10,000 seats and 40,000 commands/s, so that the working set is small, the first
+  version still took 184 ns, 131 of them in the apply phase. A sampling profile is flat: no line has over 6%.
+- That ZGC's barriers or small pages explain the gap. In single runs the first version took 324 ns on ZGC, 247 on the
+  parallel collector, and 255 on that with huge pages. Raising the inlining limits gave 213 ns, within the noise.
+
+## Not tried
+
+Decoding, hashing and fingerprinting (roughly 40 ns) need no state and could run on another thread. Deduplication could
+be a pipeline stage apart from the state machine. Tag bytes compared eight at a time would remove the probe loop's
+mispredicted branch.
