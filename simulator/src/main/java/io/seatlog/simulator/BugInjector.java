@@ -1,0 +1,107 @@
+package io.seatlog.simulator;
+
+import io.seatlog.command.Batch;
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.AcceptedNop;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.InstanceReport;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.protocol.Output;
+import java.util.List;
+
+/** Plants a bug by rewriting messages or breaking the driver's rules, so that production code needs no test hook. */
+final class BugInjector {
+    private final PlantedBug bug;
+    private final ConsensusChecker consensus;
+    private final History history;
+    private final long[] syncedPositions;
+
+    /** Per replica and coordinator, the last promised ballot and the one before it. */
+    private final long[][] promisedBallots;
+
+    private final long[][] previousBallots;
+
+    BugInjector(PlantedBug bug, int replicaCount, ConsensusChecker consensus, History history) {
+        this.bug = bug;
+        this.consensus = consensus;
+        this.history = history;
+        syncedPositions = new long[replicaCount];
+        promisedBallots = new long[replicaCount][replicaCount];
+        previousBallots = new long[replicaCount][replicaCount];
+    }
+
+    /** Whether the driver releases {@code output} without syncing its records. */
+    boolean skipsSync(int replica, Output output) {
+        return bug == PlantedBug.UNSYNCED_FAST_COMMIT
+                && output.records().stream()
+                        .flatMap(record -> record.envelope().messages().stream())
+                        .allMatch(message ->
+                                message instanceof Commit commit && commit.id().coordinator() == replica);
+    }
+
+    void onRecordSynced(int replica, Envelope record) {
+        syncedPositions[replica] = record.position();
+        for (Message message : record.messages()) {
+            if (message instanceof Promise(int coordinator, long ballot, long _)
+                    && ballot > promisedBallots[replica][coordinator]) {
+                previousBallots[replica][coordinator] = promisedBallots[replica][coordinator];
+                promisedBallots[replica][coordinator] = ballot;
+            }
+        }
+    }
+
+    void onExecutorInput(int replica, ExecutorInput input) {
+        if (bug == PlantedBug.ACKNOWLEDGMENT_AT_COMMIT
+                && input instanceof ExecutorInput.Committed committed
+                && committed.id().coordinator() == replica) {
+            Batch batch = consensus.getProposal(committed.id()).batch();
+            for (int index = 0; index < batch.commandCount(); index++) {
+                history.markAcknowledged(history.findRequest(batch, index));
+            }
+        }
+    }
+
+    Envelope rewriteEnvelope(int sender, Envelope envelope) {
+        if (bug == PlantedBug.NONE) {
+            return envelope;
+        }
+        // The position of an unsynced record would expose its loss as a rollback, which masks the bug.
+        long position = bug == PlantedBug.UNSYNCED_FAST_COMMIT
+                ? Math.min(envelope.position(), syncedPositions[sender])
+                : envelope.position();
+        List<Message> messages = envelope.messages().stream()
+                .map(message -> rewriteMessage(sender, message))
+                .toList();
+        return new Envelope(envelope.incarnation(), position, messages);
+    }
+
+    private Message rewriteMessage(int sender, Message message) {
+        return switch (message) {
+            case ValidateOk ok
+            when bug == PlantedBug.SKIPPED_VALIDATION -> new ValidateOk(ok.id(), ok.ballot(), false, List.of());
+            case RecoverOk ok
+            when bug == PlantedBug.ONE_BALLOT_FIELD ->
+                raiseAcceptedBallots(ok, previousBallots[sender][ok.coordinator()]);
+            default -> message;
+        };
+    }
+
+    private static RecoverOk raiseAcceptedBallots(RecoverOk ok, long promisedBallot) {
+        List<InstanceReport> reports = ok.instances().stream()
+                .map(report -> new InstanceReport(
+                        report.proposal(),
+                        report.hasMatchingVote(),
+                        Math.max(report.acceptedBallot(), promisedBallot),
+                        report.acceptedDeps(),
+                        report.committedDeps()))
+                .toList();
+        List<AcceptedNop> nops = ok.acceptedNops().stream()
+                .map(nop -> new AcceptedNop(nop.interval(), Math.max(nop.ballot(), promisedBallot)))
+                .toList();
+        return new RecoverOk(ok.coordinator(), ok.ballot(), ok.through(), reports, ok.committedNops(), nops);
+    }
+}

@@ -1,0 +1,153 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.seats.SeatCommands;
+import io.seatlog.seats.SeatOperation;
+import io.seatlog.simulator.Violation.Property;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+
+/** Submits random seat commands, and retries each under its request ID until it has a final reply. */
+final class Clients {
+    /** The promise: a connected quorum executes a command within this time. */
+    static final long PROGRESS_TIMEOUT = 5 * SECOND;
+
+    private static final int MAX_OPEN_REQUESTS = 200;
+    private static final long PROBE_GAP = 100 * MILLISECOND;
+    private static final long PROBE_RETRY_DELAY = 50 * MILLISECOND;
+
+    private final Cluster cluster;
+    private final Context context;
+    private final SeededRandom random;
+    private final List<Request> openRequests = new ArrayList<>();
+    private final BatchBuilder builder = new BatchBuilder();
+    private final ByteWriter payload = new ByteWriter(16);
+    private long requestCount;
+    private boolean isLoadStopped;
+    private boolean isProbing;
+    private int activeProbeCount;
+
+    Clients(Cluster cluster) {
+        this.cluster = cluster;
+        this.context = cluster.context;
+        this.random = context.random();
+    }
+
+    void startLoad() {
+        if (isLoadStopped) {
+            return;
+        }
+        openRequests.removeIf(Request::isAcknowledged);
+        List<Request> requests = new ArrayList<>();
+        int count = 1 + random.drawIndex(context.scenario().maxSubmissionCommands());
+        while (requests.size() < count && openRequests.size() < MAX_OPEN_REQUESTS) {
+            requests.add(createRequest());
+            openRequests.add(requests.getLast());
+        }
+        if (!requests.isEmpty()) {
+            submitWithRetries(requests);
+        }
+        context.scheduler()
+                .schedule(random.drawUniform(0, 2 * context.scenario().meanSubmissionGapMicros()), this::startLoad);
+    }
+
+    void stopLoad() {
+        isLoadStopped = true;
+    }
+
+    /** Starts one client per host that uses only that host, and requires each command to execute in time. */
+    void startProbes(List<Host> hosts) {
+        isProbing = true;
+        activeProbeCount = hosts.size();
+        hosts.forEach(this::startProbe);
+    }
+
+    /** Lets each probe client finish its current command. */
+    void stopProbes() {
+        isProbing = false;
+    }
+
+    boolean hasActiveProbes() {
+        return activeProbeCount > 0;
+    }
+
+    private void startProbe(Host host) {
+        if (!isProbing) {
+            activeProbeCount--;
+            return;
+        }
+        Request request = createRequest();
+        var isAnswered = new AtomicBoolean();
+        submitProbe(host, request, () -> {
+            isAnswered.set(true);
+            context.scheduler().schedule(PROBE_GAP, () -> startProbe(host));
+        });
+        context.scheduler().schedule(PROGRESS_TIMEOUT, () -> {
+            if (!isAnswered.get()) {
+                throw new Violation(
+                        Property.PROGRESS,
+                        "R%d has not executed %s within 5 s%s",
+                        host.index,
+                        request,
+                        cluster.describeReplicas());
+            }
+        });
+    }
+
+    private void submitProbe(Host host, Request request, Runnable onAnswered) {
+        submitRequests(host, List.of(request), (_, reply) -> {
+            if (reply.isFinal()) {
+                onAnswered.run();
+            } else {
+                context.scheduler().schedule(PROBE_RETRY_DELAY, () -> submitProbe(host, request, onAnswered));
+            }
+        });
+    }
+
+    /** The retry does not wait for the reply, so attempts overlap, and a lost reply repeats an executed command. */
+    private void submitWithRetries(List<Request> requests) {
+        submitRequests(random.chooseElement(cluster.hosts), requests, (_, _) -> {});
+        context.scheduler().schedule(random.drawLogUniform(200 * MILLISECOND, 4 * SECOND), () -> {
+            List<Request> retries = requests.stream()
+                    .filter(request -> !request.isAcknowledged() || random.drawBoolean(0.05))
+                    .toList();
+            if (!retries.isEmpty() && !isLoadStopped) {
+                submitWithRetries(retries);
+            }
+        });
+    }
+
+    private void submitRequests(Host host, List<Request> requests, BiConsumer<Request, Reply> listener) {
+        ReplicaProcess process = host.getProcess();
+        if (process != null) {
+            cluster.history.submitRequests(host.index, process, requests, (request, reply) -> {
+                cluster.coverage.addCount(reply.outcome(), 1);
+                listener.accept(request, reply);
+            });
+        }
+    }
+
+    private Request createRequest() {
+        UUID id = !openRequests.isEmpty() && random.drawBoolean(0.02)
+                ? openRequests.getLast().id
+                : new UUID(((cluster.getMedianWallMicros() / MILLISECOND) << 16) + 0x7000, ++requestCount);
+        SeatOperation operation =
+                random.drawBoolean(0.3) ? SeatOperation.HOLD : random.chooseValue(SeatOperation.values());
+        int seatCount = context.scenario().seatCount();
+        int firstSeat = random.drawIndex(random.drawBoolean(0.3) ? Math.min(seatCount, 8) : seatCount);
+        int keyCount = operation == SeatOperation.READ ? 1 : random.chooseValue(1, 1, 2, 4);
+        long[] seats = LongStream.range(firstSeat, Math.min(seatCount, firstSeat + keyCount))
+                .toArray();
+        SeatCommands.writePayload(payload, operation, 1 + random.drawIndex(3), random.drawLogUniform(10, 3000));
+        builder.addCommand(id.getMostSignificantBits(), id.getLeastSignificantBits(), seats, seats.length, payload);
+        return cluster.history.addRequest(new Request(id, builder.build(), seats, context.getTime()));
+    }
+}

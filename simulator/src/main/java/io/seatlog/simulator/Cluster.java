@@ -1,0 +1,97 @@
+package io.seatlog.simulator;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.message.Envelope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The hosts and the network. It shows the checkers everything that a replica makes durable or reveals. */
+final class Cluster {
+    final Context context;
+    final List<Host> hosts = new ArrayList<>();
+    final Network network;
+    final Coverage coverage = new Coverage();
+    final History history;
+    final ConsensusChecker consensus;
+    final ExecutionChecker executions;
+    final DiskLosses diskLosses;
+    final BugInjector bugInjector;
+
+    Cluster(Context context, PlantedBug bug) {
+        this.context = context;
+        network = new Network(context, this::receiveEnvelope);
+        history = new History(context);
+        consensus = new ConsensusChecker(context.scenario().thresholds());
+        executions = new ExecutionChecker(context, history);
+        diskLosses = new DiskLosses(context);
+        bugInjector = new BugInjector(bug, context.scenario().getReplicaCount(), consensus, history);
+        for (int index = 0; index < context.scenario().getReplicaCount(); index++) {
+            hosts.add(new Host(this, index));
+        }
+    }
+
+    List<Host> listHosts(int replicaMask) {
+        return hosts.stream()
+                .filter(host -> (replicaMask >> host.index & 1) != 0)
+                .toList();
+    }
+
+    /** Whether each replica in {@code replicaMask} is running and satisfies {@code condition}. */
+    boolean allProcessesMatch(int replicaMask, Predicate<ReplicaProcess> condition) {
+        return listHosts(replicaMask).stream()
+                .map(Host::getProcess)
+                .allMatch(process -> process != null && condition.test(process));
+    }
+
+    long getMedianWallMicros() {
+        return hosts.stream().mapToLong(Host::getWallMicros).sorted().toArray()[hosts.size() / 2];
+    }
+
+    void onRecordSynced(int replica, Envelope record) {
+        context.trace().printMessages(() -> "R" + replica + " syncs #" + record.position(), record.messages());
+        record.messages().forEach(message -> consensus.checkMessage(replica, message));
+        diskLosses.onRecordSynced(replica, record);
+        bugInjector.onRecordSynced(replica, record);
+    }
+
+    void onExecutorInput(int replica, ExecutorInput input) {
+        consensus.checkExecutorInput(replica, input);
+        bugInjector.onExecutorInput(replica, input);
+    }
+
+    void sendEnvelope(int sender, int receiver, Envelope envelope) {
+        envelope.messages().forEach(message -> consensus.checkMessage(sender, message));
+        diskLosses.onEnvelopeSent(sender, envelope);
+        network.sendEnvelope(sender, receiver, bugInjector.rewriteEnvelope(sender, envelope));
+    }
+
+    private void receiveEnvelope(int sender, int receiver, Envelope envelope) {
+        ReplicaProcess process = hosts.get(receiver).getProcess();
+        if (process != null && diskLosses.admitEnvelope(sender, receiver, envelope)) {
+            process.receiveEnvelope(sender, envelope);
+        }
+    }
+
+    String describeReplicas() {
+        var text = new StringBuilder();
+        for (Host host : hosts) {
+            ReplicaProcess process = host.getProcess();
+            text.append("\n  R").append(host.index).append(' ');
+            if (process == null) {
+                text.append("down");
+            } else {
+                LogStatus status = process.getStatus();
+                text.append("%s, suspects %s, decided through %s, executed through %s"
+                        .formatted(
+                                status.state(),
+                                status.suspectedReplicas(),
+                                process.getMetric(Metric.DECIDED_WATERMARK_MICROS),
+                                process.getMetric(Metric.EXECUTED_WATERMARK_MICROS)));
+            }
+        }
+        return text.toString();
+    }
+}

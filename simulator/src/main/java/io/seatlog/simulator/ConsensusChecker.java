@@ -1,0 +1,177 @@
+package io.seatlog.simulator;
+
+import io.seatlog.command.BatchReader;
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.model.ConflictKeys;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.IntervalSet;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Thresholds;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.simulator.Violation.Property;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Checks Agreement and Visibility over every decision that a replica has synced, sent or passed to its executor. */
+final class ConsensusChecker {
+    private record Decision(InstanceId id, TimestampVector deps, Set<Long> keys) {}
+
+    private record Ballot(InstanceId id, long number) {}
+
+    private record Acceptance(TimestampVector deps, int replicaMask) {}
+
+    private final Thresholds thresholds;
+    private final Map<InstanceId, Proposal> proposals = new LinkedHashMap<>();
+    private final Map<Ballot, Acceptance> acceptances = new HashMap<>();
+    private final NavigableMap<InstanceId, Decision> decisions = new TreeMap<>();
+    private final List<NavigableSet<Long>> committedTimestamps = new ArrayList<>();
+    private final List<IntervalSet> nops = new ArrayList<>();
+    private final BatchReader reader = new BatchReader();
+
+    ConsensusChecker(Thresholds thresholds) {
+        this.thresholds = thresholds;
+        for (int coordinator = 0; coordinator < thresholds.replicaCount(); coordinator++) {
+            committedTimestamps.add(new TreeSet<>());
+            nops.add(new IntervalSet());
+        }
+    }
+
+    Collection<Proposal> getProposals() {
+        return proposals.values();
+    }
+
+    Proposal getProposal(InstanceId id) {
+        Proposal proposal = proposals.get(id);
+        if (proposal == null) {
+            throw new Violation(Property.AGREEMENT, "%s is committed, but no replica has synced its proposal", id);
+        }
+        return proposal;
+    }
+
+    long getLastCommittedTimestamp() {
+        return decisions.isEmpty() ? 0 : decisions.lastKey().timestamp();
+    }
+
+    int countCommittedCommands() {
+        return decisions.keySet().stream()
+                .mapToInt(id -> getProposal(id).batch().commandCount())
+                .sum();
+    }
+
+    void checkMessage(int replica, Message message) {
+        switch (message) {
+            case Payload(Proposal proposal) -> checkProposal(replica, proposal);
+            case PreAccept(Proposal proposal) -> checkProposal(replica, proposal);
+            case AcceptOk ok -> checkAcceptance(replica, ok);
+            case Commit commit -> checkCommit(replica, commit.id(), commit.deps());
+            case CommitNop commit -> commit.intervals().forEach(nop -> checkNop(replica, commit.coordinator(), nop));
+            case Heartbeat heartbeat
+            when heartbeat.announcement() != null ->
+                checkNop(
+                        replica,
+                        replica,
+                        Objects.requireNonNull(heartbeat.announcement()).unused());
+            default -> {}
+        }
+    }
+
+    void checkExecutorInput(int replica, ExecutorInput input) {
+        switch (input) {
+            case ExecutorInput.Proposed(Proposal proposal) -> checkProposal(replica, proposal);
+            case ExecutorInput.Committed committed -> checkCommit(replica, committed.id(), committed.deps());
+            case ExecutorInput.Discarded(InstanceId id) ->
+                checkNop(replica, id.coordinator(), Interval.createSingleton(id.timestamp()));
+            default -> {}
+        }
+    }
+
+    private void checkProposal(int replica, Proposal proposal) {
+        InstanceId id = proposal.id();
+        Proposal first = proposals.putIfAbsent(id, proposal);
+        if (first == null) {
+            checkNop(replica, id.coordinator(), new Interval(proposal.previousTimestamp(), id.timestamp() - 1));
+        } else if (!first.equals(proposal)) {
+            throw new Violation(Property.AGREEMENT, "R%d has %s, but the first was %s", replica, proposal, first);
+        }
+    }
+
+    /** A value that a quorum has accepted in one ballot is decided, even if no replica learns that. */
+    private void checkAcceptance(int replica, AcceptOk ok) {
+        var ballot = new Ballot(ok.id(), ok.ballot());
+        Acceptance previous = acceptances.getOrDefault(ballot, new Acceptance(ok.deps(), 0));
+        if (!previous.deps.equals(ok.deps())) {
+            throw new Violation(
+                    Property.AGREEMENT, "R%d sends %s, but that ballot has the value %s", replica, ok, previous.deps);
+        }
+        int replicaMask = previous.replicaMask | 1 << replica;
+        acceptances.put(ballot, new Acceptance(ok.deps(), replicaMask));
+        if (thresholds.isQuorum(replicaMask)) {
+            checkCommit(replica, ok.id(), ok.deps());
+        }
+    }
+
+    private void checkCommit(int replica, InstanceId id, TimestampVector deps) {
+        Decision first = decisions.get(id);
+        if (first != null) {
+            if (!first.deps.equals(deps)) {
+                throw new Violation(
+                        Property.AGREEMENT, "R%d commits %s with %s, but it has %s", replica, id, deps, first.deps);
+            }
+            return;
+        }
+        if (nops.get(id.coordinator()).contains(id.timestamp())) {
+            throw new Violation(Property.AGREEMENT, "R%d commits %s with %s, but it is Nop", replica, id, deps);
+        }
+        long[] keys = ConflictKeys.listKeys(reader.load(getProposal(id).batch()));
+        var decision = new Decision(id, deps, Arrays.stream(keys).boxed().collect(Collectors.toSet()));
+        for (Decision other : decisions.values()) {
+            if (!deps.covers(other.id) && !other.deps.covers(id) && !Collections.disjoint(decision.keys, other.keys)) {
+                throw new Violation(
+                        Property.VISIBILITY,
+                        "%s with %s conflicts with %s with %s, and neither covers the other",
+                        id,
+                        deps,
+                        other.id,
+                        other.deps);
+            }
+        }
+        decisions.put(id, decision);
+        committedTimestamps.get(id.coordinator()).add(id.timestamp());
+    }
+
+    private void checkNop(int replica, int coordinator, Interval interval) {
+        Long timestamp = committedTimestamps.get(coordinator).higher(interval.after());
+        if (timestamp != null && timestamp <= interval.through()) {
+            throw new Violation(
+                    Property.AGREEMENT,
+                    "R%d decides Nop for %s, but %s is committed",
+                    replica,
+                    interval,
+                    new InstanceId(coordinator, timestamp));
+        }
+        if (!nops.get(coordinator).encloses(interval)) {
+            nops.get(coordinator).add(interval);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.seatlog.simulator;
+
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.ReplicaCore;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Counts how often simulations reached each recovery branch, fault and protocol event. */
+final class Coverage {
+    private static final List<Metric> METRICS = List.of(
+            Metric.FAST_PATH_COMMANDS_TOTAL,
+            Metric.SLOW_PATH_COMMANDS_TOTAL,
+            Metric.RECOVERED_INSTANCES_TOTAL,
+            Metric.SNAPSHOTS_SAVED_TOTAL,
+            Metric.SNAPSHOTS_INSTALLED_TOTAL);
+
+    private final Map<Enum<?>, Long> counts = new LinkedHashMap<>();
+
+    Coverage() {
+        Stream.<List<? extends Enum<?>>>of(
+                        List.of(RecoveryBranch.values()),
+                        List.of(FaultKind.values()),
+                        List.of(Outcome.values()),
+                        METRICS)
+                .flatMap(List::stream)
+                .forEach(event -> counts.put(event, 0L));
+    }
+
+    Map<Enum<?>, Long> getCounts() {
+        return counts;
+    }
+
+    void addCount(Enum<?> event, long count) {
+        counts.merge(event, count, Long::sum);
+    }
+
+    void addCounts(ReplicaCore core) {
+        core.getRecoveryBranchCounts().forEach(this::addCount);
+        Map<Metric, Long> metrics = core.getStatus().metrics();
+        METRICS.forEach(metric -> addCount(metric, metrics.getOrDefault(metric, 0L)));
+    }
+}

@@ -1,0 +1,171 @@
+package io.seatlog.simulator;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Results;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.seats.StoredSeat;
+import io.seatlog.simulator.Violation.Property;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that all replicas execute the commands of each key in one order, with the results of a sequential replay.
+ *
+ * <p>The first execution of a command on any replica appends it to the reference order. Every execution must come after
+ * that of its predecessor on each of its keys, and the reference order outlives crashes and lost disks.
+ */
+final class ExecutionChecker {
+    private record CommandId(InstanceId instance, int index) {
+        @Override
+        public String toString() {
+            return instance + "[" + index + "]";
+        }
+    }
+
+    /** @param predecessors for each key, the position of the previous command in the reference order */
+    private record Execution(CommandId id, Request request, Reply reply, int position, List<Integer> predecessors) {}
+
+    private static final class KeyState {
+        int lastPosition = -1;
+
+        /** The executed request that was submitted last. */
+        @Nullable
+        Request newestRequest;
+    }
+
+    /** The commands that the state of one process reflects. */
+    final class ReplicaView implements ExecutionListener {
+        private final int replica;
+        private final BitSet executedPositions = new BitSet();
+
+        private ReplicaView(int replica) {
+            this.replica = replica;
+        }
+
+        @Override
+        public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                var id = new CommandId(new InstanceId(coordinator, timestampMicros), results.getCommandIndex(entry));
+                Execution execution = executionsById.computeIfAbsent(id, _ -> appendExecution(id, batch));
+                Reply reply = Reply.readEntry(results, entry);
+                context.trace().printEvent(() -> "R" + replica + " executes " + id + ", " + execution.request);
+                addExecution(execution);
+                if (!reply.equals(execution.reply)) {
+                    throw new Violation(
+                            Property.SEQUENTIAL_REPLAY,
+                            "R%d gets %s for %s; expected %s",
+                            replica,
+                            reply,
+                            id,
+                            execution.reply);
+                }
+            }
+        }
+
+        void restoreSnapshot(Snapshot snapshot) {
+            executedPositions.clear();
+            for (Execution execution : executions) {
+                BitSet indexes = snapshot.executedCommands().get(execution.id.instance);
+                if (execution.id.instance.timestamp() <= snapshot.watermark()
+                        || (indexes != null && indexes.get(execution.id.index))) {
+                    addExecution(execution);
+                }
+            }
+        }
+
+        int getExecutedCount() {
+            return executedPositions.cardinality();
+        }
+
+        private void addExecution(Execution execution) {
+            if (executedPositions.get(execution.position)) {
+                throw new Violation(Property.EXECUTION_ORDER, "R%d executes %s twice", replica, execution.id);
+            }
+            for (int predecessor : execution.predecessors) {
+                if (!executedPositions.get(predecessor)) {
+                    throw new Violation(
+                            Property.EXECUTION_ORDER,
+                            "R%d executes %s without %s, which came first in another execution",
+                            replica,
+                            execution.id,
+                            executions.get(predecessor).id);
+                }
+            }
+            executedPositions.set(execution.position);
+        }
+    }
+
+    private final Context context;
+    private final History history;
+    private final SequentialModel model;
+    private final List<Execution> executions = new ArrayList<>();
+    private final Map<CommandId, Execution> executionsById = new HashMap<>();
+    private final Map<Long, KeyState> statesBySeat = new HashMap<>();
+    private final Map<UUID, KeyState> statesByRequestId = new HashMap<>();
+    private final Set<Request> executedRequests = new HashSet<>();
+
+    ExecutionChecker(Context context, History history) {
+        this.context = context;
+        this.history = history;
+        model = new SequentialModel(context.scenario());
+    }
+
+    ReplicaView createView(int replica) {
+        return new ReplicaView(replica);
+    }
+
+    void checkFinalState(int replica, SeatInventory inventory) {
+        for (int seat = 0; seat < inventory.getSeatCount(); seat++) {
+            StoredSeat expected = model.inventory.getStoredSeat(seat);
+            if (!inventory.getStoredSeat(seat).equals(expected)) {
+                throw new Violation(
+                        Property.CONVERGENCE,
+                        "R%d ends with %s in seat %d; expected %s",
+                        replica,
+                        inventory.getStoredSeat(seat),
+                        seat,
+                        expected);
+            }
+        }
+    }
+
+    private Execution appendExecution(CommandId id, Batch batch) {
+        Request request = history.findRequest(batch, id.index);
+        boolean isFirstAttempt = executedRequests.add(request);
+        List<KeyState> states = new ArrayList<>();
+        states.add(statesByRequestId.computeIfAbsent(request.id, _ -> new KeyState()));
+        for (long seat : request.seats) {
+            states.add(statesBySeat.computeIfAbsent(seat, _ -> new KeyState()));
+        }
+        List<Integer> predecessors = new ArrayList<>();
+        for (KeyState state : states) {
+            Request newest = state.newestRequest;
+            if (isFirstAttempt && newest != null && newest.submittedAt > request.acknowledgedAt) {
+                throw new Violation(
+                        Property.REAL_TIME_ORDER,
+                        "%s was acknowledged before %s was submitted, but executes after it",
+                        request,
+                        newest);
+            }
+            state.newestRequest = newest == null || request.submittedAt > newest.submittedAt ? request : newest;
+            if (state.lastPosition >= 0) {
+                predecessors.add(state.lastPosition);
+            }
+            state.lastPosition = executions.size();
+        }
+        Reply reply = model.executeRequest(request, id.instance.timestamp());
+        history.onExecuted(id.instance.coordinator(), request, reply);
+        executions.add(new Execution(id, request, reply, executions.size(), predecessors));
+        return executions.getLast();
+    }
+}

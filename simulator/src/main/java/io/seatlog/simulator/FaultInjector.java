@@ -1,0 +1,263 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Pull;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.simulator.Network.Effect;
+import io.seatlog.simulator.Network.Impairment;
+import io.seatlog.simulator.Scenario.ClockFaults;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/** Injects the scenario's faults at random times, into the replicas and links that have not been healed. */
+final class FaultInjector {
+    private static final long MAX_SKEW = 100 * MILLISECOND;
+    private static final long MAX_CLOCK_ERROR = 3600 * SECOND;
+
+    private static final List<Class<?>> MESSAGE_TYPES = Arrays.stream(Message.class.getPermittedSubclasses())
+            .sorted(Comparator.comparing(Class::getName))
+            .toList();
+
+    /** The types whose loss leaves an instance undecided, with votes that differ between replicas. */
+    private static final List<Class<?>> COMMIT_TYPES = List.of(
+            PreAccept.class, Vote.class, Accept.class, AcceptOk.class, Commit.class, Pull.class, RecoverOk.class);
+
+    private final Cluster cluster;
+    private final Context context;
+    private final Scenario scenario;
+    private final SeededRandom random;
+    private final List<FaultKind> kinds;
+    private final int allMask;
+    private final Host wrongClockHost;
+    private int targetMask;
+    private long highestClockOffset;
+    private boolean isSuspended;
+
+    FaultInjector(Cluster cluster) {
+        this.cluster = cluster;
+        this.context = cluster.context;
+        this.scenario = context.scenario();
+        this.random = context.random();
+        kinds = List.copyOf(scenario.faultKinds());
+        allMask = scenario.getAllMask();
+        targetMask = allMask;
+        wrongClockHost = random.chooseElement(cluster.hosts);
+    }
+
+    void start() {
+        if (kinds.contains(FaultKind.CLOCK_STEP)) {
+            cluster.hosts.forEach(this::stepClock);
+        }
+        if (kinds.contains(FaultKind.MESSAGE_TYPE_LOSS) && random.drawBoolean(0.6)) {
+            for (Class<?> type : COMMIT_TYPES) {
+                double probability = random.chooseValue(0.0, 0.3, 0.6, 0.9);
+                Effect effect = random.chooseValue(Effect.DROP, Effect.DROP, Effect.DELAY);
+                impairLinks(effect, allMask, allMask, type, probability, scenario.faultPhaseMicros());
+            }
+        }
+        if (kinds.contains(FaultKind.SPURIOUS_RECOVERY)) {
+            repeatRecoveries(random.drawLogUniform(10 * MILLISECOND, SECOND));
+        }
+        if (!kinds.isEmpty()) {
+            repeatFaults();
+        }
+    }
+
+    /** Ends all faults of the replicas in {@code replicaMask} and of the links between them. */
+    void healReplicas(int replicaMask) {
+        context.trace()
+                .printEvent(() -> "HEAL "
+                        + cluster.listHosts(replicaMask).stream()
+                                .map(host -> host.index)
+                                .toList());
+        cluster.network.healLinks(replicaMask);
+        for (Host host : cluster.listHosts(replicaMask & targetMask)) {
+            host.extraSyncMicros = 0;
+            host.disk.scheduleFailure(Integer.MAX_VALUE); // Replaces any scheduled crash.
+            host.startProcess();
+            Objects.requireNonNull(host.getProcess()).setPaused(false);
+        }
+        targetMask &= ~replicaMask;
+        // A median needs three clocks to exclude a wrong one.
+        if (scenario.clockFaults() == ClockFaults.ALL_WRONG) {
+            cluster.hosts.forEach(host -> host.clockOffsetMicros = highestClockOffset);
+        } else if (Integer.bitCount(replicaMask) < 3) {
+            wrongClockHost.clockOffsetMicros = 0;
+        }
+    }
+
+    /** Keeps the replicas that have not been healed down until they are. */
+    void stopUnhealedReplicas() {
+        cluster.listHosts(targetMask).forEach(host -> host.stopProcess());
+        isSuspended = true;
+    }
+
+    private void repeatFaults() {
+        context.scheduler().schedule(random.drawUniform(0, 2 * scenario.meanFaultGapMicros()), () -> {
+            if (targetMask != 0 && !isSuspended) {
+                FaultKind kind = random.chooseElement(kinds);
+                if (injectFault(kind, random.chooseElement(cluster.listHosts(targetMask)))) {
+                    cluster.coverage.addCount(kind, 1);
+                }
+                repeatFaults();
+            }
+        });
+    }
+
+    private void repeatRecoveries(long meanGapMicros) {
+        context.scheduler().schedule(random.drawUniform(0, 2 * meanGapMicros), () -> {
+            if (targetMask == allMask) {
+                startRecovery(random.chooseElement(cluster.hosts));
+                repeatRecoveries(meanGapMicros);
+            }
+        });
+    }
+
+    /** Returns false if the fault does not apply in the current state. */
+    private boolean injectFault(FaultKind kind, Host host) {
+        long duration = random.drawLogUniform(20 * MILLISECOND, 6 * SECOND);
+        int hostMask = 1 << host.index;
+        switch (kind) {
+            case PACKET_LOSS -> impairRandomLinks(Effect.DROP, Message.class, duration);
+            case MESSAGE_TYPE_LOSS ->
+                impairRandomLinks(random.chooseValue(Effect.values()), random.chooseElement(MESSAGE_TYPES), duration);
+            case DUPLICATION -> impairRandomLinks(Effect.DUPLICATE, Message.class, duration);
+            case LATE_DELIVERY -> impairRandomLinks(Effect.DELAY, Message.class, duration);
+            case PARTITION -> {
+                int sideMask =
+                        hostMask | random.chooseBits(allMask, random.drawIndex(scenario.getReplicaCount() / 2 + 1));
+                impairLinks(Effect.DROP, sideMask, ~sideMask, Message.class, 1, duration);
+                impairLinks(Effect.DROP, ~sideMask, sideMask, Message.class, 1, duration);
+            }
+            case ONE_WAY_CUT -> {
+                boolean isOutbound = random.drawBoolean(0.5);
+                int peerMask = drawMask();
+                impairLinks(
+                        Effect.DROP,
+                        isOutbound ? hostMask : peerMask,
+                        isOutbound ? peerMask : hostMask,
+                        Message.class,
+                        1,
+                        duration);
+            }
+            case PAUSE, THREAD_STALL -> {
+                return stallThreads(host, kind == FaultKind.PAUSE, duration);
+            }
+            case SLOW_DISK -> {
+                host.extraSyncMicros = random.drawLogUniform(10 * MILLISECOND, 300 * MILLISECOND);
+                host.printEvent("needs " + host.extraSyncMicros + " us more per sync");
+                context.scheduler().schedule(duration, () -> host.extraSyncMicros = 0);
+            }
+            case CLOCK_STEP -> {
+                return targetMask == allMask && stepClock(host);
+            }
+            case SPURIOUS_RECOVERY -> {
+                return targetMask == allMask && startRecovery(host);
+            }
+            case CRASH -> crashHost(host, duration / 2);
+            case DISK_OPERATION_CRASH -> host.disk.scheduleCrash((int) random.drawLogUniform(1, 40));
+            case CLUSTER_CRASH ->
+                cluster.listHosts(targetMask).forEach(other -> crashHost(other, random.drawUniform(0, duration / 4)));
+            case WIPED_DISK -> {
+                return restartAfterLoss(host, cluster.diskLosses.wipeDisk(host), duration);
+            }
+            case BIT_FLIP -> {
+                return restartAfterLoss(host, cluster.diskLosses.flipBit(host), duration);
+            }
+            case ROLLBACK -> {
+                return restartAfterLoss(host, cluster.diskLosses.rollBackDisk(host), duration);
+            }
+        }
+        return true;
+    }
+
+    private int drawMask() {
+        return random.drawIndex(allMask + 1);
+    }
+
+    private void impairRandomLinks(Effect effect, Class<?> type, long duration) {
+        impairLinks(
+                effect,
+                random.drawBoolean(0.5) ? allMask : drawMask(),
+                random.drawBoolean(0.5) ? allMask : drawMask(),
+                type,
+                type == Message.class ? random.chooseValue(0.02, 0.1, 0.3, 0.6) : random.chooseValue(0.5, 0.9, 1.0),
+                duration);
+    }
+
+    private void impairLinks(
+            Effect effect, int senderMask, int receiverMask, Class<?> type, double probability, long duration) {
+        long maxDelay = random.drawLogUniform(5 * MILLISECOND, 8 * SECOND);
+        cluster.network.addImpairment(
+                new Impairment(effect, senderMask & allMask, receiverMask & allMask, type, probability, maxDelay),
+                duration);
+    }
+
+    private boolean stallThreads(Host host, boolean isPause, long duration) {
+        ReplicaProcess process = host.getProcess();
+        if (process == null) {
+            return false;
+        }
+        int index = random.drawIndex(process.listThreads().size());
+        host.printEvent((isPause ? "pauses" : "stalls thread " + index) + " for " + Trace.formatSeconds(duration));
+        if (isPause) {
+            process.setPaused(true);
+        } else {
+            process.listThreads().get(index).setStalled(true);
+        }
+        host.scheduleAction(duration, () -> process.setPaused(false));
+        return true;
+    }
+
+    private boolean stepClock(Host host) {
+        boolean isWrong = scenario.clockFaults() == ClockFaults.ALL_WRONG
+                || (scenario.clockFaults() == ClockFaults.ONE_WRONG && host == wrongClockHost);
+        long maxError = isWrong ? random.chooseValue(MAX_SKEW, SECOND, 5 * SECOND, MAX_CLOCK_ERROR) : MAX_SKEW;
+        host.clockOffsetMicros = random.drawUniform(-maxError, maxError);
+        host.printEvent("has the clock offset " + Trace.formatSeconds(host.clockOffsetMicros));
+        highestClockOffset = Math.max(highestClockOffset, host.clockOffsetMicros);
+        return true;
+    }
+
+    private boolean startRecovery(Host host) {
+        ReplicaProcess process = host.getProcess();
+        if (process != null) {
+            int coordinator = random.drawIndex(scenario.getReplicaCount());
+            long lead =
+                    random.drawBoolean(0.8) ? random.drawUniform(-200 * MILLISECOND, 0) : random.drawUniform(0, SECOND);
+            long through = cluster.getMedianWallMicros() + lead;
+            host.printEvent("is told to recover R" + coordinator + " through " + through);
+            process.startRecovery(coordinator, through);
+        }
+        return process != null;
+    }
+
+    private void crashHost(Host host, long downtimeMicros) {
+        host.stopProcess();
+        scheduleRestart(host, downtimeMicros);
+    }
+
+    private boolean restartAfterLoss(Host host, boolean isLost, long duration) {
+        if (isLost) {
+            scheduleRestart(host, duration / 4);
+        }
+        return isLost;
+    }
+
+    private void scheduleRestart(Host host, long downtimeMicros) {
+        if (kinds.contains(FaultKind.DISK_OPERATION_CRASH) && random.drawBoolean(0.2)) {
+            host.disk.scheduleCrash(1 + random.drawIndex(12));
+        }
+        host.scheduleAction(downtimeMicros, host::startProcess);
+    }
+}

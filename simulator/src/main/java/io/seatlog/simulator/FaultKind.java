@@ -1,0 +1,33 @@
+package io.seatlog.simulator;
+
+/** The faults that {@link FaultInjector} injects. */
+enum FaultKind {
+    PACKET_LOSS(false),
+    /** Loses or delays the messages of one type, which leaves instances in states that uniform loss rarely does. */
+    MESSAGE_TYPE_LOSS(true),
+    DUPLICATION(false),
+    /** Delays some packets by up to seconds, which also reorders them. */
+    LATE_DELIVERY(false),
+    PARTITION(false),
+    ONE_WAY_CUT(false),
+    PAUSE(false),
+    /** Stops one thread of a replica while the others run. */
+    THREAD_STALL(false),
+    SLOW_DISK(false),
+    CLOCK_STEP(false),
+    SPURIOUS_RECOVERY(true),
+    CRASH(true),
+    /** Cuts the power in the middle of a disk operation. */
+    DISK_OPERATION_CRASH(false),
+    CLUSTER_CRASH(false),
+    WIPED_DISK(false),
+    BIT_FLIP(false),
+    ROLLBACK(false);
+
+    /** Whether most scenarios include it, because it leads to recovery ballots. */
+    final boolean isFrequent;
+
+    FaultKind(boolean isFrequent) {
+        this.isFrequent = isFrequent;
+    }
+}

@@ -1,0 +1,115 @@
+package io.seatlog.simulator;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.simulator.Violation.Property;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Checks what clients submitted and were told against what the log executed. */
+final class History {
+    private record Submission(int replica, ReplicaProcess process, List<Request> requests, BitSet reported) {}
+
+    private final Context context;
+    private final Map<Batch, Request> requestsByCommand = new HashMap<>();
+    private final List<Submission> submissions = new ArrayList<>();
+    private final BatchReader reader = new BatchReader();
+
+    History(Context context) {
+        this.context = context;
+    }
+
+    /** Returns the earlier request if it has the same ID and content, and otherwise {@code request}. */
+    Request addRequest(Request request) {
+        return requestsByCommand.computeIfAbsent(request.command, _ -> request);
+    }
+
+    Request findRequest(Batch batch, int commandIndex) {
+        Request request = requestsByCommand.get(reader.load(batch).copyCommands(commandIndex, commandIndex + 1));
+        if (request == null) {
+            throw new Violation(
+                    Property.SEQUENTIAL_REPLAY, "no client submitted command %d of %s", commandIndex, batch);
+        }
+        return request;
+    }
+
+    /** Submits one attempt of each request, and passes each checked reply to {@code listener}. */
+    void submitRequests(
+            int replica, ReplicaProcess process, List<Request> requests, BiConsumer<Request, Reply> listener) {
+        var submission = new Submission(replica, process, requests, new BitSet());
+        submissions.add(submission);
+        context.trace().printEvent(() -> "R" + replica + " gets " + requests);
+        requests.forEach(request -> request.getAttempts(replica).unrefusedCount++);
+        Batch commands = Batch.concatenate(
+                requests.stream().map(request -> request.command).toList());
+        process.submitCommands(commands, results -> {
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                int index = results.getCommandIndex(entry);
+                Reply reply = Reply.readEntry(results, entry);
+                checkReply(submission, index, reply);
+                listener.accept(requests.get(index), reply);
+            }
+        });
+    }
+
+    /** Records the first execution, on any replica, of a command that {@code coordinator} proposed. */
+    void onExecuted(int coordinator, Request request, Reply reply) {
+        Request.Attempts attempts = request.getAttempts(coordinator);
+        attempts.executionCount++;
+        attempts.unreportedReplies.add(reply);
+        checkExecutionCount(coordinator, request);
+    }
+
+    void markAcknowledged(Request request) {
+        request.acknowledgedAt = Math.min(request.acknowledgedAt, context.getTime());
+    }
+
+    /** Whether every command that a running process received has been reported. */
+    boolean isEveryCommandReported() {
+        submissions.removeIf(submission ->
+                submission.process.isStopped() || submission.reported.cardinality() == submission.requests.size());
+        return submissions.isEmpty();
+    }
+
+    private void checkReply(Submission submission, int index, Reply reply) {
+        Request request = submission.requests.get(index);
+        int replica = submission.replica;
+        context.trace().printEvent(() -> "R" + replica + " answers " + request + ": " + reply);
+        if (submission.reported.get(index)) {
+            throw new Violation(Property.SINGLE_REPORT, "R%d reports %s twice, now as %s", replica, request, reply);
+        }
+        submission.reported.set(index);
+        if (reply.isRefusal()) {
+            request.getAttempts(replica).unrefusedCount--;
+            checkExecutionCount(replica, request);
+        } else if (reply.isFinal()) {
+            if (!request.getAttempts(replica).unreportedReplies.remove(reply)) {
+                throw new Violation(
+                        Property.ACKNOWLEDGMENT,
+                        "R%d answers %s with %s, which no execution gave",
+                        replica,
+                        request,
+                        reply);
+            }
+            markAcknowledged(request);
+        }
+    }
+
+    /** The attempts of a request are identical in the log, so they are counted per coordinator. */
+    private static void checkExecutionCount(int replica, Request request) {
+        Request.Attempts attempts = request.getAttempts(replica);
+        if (attempts.executionCount > attempts.unrefusedCount) {
+            throw new Violation(
+                    Property.REFUSAL,
+                    "the log has %s from R%d %d times, but only %d attempts were not refused",
+                    request,
+                    replica,
+                    attempts.executionCount,
+                    attempts.unrefusedCount);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+package io.seatlog.simulator;
+
+/** A known protocol error that {@link BugInjector} adds around the production code, to show that the checks find it. */
+enum PlantedBug {
+    NONE,
+    /** Peers report no suspects in a validation. */
+    SKIPPED_VALIDATION,
+    /** A promise overwrites the ballot of the accepted value. */
+    ONE_BALLOT_FIELD,
+    /** The coordinator reveals a commit before the record is synced. */
+    UNSYNCED_FAST_COMMIT,
+    /** A command counts as acknowledged once its coordinator has committed it. */
+    ACKNOWLEDGMENT_AT_COMMIT
+}

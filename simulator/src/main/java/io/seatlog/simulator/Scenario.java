@@ -1,0 +1,115 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Thresholds;
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * The parameters that a seed determines before the simulation starts.
+ *
+ * @param meanSubmissionGapMicros the mean time between two submissions to the cluster
+ * @param maxLatencyMicros the longest one-way delay of a healthy link
+ * @param maxSyncMicros the longest log sync of a healthy disk
+ * @param faultKinds few kinds at a time reach states that all kinds together would mask
+ * @param hasSoak whether the run ends with a long period of load that checks the bounds on memory and log size
+ */
+record Scenario(
+        Thresholds thresholds,
+        int seatCount,
+        int maxBatchCommands,
+        long retryWindowMicros,
+        long snapshotIntervalMicros,
+        long retentionBytes,
+        int segmentBytes,
+        int filterBits,
+        long meanSubmissionGapMicros,
+        int maxSubmissionCommands,
+        long maxLatencyMicros,
+        long maxSyncMicros,
+        long maxExecutorMicros,
+        Set<FaultKind> faultKinds,
+        long meanFaultGapMicros,
+        long faultPhaseMicros,
+        ClockFaults clockFaults,
+        boolean hasSoak) {
+
+    enum ClockFaults {
+        /** Every clock is within 100 ms of the true time. */
+        SKEW,
+        /** One clock is off by up to an hour. */
+        ONE_WRONG,
+        /** Any clock is off by up to an hour. Healing sets all to the latest time that any has shown. */
+        ALL_WRONG
+    }
+
+    private static final int MIN_IN_FLIGHT_COMMANDS = 10_000;
+
+    static Scenario drawScenario(SeededRandom random) {
+        Thresholds thresholds = drawThresholds(random);
+        var faultKinds = EnumSet.noneOf(FaultKind.class);
+        double kindProbability = random.chooseValue(0.15, 0.3, 0.6);
+        for (FaultKind kind : FaultKind.values()) {
+            if (random.drawBoolean(kind.isFrequent ? 0.6 : kindProbability)) {
+                faultKinds.add(kind);
+            }
+        }
+        ClockFaults clockFaults = random.chooseValue(ClockFaults.values());
+        if (clockFaults == ClockFaults.ONE_WRONG && thresholds.replicaCount() < 3) {
+            clockFaults = ClockFaults.ALL_WRONG;
+        }
+        return new Scenario(
+                thresholds,
+                random.chooseValue(1, 2, 4, 8, 30, 200, 2000),
+                random.chooseValue(1, 1, 3, 8192),
+                random.chooseValue(2 * SECOND, 60 * SECOND, 60 * SECOND),
+                random.drawLogUniform(100 * MILLISECOND, 10 * SECOND),
+                random.chooseValue(0L, 0L, 20_000L, 256L << 20),
+                random.chooseValue(2048, 8192, 65_536),
+                random.chooseValue(1, 4, 10),
+                random.drawLogUniform(5 * MILLISECOND, 200 * MILLISECOND),
+                random.chooseValue(1, 1, 2, 6),
+                random.chooseValue(MILLISECOND, 20 * MILLISECOND, 125 * MILLISECOND, 125 * MILLISECOND),
+                random.drawLogUniform(100, 20 * MILLISECOND),
+                random.drawLogUniform(50, 20 * MILLISECOND),
+                faultKinds,
+                random.drawLogUniform(50 * MILLISECOND, SECOND),
+                random.drawLogUniform(2 * SECOND, 15 * SECOND),
+                clockFaults,
+                random.drawBoolean(0.02));
+    }
+
+    private static Thresholds drawThresholds(SeededRandom random) {
+        int count = random.drawBoolean(0.85) ? random.chooseValue(3, 3, 5, 5, 5, 7) : random.chooseValue(1, 2, 4, 8, 8);
+        if (random.drawBoolean(0.8)) {
+            return Thresholds.createDefault(count);
+        }
+        Thresholds largest = Thresholds.createDefault(count, random.drawIndex((count + 1) / 2));
+        return new Thresholds(count, largest.maxFailures(), random.drawIndex(largest.maxFastPathFailures() + 1));
+    }
+
+    int getReplicaCount() {
+        return thresholds.replicaCount();
+    }
+
+    int getAllMask() {
+        return (1 << getReplicaCount()) - 1;
+    }
+
+    CoreConfig createConfig(int replica) {
+        return new CoreConfig(
+                thresholds,
+                replica,
+                1000 + replica,
+                retryWindowMicros,
+                maxBatchCommands,
+                snapshotIntervalMicros,
+                retentionBytes,
+                MIN_IN_FLIGHT_COMMANDS,
+                Long.MAX_VALUE,
+                filterBits);
+    }
+}

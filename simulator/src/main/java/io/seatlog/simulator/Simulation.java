@@ -1,0 +1,162 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.simulator.Violation.Property;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a cluster, determined by its seed: faults under load, healing to a quorum, and healing of all replicas. */
+final class Simulation {
+    /** @param violation null if every check passed */
+    record Result(
+            long seed,
+            Scenario scenario,
+            long traceHash,
+            long durationMicros,
+            Coverage coverage,
+            @Nullable Violation violation) {
+        String describeOutcome() {
+            String outcome = violation == null ? "passed" : violation.getProperty() + ": " + violation.getMessage();
+            return "seed %d, n=%d, at %s s: %s"
+                    .formatted(
+                            seed,
+                            scenario.getReplicaCount(),
+                            Trace.formatSeconds(durationMicros),
+                            Trace.shortenTimestamps(outcome));
+        }
+    }
+
+    private static final long REJOIN_TIMEOUT = 30 * SECOND;
+
+    private final Context context;
+    private final Scheduler scheduler;
+    private final Cluster cluster;
+    private final Clients clients;
+    private final FaultInjector faults;
+    private final int allMask;
+
+    private Simulation(Context context, PlantedBug bug) {
+        this.context = context;
+        scheduler = context.scheduler();
+        cluster = new Cluster(context, bug);
+        clients = new Clients(cluster);
+        faults = new FaultInjector(cluster);
+        allMask = context.scenario().getAllMask();
+    }
+
+    /** @param printer receives one line per event, unless it is null */
+    static Result runSeed(long seed, PlantedBug bug, @Nullable Consumer<String> printer) {
+        var random = new SeededRandom(seed);
+        var scheduler = new Scheduler();
+        var context = new Context(Scenario.drawScenario(random), random, scheduler, new Trace(scheduler, printer));
+        var simulation = new Simulation(context, bug);
+        Violation violation = null;
+        try {
+            simulation.runPhases();
+        } catch (Violation exception) {
+            violation = exception;
+        } catch (RuntimeException exception) {
+            violation = new Violation(exception);
+        }
+        simulation.cluster.hosts.forEach(Host::stopProcess);
+        return new Result(
+                seed,
+                context.scenario(),
+                context.trace().getHash(),
+                scheduler.getTime(),
+                simulation.cluster.coverage,
+                violation);
+    }
+
+    private void runPhases() {
+        faults.start();
+        cluster.hosts.forEach(Host::startProcess);
+        clients.startLoad();
+        scheduler.advanceTime(context.scenario().faultPhaseMicros());
+        checkQuorumProgress();
+        faults.healReplicas(allMask);
+        waitUntil(
+                () -> cluster.allProcessesMatch(
+                        allMask, process -> process.getStatus().state() == LogStatus.State.SERVING),
+                REJOIN_TIMEOUT,
+                Property.PROGRESS,
+                "not every replica serves");
+        if (context.scenario().hasSoak()) {
+            StateBoundsChecker.checkBounds(cluster);
+        }
+        checkConvergence();
+    }
+
+    /** The replicas outside the quorum either stay down or continue to fail. */
+    private void checkQuorumProgress() {
+        SeededRandom random = context.random();
+        int quorumSize = context.scenario().thresholds().getQuorumSize();
+        int size = random.drawBoolean(0.7) ? quorumSize : (int) random.drawUniform(quorumSize, cluster.hosts.size());
+        int quorumMask = random.chooseBits(allMask & ~cluster.diskLosses.getLostMask(), size);
+        faults.healReplicas(quorumMask);
+        if (random.drawBoolean(0.5)) {
+            faults.stopUnhealedReplicas();
+        }
+        clients.startProbes(cluster.listHosts(quorumMask));
+        long timestamp = cluster.consensus.getLastCommittedTimestamp();
+        waitUntil(
+                () -> cluster.allProcessesMatch(
+                        quorumMask, process -> process.getMetric(Metric.EXECUTED_WATERMARK_MICROS) >= timestamp),
+                Clients.PROGRESS_TIMEOUT,
+                Property.PROGRESS,
+                "the quorum has not executed through " + timestamp);
+        scheduler.advanceTime(random.drawLogUniform(10 * MILLISECOND, 6 * SECOND));
+        clients.stopProbes();
+        waitUntil(
+                () -> !clients.hasActiveProbes(), 2 * Clients.PROGRESS_TIMEOUT, Property.PROGRESS, "a probe is active");
+    }
+
+    private void checkConvergence() {
+        clients.stopLoad();
+        waitUntil(
+                cluster.history::isEveryCommandReported,
+                Clients.PROGRESS_TIMEOUT,
+                Property.SINGLE_REPORT,
+                "a command has no reply");
+        long timestamp = cluster.consensus.getProposals().stream()
+                .mapToLong(proposal -> proposal.id().timestamp())
+                .max()
+                .orElse(0);
+        waitUntil(
+                () -> cluster.allProcessesMatch(
+                        allMask, process -> process.getMetric(Metric.EXECUTED_WATERMARK_MICROS) >= timestamp),
+                Clients.PROGRESS_TIMEOUT,
+                Property.CONVERGENCE,
+                "not every replica has executed through " + timestamp);
+        int committedCount = cluster.consensus.countCommittedCommands();
+        for (Host host : cluster.hosts) {
+            ReplicaProcess process = Objects.requireNonNull(host.getProcess());
+            int executedCount = process.getExecutionView().getExecutedCount();
+            if (executedCount != committedCount) {
+                throw new Violation(
+                        Property.CONVERGENCE,
+                        "R%d reflects %d commands, but %d are committed",
+                        host.index,
+                        executedCount,
+                        committedCount);
+            }
+            if (process.getMetric(Metric.GRAPH_INSTANCES) != 0 || process.getMetric(Metric.IN_FLIGHT_COMMANDS) != 0) {
+                throw new Violation(Property.BOUNDED_STATE, "R%d is idle, but has %s", host.index, process.getStatus());
+            }
+            cluster.executions.checkFinalState(host.index, process.inventory);
+        }
+    }
+
+    private void waitUntil(BooleanSupplier condition, long timeoutMicros, Property property, String problem) {
+        if (!scheduler.runUntil(condition, timeoutMicros)) {
+            throw new Violation(
+                    property, "%s after %d s%s", problem, timeoutMicros / SECOND, cluster.describeReplicas());
+        }
+    }
+}

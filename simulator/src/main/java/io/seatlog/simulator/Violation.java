@@ -1,0 +1,43 @@
+package io.seatlog.simulator;
+
+import com.google.errorprone.annotations.FormatMethod;
+import org.jspecify.annotations.Nullable;
+
+/** A property that the simulated cluster did not keep. */
+final class Violation extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    enum Property {
+        AGREEMENT,
+        VISIBILITY,
+        EXECUTION_ORDER,
+        SEQUENTIAL_REPLAY,
+        REAL_TIME_ORDER,
+        ACKNOWLEDGMENT,
+        REFUSAL,
+        SINGLE_REPORT,
+        ROLLBACK_DETECTION,
+        PROGRESS,
+        CONVERGENCE,
+        BOUNDED_STATE,
+        /** Production code threw an exception. */
+        EXCEPTION
+    }
+
+    private final Property property;
+
+    @FormatMethod
+    Violation(Property property, String format, @Nullable Object... arguments) {
+        super(String.format(format, arguments));
+        this.property = property;
+    }
+
+    Violation(RuntimeException cause) {
+        super(cause.toString(), cause);
+        property = Property.EXCEPTION;
+    }
+
+    Property getProperty() {
+        return property;
+    }
+}

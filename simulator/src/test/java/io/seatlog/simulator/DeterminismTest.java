@@ -1,0 +1,22 @@
+package io.seatlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeterminismTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void sameSeedGivesSameTraceHashWithAndWithoutPrinting(long seed) {
+        var lineCount = new AtomicLong();
+        Simulation.Result printed = Simulation.runSeed(seed, PlantedBug.NONE, _ -> lineCount.incrementAndGet());
+        Simulation.Result silent = Simulation.runSeed(seed, PlantedBug.NONE, null);
+        Simulation.Result other = Simulation.runSeed(-seed, PlantedBug.NONE, null);
+
+        assertThat(lineCount.get()).isPositive();
+        assertThat(silent.traceHash()).isEqualTo(printed.traceHash()).isNotEqualTo(other.traceHash());
+        assertThat(silent.coverage().getCounts()).isEqualTo(printed.coverage().getCounts());
+    }
+}
