@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         usageHelpAutoWidth = true,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             InitCommand.class,
             ServerCommand.class,

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class SoftHeapLimit {
     private static final String OPTION_NAME = "SoftMaxHeapSize";
-    private static final long MIN_LIMIT_BYTES = 2L << 30;
+    static final long MIN_LIMIT_BYTES = 2L << 30;
     private static final double LIMIT_PER_LIVE_BYTE = 1.5;
 
     private SoftHeapLimit() {}

@@ -1,0 +1,33 @@
+# JVM options for replicas and client commands
+
+## The heap limit
+
+A replica should stay under 3 GiB of RSS with about 1.3 GB of live data, and the same launcher must also serve runs with
+12 GB of live data. So the maximum heap has to be large, and something else has to keep the usual heap small.
+
+The test program keeps a fixed amount live in 64 KiB arrays, and for 15 s allocates 0.5 GB/s of short-lived arrays and
+replaces 64 MB/s of the live ones. JDK 25, ZGC, 32 GiB maximum heap, 32 cores; two runs each, with the three options side
+by side on a machine that was also compiling. CPU is that of the whole process over the 15 s.
+
+| Live data | Soft limit | Peak RSS, GiB | CPU, s | Major collections |
+|---|---|---|---|---|
+| 1,200 MiB | none | 6.5, 6.5 | 16.0, 8.5 | 2, 2 |
+| 1,200 MiB | fixed at 2 GiB | 2.0, 2.0 | 5.1, 2.7 | 9, 9 |
+| 1,200 MiB | 1.5 times live, at least 2 GiB | 2.0, 2.0 | 5.1, 2.6 | 9, 9 |
+| 12,000 MiB | none | 20.6, 17.1 | 21.6, 16.6 | 3, 3 |
+| 12,000 MiB | fixed at 2 GiB | 13.1, 12.9 | 27.5, 24.8 | 182, 190 |
+| 12,000 MiB | 1.5 times live, at least 2 GiB | 17.9, 17.8 | 20.9, 16.2 | 15, 15 |
+
+The first plan was the fixed `-XX:SoftMaxHeapSize=2g`. Once the live data exceed it, ZGC collects continuously. The flag
+can be changed at run time, so `SoftHeapLimit` sets it every second from the old generation's size after the last
+collection. It behaves like the fixed limit on a small heap, and on a large one trades 5 GiB for a quarter to a third
+of the CPU time.
+
+A wrong guess: that no limit would be the cheapest in CPU. With little live data it was the most expensive by three
+times, presumably in first touches of fresh pages.
+
+## Transparent huge pages
+
+Not enabled. ZGC maps its heap as shared memory, which `/sys/kernel/mm/transparent_hugepage/shmem_enabled` governs, and
+that was `never` on the test machine, as is the kernel's default. `-XX:+UseTransparentHugePages` then gave the heap no
+huge pages and printed a warning. Their effect where the kernel allows them has not been measured.
