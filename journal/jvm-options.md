@@ -31,3 +31,12 @@ times, presumably in first touches of fresh pages.
 Not enabled. ZGC maps its heap as shared memory, which `/sys/kernel/mm/transparent_hugepage/shmem_enabled` governs, and
 that was `never` on the test machine, as is the kernel's default. `-XX:+UseTransparentHugePages` then gave the heap no
 huge pages and printed a warning. Their effect where the kernel allows them has not been measured.
+
+## Start-up of client commands
+
+Client commands use the serial collector and the first compiler tier only. With those, `seatlog get` against a local
+cluster without WAN delay took 1.59, 1.71 and 1.74 s on a busy machine. With a dynamic class archive it took 0.92, 0.86
+and 1.03 s, launcher included, in alternating runs. Writing the archive made the first command take 3.3 s.
+
+`-XX:+AutoCreateSharedArchive` would need no launcher code, but archives whatever runs first, even `--help`, and lets
+concurrent commands write the same file. The launcher instead keeps the archive of a successful command, by a rename.

@@ -23,7 +23,7 @@ final class InitCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ReplicaProgram.haltWhenOwnerExits();
-        SeatServer.initializeDataDirectory(ClusterConfig.load(replica.configFile), replica.name, replica.dataDirectory);
+        SeatServer.initializeDataDirectory(replica.loadConfig(), replica.name, replica.dataDirectory);
         return ExitCode.OK;
     }
 }

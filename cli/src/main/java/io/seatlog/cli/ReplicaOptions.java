@@ -1,5 +1,9 @@
 package io.seatlog.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import io.seatlog.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
@@ -7,11 +11,16 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class ReplicaOptions {
     @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml.")
-    Path configFile;
+    private Path configFile;
 
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "This replica's name in that file.")
     String name;
 
     @Option(names = "--data-dir", required = true, paramLabel = "D", description = "This replica's own directory.")
     Path dataDirectory;
+
+    ClusterConfig loadConfig() throws IOException {
+        checkArgument(!Files.isDirectory(configFile), "--config is the directory %s, expected a file", configFile);
+        return ClusterConfig.load(configFile);
+    }
 }

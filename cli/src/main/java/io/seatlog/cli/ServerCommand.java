@@ -20,7 +20,7 @@ final class ServerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         ReplicaProgram.haltWhenOwnerExits();
-        ClusterConfig config = ClusterConfig.load(replica.configFile);
+        ClusterConfig config = replica.loadConfig();
         String name = config.getReplica(replica.name).name();
         SoftHeapLimit.startAdjusting();
 

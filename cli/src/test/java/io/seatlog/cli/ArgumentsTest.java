@@ -19,6 +19,7 @@ class ArgumentsTest {
                     hold 1 --owner 1 --ttl 600 --config DIR      | 2 | '--ttl': '600' is not a number with a unit
                     hold 1 --owner 1 --request-id x --config DIR | 2 | '--request-id'
                     get 1 --config DIR                           | 1 | cluster.toml: no such file
+                    server --config DIR --name a --data-dir DIR  | 2 | --config is the directory
                     cluster --data-dir DIR --replicas 12         | 2 | replicas is 12, expected 1 to 9
                     cluster --data-dir DIR --base-port 65400     | 2 | base port is 65400
                     cluster --data-dir DIR --loss 5              | 2 | loss_ratio = 5.0
