@@ -1,7 +1,6 @@
 package io.seatlog.cli;
 
 import io.seatlog.cluster.ReplicaProgram;
-import io.seatlog.config.ClusterConfig;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
 import java.util.concurrent.Callable;

@@ -1,6 +1,7 @@
 package io.seatlog.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import io.seatlog.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;

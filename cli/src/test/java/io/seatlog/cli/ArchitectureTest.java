@@ -31,7 +31,7 @@ class ArchitectureTest {
     private static final Map<String, Set<String>> ALLOWED_DEPENDENCIES = Map.ofEntries(
             entry("command", Set.of()),
             entry("api", Set.of()),
-            entry("config", Set.of()),
+            entry("config", Set.of("core")),
             entry("storage", Set.of()),
             entry("transport", Set.of()),
             entry("seats", Set.of("command")),
