@@ -1,13 +1,14 @@
 package io.seatlog.server;
 
 import io.grpc.BindableService;
-import io.seatlog.command.ExecutionListener;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
 import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.history.HistoryRecorder;
+import io.seatlog.server.history.HistoryService;
 import io.seatlog.transport.NetworkEmulation;
 import io.seatlog.transport.Transport;
 import io.seatlog.transport.TransportOptions;
@@ -45,12 +46,14 @@ public final class SeatServer implements AutoCloseable {
      */
     public static SeatServer start(ClusterConfig config, String name, Path dataDirectory) throws IOException {
         Optional<NetworkEmulation> network = config.emulation().map(SeatServer::createNetworkEmulation);
-        List<BindableService> services = new ArrayList<>();
+        var inventory = new SeatInventory(config.getSeatCount());
+        var history = new HistoryRecorder(inventory, config.emulation().isPresent());
+        List<BindableService> services = new ArrayList<>(List.of(new HistoryService(history)));
         Replica replica = Replica.start(
                 createReplicaOptions(config, name, dataDirectory),
-                new SeatInventory(config.getSeatCount()),
+                inventory,
                 createTransport(config, name, network),
-                new ExecutionListener() {});
+                history);
         try {
             config.emulation()
                     .ifPresent(emulation -> services.add(new FaultInjectionService(
