@@ -129,7 +129,13 @@ public final class EnvelopeDecoder {
                 new ProbeReply(input.readVarint(), readFlag(), readFlag(), readValue(), readValue(), readVector(0));
             case 25 ->
                 new MembershipState(
-                        input.readVarint(), readFlag(), readValue(), readVector(0), readVector(0), readVector(0));
+                        input.readVarint(),
+                        readFlag(),
+                        readValue(),
+                        readVector(0),
+                        readVector(0),
+                        readVector(0),
+                        readVector(0));
             case 26 -> new ProposerState(readValue(), readVector(0));
             case 27 -> new SnapshotSaved(readValue());
             default -> throw new IllegalArgumentException("unknown message tag " + tag);

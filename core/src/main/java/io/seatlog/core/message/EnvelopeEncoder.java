@@ -113,7 +113,8 @@ public final class EnvelopeEncoder {
                         .writeValues(state.rejoinThrough())
                         .writeVector(state.incarnations(), 0)
                         .writeVector(state.limits(), 0)
-                        .writeVector(state.positions(), 0);
+                        .writeVector(state.positions(), 0)
+                        .writeVector(state.probedPositions(), 0);
             case SnapshotSaved(long watermark) -> writeValues(27, watermark);
             case ProposerState state ->
                 writeValues(26, state.previousTimestamp()).writeVector(state.previousDeps(), 0);

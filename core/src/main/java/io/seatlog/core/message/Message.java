@@ -144,14 +144,19 @@ public sealed interface Message {
 
     // Written to the log only.
 
-    /** @param rejoinThrough this replica votes only once every instance up to this timestamp is decided here */
+    /**
+     * @param rejoinThrough this replica votes only once every instance up to this timestamp is decided here
+     * @param probedPositions per peer that has not answered a probe, the highest own position that it may have seen
+     *     without a rollback; 0 for the other peers
+     */
     record MembershipState(
             long identity,
             boolean hasLostState,
             long rejoinThrough,
             TimestampVector incarnations,
             TimestampVector limits,
-            TimestampVector positions)
+            TimestampVector positions,
+            TimestampVector probedPositions)
             implements Message {}
 
     /** The log may lack records that the snapshot with this watermark has made obsolete. */

@@ -14,6 +14,7 @@ import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Decides whether this replica may vote, given that its disk may have been lost or rolled back.
@@ -41,7 +42,6 @@ final class Membership {
     private boolean hasLostState = true;
     private long rejoinThrough;
 
-    private long startPosition;
     private long nonce;
     private long lastProbeAt;
     private int repliedMask;
@@ -66,7 +66,7 @@ final class Membership {
 
     static MembershipState createInitialState(CoreConfig config) {
         var zero = TimestampVector.createZero(config.getReplicaCount());
-        return new MembershipState(config.identity(), false, 0, zero, zero, zero);
+        return new MembershipState(config.identity(), false, 0, zero, zero, zero, zero);
     }
 
     static boolean isProbeTraffic(Message message) {
@@ -89,7 +89,8 @@ final class Membership {
     }
 
     void start() {
-        startPosition = outbox.getPosition();
+        records.startProbes(outbox.getPosition());
+        appendState();
         startProbing();
     }
 
@@ -158,7 +159,8 @@ final class Membership {
         }
         long incarnation = reply.incarnations().get(self);
         long ownIncarnation = records.getIncarnation(self);
-        if (incarnation > ownIncarnation || (incarnation == ownIncarnation && reply.position() > startPosition)) {
+        if (incarnation > ownIncarnation
+                || (incarnation == ownIncarnation && reply.position() > records.getProbedPosition(sender))) {
             hasLostState = true;
             isVerified = false;
             isVoting = false;
@@ -166,6 +168,8 @@ final class Membership {
             startProbing();
             return;
         }
+        records.finishProbe(sender);
+        appendState();
         repliedMask |= 1 << sender;
         countedMask |= reply.hasLostState() ? 0 : 1 << sender;
     }
@@ -218,6 +222,7 @@ final class Membership {
             hasLostState = false;
             isVerified = true;
             repliedMask = allPeersMask;
+            IntStream.range(0, config.getReplicaCount()).forEach(records::finishProbe);
             rejoinThrough = Math.max(highestLimit, records.getHighestLimit()) + Proposal.STALENESS_BOUND_MICROS;
             records.raiseAllLimits(highestLimit);
         } else {

@@ -13,6 +13,7 @@ final class PeerRecords {
     private final long[] incarnations;
     private final long[] limits;
     private final long[] positions;
+    private final long[] probedPositions;
 
     /** Per peer, the own limit that its current incarnation has stored. */
     private final long[] acknowledgedLimits;
@@ -24,6 +25,7 @@ final class PeerRecords {
         incarnations = new long[config.getReplicaCount()];
         limits = new long[config.getReplicaCount()];
         positions = new long[config.getReplicaCount()];
+        probedPositions = new long[config.getReplicaCount()];
         acknowledgedLimits = new long[config.getReplicaCount()];
     }
 
@@ -31,11 +33,18 @@ final class PeerRecords {
         Arrays.setAll(incarnations, state.incarnations()::get);
         Arrays.setAll(limits, state.limits()::get);
         Arrays.setAll(positions, state.positions()::get);
+        Arrays.setAll(probedPositions, state.probedPositions()::get);
     }
 
     MembershipState createState(boolean hasLostState, long rejoinThrough) {
         return new MembershipState(
-                config.identity(), hasLostState, rejoinThrough, getIncarnations(), copy(limits), copy(positions));
+                config.identity(),
+                hasLostState,
+                rejoinThrough,
+                getIncarnations(),
+                copy(limits),
+                copy(positions),
+                copy(probedPositions));
     }
 
     TimestampVector getIncarnations() {
@@ -48,6 +57,20 @@ final class PeerRecords {
 
     long getPosition(int replica) {
         return positions[replica];
+    }
+
+    /** Returns the highest own position that the peer can have seen, unless this disk was rolled back. */
+    long getProbedPosition(int peer) {
+        return probedPositions[peer];
+    }
+
+    /** Keeps the position of an earlier start for a peer that never answered: the records since would hide a rollback. */
+    void startProbes(long position) {
+        Arrays.setAll(probedPositions, peer -> probedPositions[peer] == 0 ? position : probedPositions[peer]);
+    }
+
+    void finishProbe(int peer) {
+        probedPositions[peer] = 0;
     }
 
     long getLimit(int replica) {

@@ -1,0 +1,30 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.core.message.Message;
+import org.junit.jupiter.api.Test;
+
+/** The schedules of the bugs that random seeds found, scripted so that they do not depend on a seed. */
+class RegressionTest {
+    @Test
+    void rollbackIsDetectedAfterASecondRestart() {
+        var script = new ScriptedCluster(3);
+        Host host = script.getHost(0);
+        script.cluster.diskLosses.rollBackDisk(host);
+        script.scheduler.advanceTime(600 * MILLISECOND);
+        assertThat(script.cluster.diskLosses.rollBackDisk(host)).isTrue();
+
+        // The replica logs its peers' proposals while its probes are lost, and so passes the position that they saw.
+        script.dropMessages(0b001, 0b110, Message.class, 5 * SECOND);
+        host.startProcess();
+        script.scheduler.advanceTime(5 * SECOND);
+        script.restartReplica(0);
+
+        assertThat(script.scheduler.runUntil(() -> script.getState(0) == LogStatus.State.REJOINING, SECOND))
+                .isTrue();
+    }
+}

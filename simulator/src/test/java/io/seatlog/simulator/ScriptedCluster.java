@@ -1,0 +1,77 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.core.model.Thresholds;
+import io.seatlog.simulator.Network.Effect;
+import io.seatlog.simulator.Network.Impairment;
+import io.seatlog.simulator.Scenario.ClockFaults;
+import java.util.Set;
+
+/** A simulated cluster under load whose faults a test chooses. All checkers run. */
+final class ScriptedCluster {
+    static final long FOREVER = 1_000_000 * SECOND;
+
+    final Scheduler scheduler = new Scheduler();
+    final Cluster cluster;
+
+    private final Clients clients;
+
+    ScriptedCluster(int replicaCount) {
+        var scenario = new Scenario(
+                Thresholds.createDefault(replicaCount),
+                /* seatCount= */ 8,
+                /* maxBatchCommands= */ 8192,
+                /* retryWindowMicros= */ 60 * SECOND,
+                /* snapshotIntervalMicros= */ SECOND,
+                /* retentionBytes= */ 0,
+                /* segmentBytes= */ 8192,
+                /* filterBits= */ 10,
+                /* meanSubmissionGapMicros= */ 20 * MILLISECOND,
+                /* maxSubmissionCommands= */ 1,
+                /* maxLatencyMicros= */ 20 * MILLISECOND,
+                /* maxSyncMicros= */ MILLISECOND,
+                /* maxExecutorMicros= */ MILLISECOND,
+                Set.of(),
+                /* meanFaultGapMicros= */ FOREVER,
+                /* faultPhaseMicros= */ 0,
+                ClockFaults.SKEW,
+                /* hasSoak= */ false);
+        cluster = new Cluster(
+                new Context(scenario, new SeededRandom(1), scheduler, new Trace(scheduler, null)), PlantedBug.NONE);
+        clients = new Clients(cluster);
+        cluster.hosts.forEach(Host::startProcess);
+        clients.startLoad();
+        scheduler.advanceTime(2 * SECOND);
+    }
+
+    Host getHost(int replica) {
+        return cluster.hosts.get(replica);
+    }
+
+    LogStatus.State getState(int replica) {
+        return getHost(replica).getProcess().getStatus().state();
+    }
+
+    void restartReplica(int replica) {
+        getHost(replica).stopProcess();
+        getHost(replica).startProcess();
+    }
+
+    void dropMessages(int senderMask, int receiverMask, Class<?> type, long durationMicros) {
+        cluster.network.addImpairment(
+                new Impairment(Effect.DROP, senderMask, receiverMask, type, 1, 0), durationMicros);
+    }
+
+    /** Asserts that each replica in {@code replicaMask} executes every command within 5 s, for 6 s from now. */
+    void assertProgress(int replicaMask) {
+        clients.startProbes(cluster.listHosts(replicaMask));
+        scheduler.advanceTime(6 * SECOND);
+        clients.stopProbes();
+        assertThat(scheduler.runUntil(() -> !clients.hasActiveProbes(), 6 * SECOND))
+                .isTrue();
+    }
+}
