@@ -37,7 +37,8 @@ final class DemoCommand implements Callable<Integer> {
             "offset_ms,action,target,value\n6000,kill," + CRASHED_REPLICA + "\n11000,restart," + CRASHED_REPLICA;
 
     private static final long REFERENCE_RATE = 400_000;
-    private static final long RATE_PER_SQUARED_CORE = 400;
+    private static final long MIN_RATE = 1_000;
+    private static final long RATE_PER_SQUARED_CORE = 100;
     private static final long RATE_PER_GIB = 20_000;
     /** Five replicas then use at most about a third of the memory. */
     private static final int MEMORY_PER_SOFT_HEAP = 16;
@@ -79,13 +80,21 @@ final class DemoCommand implements Callable<Integer> {
                 report.isClean()
                         ? "@|bold,green PASSED|@: no seat was sold twice, and no acknowledged command was lost."
                         : "@|bold,red FAILED|@: the check above did not confirm the history."));
+        if (report.executed() < report.offered()) {
+            output.printf(
+                    Locale.ROOT,
+                    "%,d of %,d commands were refused or ended unknown. On a busy machine, try a lower --rate.%n",
+                    report.offered() - report.executed(),
+                    report.offered());
+        }
         return report.isClean() ? ExitCode.OK : ExitCode.ERROR;
     }
 
     /** Quadratic, because on few cores the fixed cost of six JVMs takes most of the machine. */
     private static long chooseRate(int coreCount, long memoryMib) {
         long memoryLimit = RATE_PER_GIB * Math.ceilDiv(memoryMib, 1024);
-        return Math.min(REFERENCE_RATE, Math.min(memoryLimit, RATE_PER_SQUARED_CORE * coreCount * coreCount));
+        return Math.clamp(
+                Math.min(memoryLimit, RATE_PER_SQUARED_CORE * coreCount * coreCount), MIN_RATE, REFERENCE_RATE);
     }
 
     private static List<String> chooseJvmOptions(int coreCount, long memoryMib) {
