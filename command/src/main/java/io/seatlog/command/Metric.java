@@ -18,6 +18,7 @@ public enum Metric {
     EXECUTION_LAG_MICROS("Cluster time minus the executed watermark"),
     EXECUTED_WATERMARK_MICROS("Timestamp through which every instance has executed here"),
     DECIDED_WATERMARK_MICROS("Timestamp through which every instance is known here to be decided"),
+    LOOKAHEAD_ON("1 while lookahead is on"),
     GRAPH_INSTANCES("Instances in the dependency graph"),
     LARGEST_COMPONENT_INSTANCES("Instances in the largest strongly connected component since process start"),
     RETAINED_BYTES("Memory of the instances that the protocol retains"),

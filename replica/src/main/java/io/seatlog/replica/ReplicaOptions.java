@@ -1,6 +1,7 @@
 package io.seatlog.replica;
 
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +21,8 @@ public record ReplicaOptions(
         int self,
         Path dataDirectory,
         Duration retryWindow,
-        int maxBatchCommands) {
+        int maxBatchCommands,
+        Lookahead lookahead) {
     private static final long SNAPSHOT_INTERVAL_MICROS = 10_000_000;
     private static final long RETENTION_BYTES = 256L << 20;
     private static final int MIN_IN_FLIGHT_COMMANDS_PER_CORE = 16_384;
@@ -28,7 +30,14 @@ public record ReplicaOptions(
 
     /** Uses the most tolerant thresholds, a retry window of 60 s and batches of up to 8,192 commands. */
     public ReplicaOptions(UUID clusterId, int replicaCount, int self, Path dataDirectory) {
-        this(clusterId, Thresholds.createDefault(replicaCount), self, dataDirectory, Duration.ofSeconds(60), 8192);
+        this(
+                clusterId,
+                Thresholds.createDefault(replicaCount),
+                self,
+                dataDirectory,
+                Duration.ofSeconds(60),
+                8192,
+                Lookahead.AUTO);
     }
 
     CoreConfig createCoreConfig() {
@@ -53,6 +62,7 @@ public record ReplicaOptions(
                 identity,
                 retryWindowMicros,
                 maxBatchCommands,
+                lookahead,
                 SNAPSHOT_INTERVAL_MICROS,
                 Math.min(RETENTION_BYTES, runtime.maxMemory() / 8),
                 // Tiny batches have a much lower capacity.

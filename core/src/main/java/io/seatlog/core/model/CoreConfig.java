@@ -19,6 +19,7 @@ public record CoreConfig(
         long identity,
         long retryWindowMicros,
         int maxBatchCommands,
+        Lookahead lookahead,
         long snapshotIntervalMicros,
         long retentionBytes,
         int minInFlightCommands,

@@ -34,8 +34,11 @@ final class Heartbeats {
         this.outbox = outbox;
     }
 
-    long getDueTime() {
-        return sentAt + Timeouts.HEARTBEAT_INTERVAL;
+    long getDueTime(boolean isLookaheadOn, long proposedAt) {
+        long dueTime = sentAt + Timeouts.HEARTBEAT_INTERVAL;
+        return isLookaheadOn
+                ? Math.min(dueTime, Math.max(sentAt, proposedAt) + Timeouts.ANNOUNCEMENT_INTERVAL)
+                : dueTime;
     }
 
     void sendHeartbeats(int stuckMask) {

@@ -65,6 +65,7 @@ public final class ReplicaCore {
     private final Membership membership;
     private final Acceptor acceptor;
     private final Learner learner;
+    private final LookaheadPolicy policy;
     private final Stamper stamper;
     private final Proposer proposer;
     private final Abstentions abstentions;
@@ -101,7 +102,8 @@ public final class ReplicaCore {
         membership = new Membership(config, ledger, clock, outbox, random);
         acceptor = new Acceptor(ledger, membership, outbox);
         learner = new Learner(config.thresholds(), ledger, counters);
-        stamper = new Stamper(config, ledger, membership, detector, clock);
+        policy = new LookaheadPolicy(config.lookahead(), clock);
+        stamper = new Stamper(config, ledger, membership, detector, policy, clock);
         proposer = new Proposer(config, acceptor, learner, detector, clock, outbox, counters);
         abstentions = new Abstentions(config, acceptor, detector, clock, counters);
         trigger = new RecoveryTrigger(config, ledger, detector, abstentions, clock);
@@ -218,7 +220,7 @@ public final class ReplicaCore {
     /** Proposes the queued commands and runs what is due. */
     public void runTimers() {
         long now = clock.getMonotonicMicros();
-        boolean isHeartbeatDue = now >= heartbeats.getDueTime();
+        boolean isHeartbeatDue = now >= heartbeats.getDueTime(policy.isOn(), proposedAt);
         if (isHeartbeatDue || now - checkedAt >= Timeouts.CHECK_INTERVAL) {
             checkedAt = now;
             runChecks();
@@ -237,7 +239,7 @@ public final class ReplicaCore {
 
     /** Returns the monotonic time by which {@link #runTimers} must be called again. */
     public long getNextDeadline() {
-        long deadline = heartbeats.getDueTime();
+        long deadline = heartbeats.getDueTime(policy.isOn(), proposedAt);
         return submissions.hasQueuedCommands() ? Math.min(deadline, proposedAt + Timeouts.BATCH_INTERVAL) : deadline;
     }
 
@@ -267,6 +269,7 @@ public final class ReplicaCore {
         metrics.put(Metric.DECIDED_WATERMARK_MICROS, ledger.getDecidedWatermark());
         metrics.put(Metric.GRAPH_INSTANCES, (long) progress.graphInstanceCount());
         metrics.put(Metric.LARGEST_COMPONENT_INSTANCES, (long) progress.largestComponentSize());
+        metrics.put(Metric.LOOKAHEAD_ON, policy.isOn() ? 1L : 0L);
         metrics.put(Metric.RETAINED_BYTES, ledger.getRetainedBytes());
         metrics.put(Metric.DEDUPLICATION_BYTES, progress.deduplicationBytes());
         List<Integer> suspected = detector.getPeers().stream()
@@ -293,6 +296,9 @@ public final class ReplicaCore {
         snapshotFetcher.runChecks();
         compaction.runChecks();
         admission.updateState();
+        if (feed.getProgress().graphInstanceCount() > 0) {
+            policy.onExecutionLag(admission.getExecutionLagMicros());
+        }
         finishStep();
     }
 
@@ -306,7 +312,9 @@ public final class ReplicaCore {
                 return;
             }
             proposedAt = now;
-            proposer.propose(stamper.createProposal(timestamp, submissions.takeBatch(timestamp)));
+            Proposal proposal = stamper.createProposal(timestamp, submissions.takeBatch(timestamp));
+            policy.onProposal(proposal);
+            proposer.propose(proposal);
             finishStep();
         }
     }
@@ -331,6 +339,7 @@ public final class ReplicaCore {
     private void handleMessage(int sender, Message message) {
         switch (message) {
             case PreAccept(Proposal proposal) -> {
+                policy.onProposal(proposal);
                 acceptor.onPreAccept(sender, proposal);
                 onProposalReceived(sender, proposal.id());
             }

@@ -16,6 +16,7 @@ final class Stamper {
     private final Ledger ledger;
     private final Membership membership;
     private final FailureDetector detector;
+    private final LookaheadPolicy policy;
     private final ClusterClock clock;
 
     private long previousTimestamp;
@@ -24,7 +25,14 @@ final class Stamper {
     /** The highest timestamp that may have been used or announced. */
     private long lastTimestamp;
 
-    Stamper(CoreConfig config, Ledger ledger, Membership membership, FailureDetector detector, ClusterClock clock) {
+    Stamper(
+            CoreConfig config,
+            Ledger ledger,
+            Membership membership,
+            FailureDetector detector,
+            LookaheadPolicy policy,
+            ClusterClock clock) {
+        this.policy = policy;
         this.config = config;
         this.ledger = ledger;
         this.membership = membership;
@@ -73,13 +81,13 @@ final class Stamper {
     /** {@code timestamp} comes from {@link #getNextTimestamp}, and the caller has checked it against the limit. */
     Proposal createProposal(long timestamp, Batch batch) {
         var id = new InstanceId(config.self(), timestamp);
-        long staleThrough = timestamp - Proposal.STALENESS_BOUND_MICROS;
+        long coveredThrough = policy.isOn() ? timestamp : timestamp - Proposal.STALENESS_BOUND_MICROS;
         previousDeps = previousDeps.union(TimestampVector.create(
                 config.getReplicaCount(),
                 coordinator -> coordinator == config.self()
                         ? timestamp
                         : Math.max(
-                                staleThrough,
+                                coveredThrough,
                                 ledger.getLog(coordinator).instances.findLastNotCovering(id))));
         var proposal = new Proposal(id, getUnusedAfter(), previousDeps, batch);
         previousTimestamp = timestamp;

@@ -9,6 +9,9 @@ final class Timeouts {
 
     static final long HEARTBEAT_INTERVAL = 25_000;
 
+    /** With lookahead every command waits for each replica's next proposal or heartbeat, so these are more frequent. */
+    static final long ANNOUNCEMENT_INTERVAL = 8_000;
+
     /** The shortest time between two runs of the periodic checks. */
     static final long CHECK_INTERVAL = 5_000;
 

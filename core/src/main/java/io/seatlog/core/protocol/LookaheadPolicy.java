@@ -1,0 +1,97 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.command.BatchReader;
+import io.seatlog.core.model.ConflictKeys;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.model.Proposal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns lookahead on while conflicts are frequent. It observes the proposals of all coordinators, so the replicas agree
+ * without exchanging anything, and it does not rely on mismatched votes, which lookahead suppresses.
+ */
+final class LookaheadPolicy {
+    private static final long HOLD_MICROS = 5_000_000;
+
+    /** From 20,000 commands/s, about 1% of the batches conflict even on millions of uniform keys. */
+    private static final long RATE_WINDOW_MICROS = 50_000;
+
+    private static final int RATE_WINDOW_COMMANDS = 1_000;
+
+    private static final long CONFLICT_WINDOW_MICROS = 1_000_000;
+    private static final int MIN_CONFLICT_COUNT = 4;
+    private static final int PROPOSALS_PER_CONFLICT = 100;
+
+    /** Instances whose timestamps are this close count as concurrent. */
+    private static final long CONCURRENCY_MICROS = 150_000;
+
+    private static final int SLOT_BITS = 12;
+
+    private final Lookahead setting;
+    private final ClusterClock clock;
+    private final BatchReader reader = new BatchReader();
+    private final long[] recentKeys = new long[1 << SLOT_BITS];
+    private final @Nullable InstanceId[] recentInstances = new InstanceId[1 << SLOT_BITS];
+    private long onUntil;
+    private long rateWindowEnd;
+    private long commandCount;
+    private long conflictWindowEnd;
+    private int proposalCount;
+    private int conflictCount;
+
+    LookaheadPolicy(Lookahead setting, ClusterClock clock) {
+        this.setting = setting;
+        this.clock = clock;
+    }
+
+    boolean isOn() {
+        return setting == Lookahead.ON || (setting == Lookahead.AUTO && clock.getMonotonicMicros() < onUntil);
+    }
+
+    void onProposal(Proposal proposal) {
+        if (setting != Lookahead.AUTO) {
+            return;
+        }
+        long now = clock.getMonotonicMicros();
+        if (now >= rateWindowEnd) {
+            rateWindowEnd = now + RATE_WINDOW_MICROS;
+            commandCount = 0;
+        }
+        commandCount += proposal.batch().commandCount();
+        // Keys are read only when the answer could matter soon, so never at a high rate.
+        if (commandCount >= RATE_WINDOW_COMMANDS || (onUntil - now < HOLD_MICROS / 2 && isContended(proposal, now))) {
+            onUntil = now + HOLD_MICROS;
+        }
+    }
+
+    /** The backstop against a dependency chain that does not close. */
+    void onExecutionLag(long lagMicros) {
+        if (lagMicros > Timeouts.STUCK_LAG) {
+            onUntil = clock.getMonotonicMicros() + HOLD_MICROS;
+        }
+    }
+
+    private boolean isContended(Proposal proposal, long now) {
+        if (now >= conflictWindowEnd) {
+            conflictWindowEnd = now + CONFLICT_WINDOW_MICROS;
+            proposalCount = 0;
+            conflictCount = 0;
+        }
+        InstanceId id = proposal.id();
+        boolean hasConflict = false;
+        for (long key : ConflictKeys.listKeys(reader.load(proposal.batch()))) {
+            int slot = ConflictKeys.getSlot(key, SLOT_BITS);
+            InstanceId other = recentInstances[slot];
+            hasConflict |= other != null
+                    && recentKeys[slot] == key
+                    && other.coordinator() != id.coordinator()
+                    && Math.abs(other.timestamp() - id.timestamp()) <= CONCURRENCY_MICROS;
+            recentKeys[slot] = key;
+            recentInstances[slot] = id;
+        }
+        proposalCount++;
+        conflictCount += hasConflict ? 1 : 0;
+        return conflictCount >= MIN_CONFLICT_COUNT && conflictCount * PROPOSALS_PER_CONFLICT >= proposalCount;
+    }
+}
