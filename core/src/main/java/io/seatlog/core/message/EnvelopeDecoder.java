@@ -146,7 +146,7 @@ public final class EnvelopeDecoder {
         var clock = new ClockSample(readValue(), readValue(), readValue(), readValue());
         return new Heartbeat(
                 clock,
-                readFlag() ? new Announcement(readInterval()) : null,
+                readFlag() ? new Announcement(readInterval(), readValue(), readValue()) : null,
                 readFlag(),
                 readInt((1 << replicaCount) - 1),
                 readValue(),

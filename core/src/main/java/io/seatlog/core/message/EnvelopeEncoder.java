@@ -134,7 +134,7 @@ public final class EnvelopeEncoder {
     }
 
     private void writeAnnouncement(Announcement announcement) {
-        writeInterval(announcement.unused());
+        writeInterval(announcement.unused()).writeValues(announcement.leaseFrom(), announcement.leaseThrough());
     }
 
     private void writeReport(InstanceReport report) {

@@ -123,8 +123,11 @@ public sealed interface Message {
      */
     record ClockSample(long wallMicros, long monotonicMicros, long echoedMicros, long echoDelayMicros) {}
 
-    /** The sender has no instance in {@code unused}, and will create none. */
-    record Announcement(Interval unused) {}
+    /**
+     * The sender has no instance in {@code unused}, and will create none. Its lookahead lease says that each of its
+     * instances with a timestamp t above {@code leaseFrom} covers every coordinator up to min(t, {@code leaseThrough}).
+     */
+    record Announcement(Interval unused, long leaseFrom, long leaseThrough) {}
 
     /** Asks what the receiver remembers of the sender. The envelope announces the sender's incarnation. */
     record Probe(long nonce) implements Message {}

@@ -29,6 +29,7 @@ final class Proposer {
         int matchMask;
         int acceptorMask;
         long sentAt;
+        boolean isFast;
 
         /** The value sent in Accept. Once it is set, there is no fast commit. */
         @Nullable
@@ -71,11 +72,18 @@ final class Proposer {
         this.counters = counters;
     }
 
-    void propose(Proposal proposal) {
+    /** A leased proposal has all votes in advance, so it is also its own Accept. */
+    void propose(Proposal proposal, boolean isLeased) {
         counters.add(Metric.PROPOSED_INSTANCES_TOTAL, 1);
-        rounds.put(proposal.id().timestamp(), new Round(proposal, clock.getMonotonicMicros()));
-        acceptor.onPreAccept(self, proposal);
-        outbox.sendToPeers(new PreAccept(proposal));
+        var round = new Round(proposal, clock.getMonotonicMicros());
+        rounds.put(proposal.id().timestamp(), round);
+        if (isLeased) {
+            round.isFast = true;
+            sendAccept(round, proposal.initialDeps(), proposal);
+        } else {
+            acceptor.onPreAccept(self, proposal);
+            outbox.sendToPeers(new PreAccept(proposal));
+        }
     }
 
     void onVote(int sender, Vote vote) {
@@ -98,7 +106,7 @@ final class Proposer {
     void onDecided(Instance instance) {
         Round round = rounds.remove(instance.timestamp);
         if (round != null) {
-            boolean isFast = !instance.isNop && round.acceptDeps == null && hasFastQuorum(round);
+            boolean isFast = !instance.isNop && round.isFast;
             counters.add(
                     isFast ? Metric.FAST_PATH_COMMANDS_TOTAL : Metric.SLOW_PATH_COMMANDS_TOTAL,
                     instance.proposal.batch().commandCount());
@@ -151,24 +159,26 @@ final class Proposer {
         if (round.acceptDeps != null || !acceptor.isOpenAtBallotZero(proposal.id())) {
             return;
         }
-        if (hasFastQuorum(round)) {
+        if (Integer.bitCount(round.matchMask) >= thresholds.getFastQuorumSize()) {
+            round.isFast = true;
             // The Commit record is durable before anything reveals it. Otherwise this replica could restart, join a
             // recovery quorum and turn an acknowledged instance into Nop.
             learner.onCommit(proposal.id(), proposal.initialDeps());
             outbox.sendToPeers(new Commit(proposal.id(), proposal.initialDeps()));
         } else if (thresholds.isQuorum(round.voterMask) && !(mayWaitForVotes && canReachFastQuorum(round))) {
-            TimestampVector deps =
-                    round.voteUnion.union(createWideningDeps(proposal.id().timestamp()));
-            round.acceptDeps = deps;
-            round.sentAt = clock.getMonotonicMicros();
-            var accept = new Accept(proposal.id(), Ballots.COORDINATOR, deps, null);
-            outbox.sendToPeers(accept);
-            acceptor.onAccept(self, accept);
+            sendAccept(
+                    round,
+                    round.voteUnion.union(createWideningDeps(proposal.id().timestamp())),
+                    null);
         }
     }
 
-    private boolean hasFastQuorum(Round round) {
-        return Integer.bitCount(round.matchMask) >= thresholds.getFastQuorumSize();
+    private void sendAccept(Round round, TimestampVector deps, @Nullable Proposal payload) {
+        round.acceptDeps = deps;
+        round.sentAt = clock.getMonotonicMicros();
+        var accept = new Accept(round.proposal.id(), Ballots.COORDINATOR, deps, payload);
+        outbox.sendToPeers(accept);
+        acceptor.onAccept(self, accept);
     }
 
     /** After one mismatch, more are likely, and the second round trip starts at once. */

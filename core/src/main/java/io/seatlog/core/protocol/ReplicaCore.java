@@ -314,7 +314,7 @@ public final class ReplicaCore {
             proposedAt = now;
             Proposal proposal = stamper.createProposal(timestamp, submissions.takeBatch(timestamp));
             policy.onProposal(proposal);
-            proposer.propose(proposal);
+            proposer.propose(proposal, stamper.isLatestProposalLeased());
             finishStep();
         }
     }
@@ -346,6 +346,9 @@ public final class ReplicaCore {
             case Vote vote -> proposer.onVote(sender, vote);
             case Accept accept -> {
                 recovery.onBallotSeen(accept.id().coordinator(), accept.ballot());
+                if (accept.proposal() != null) {
+                    policy.onProposal(accept.proposal());
+                }
                 acceptor.onAccept(sender, accept);
                 onProposalReceived(sender, accept.id());
             }

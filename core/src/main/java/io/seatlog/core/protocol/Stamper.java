@@ -8,6 +8,7 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the timestamp and the initial dependencies of this replica's instances, and announces unused timestamps. */
@@ -24,6 +25,12 @@ final class Stamper {
 
     /** The highest timestamp that may have been used or announced. */
     private long lastTimestamp;
+
+    /** The last own timestamp that may not cover all coordinators up to itself. */
+    private long leaseFrom;
+
+    /** The end of the leases granted so far. It binds whatever the policy says. */
+    private long leaseThrough;
 
     Stamper(
             CoreConfig config,
@@ -50,9 +57,11 @@ final class Stamper {
         return new ProposerState(previousTimestamp, previousDeps);
     }
 
-    /** Announcements are not logged, but the limit that bounds them is. */
+    /** Announcements and leases are not logged, but the limit that bounds them is. */
     void start() {
         lastTimestamp = membership.getRecords().getLimit(config.self());
+        leaseFrom = previousTimestamp;
+        leaseThrough = lastTimestamp;
     }
 
     /** Returns the lowest timestamp that is not in the past and for which a quorum can still take part in ballot 0. */
@@ -81,7 +90,12 @@ final class Stamper {
     /** {@code timestamp} comes from {@link #getNextTimestamp}, and the caller has checked it against the limit. */
     Proposal createProposal(long timestamp, Batch batch) {
         var id = new InstanceId(config.self(), timestamp);
-        long coveredThrough = policy.isOn() ? timestamp : timestamp - Proposal.STALENESS_BOUND_MICROS;
+        long coveredThrough = policy.isOn()
+                ? timestamp
+                : Math.clamp(leaseThrough, timestamp - Proposal.STALENESS_BOUND_MICROS, timestamp);
+        if (coveredThrough < timestamp) {
+            leaseFrom = timestamp;
+        }
         previousDeps = previousDeps.union(TimestampVector.create(
                 config.getReplicaCount(),
                 coordinator -> coordinator == config.self()
@@ -105,7 +119,33 @@ final class Stamper {
         long after = getUnusedAfter();
         var unused = new Interval(after, Math.max(after, Math.min(lastTimestamp, membership.getLimit())));
         ledger.markUnused(config.self(), unused);
-        return new Announcement(unused);
+        if (policy.isOn()) {
+            leaseThrough = Math.max(
+                    leaseThrough, Math.min(clock.getClusterMicros() + Timeouts.LEASE_LEAD, membership.getLimit()));
+        }
+        return new Announcement(
+                unused,
+                Math.max(leaseFrom, membership.getRejoinThrough()),
+                Math.min(leaseThrough, membership.getLimit()));
+    }
+
+    /**
+     * Whether all votes on the latest proposal are known to match: it covers every earlier instance, and every later
+     * one is bound to cover it.
+     */
+    boolean isLatestProposalLeased() {
+        long timestamp = previousTimestamp;
+        return leaseFrom < timestamp && detector.getPeerMask(peer -> !isCoveredByLaterInstances(peer, timestamp)) == 0;
+    }
+
+    private boolean isCoveredByLaterInstances(Peer peer, long timestamp) {
+        Announcement announcement = peer.heartbeat == null ? null : peer.heartbeat.announcement();
+        if (announcement != null && announcement.leaseFrom() <= timestamp && timestamp <= announcement.leaseThrough()) {
+            return true;
+        }
+        // Beyond this interval, the staleness bound makes the peer's instances cover the timestamp.
+        var interval = new Interval(timestamp, timestamp + Proposal.STALENESS_BOUND_MICROS);
+        return ledger.getLog(peer.index).listNopIntervals(interval).equals(List.of(interval));
     }
 
     /** After a lost disk, any timestamp up to the rejoin point may have been used. */

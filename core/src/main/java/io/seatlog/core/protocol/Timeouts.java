@@ -41,6 +41,9 @@ final class Timeouts {
     static final long MAX_ABSTENTION_LEAD = Proposal.STALENESS_BOUND_MICROS + 700_000;
     static final long ABSTENTION_STEP = 100_000;
 
+    /** How far ahead of the clock a lease ends. It outlasts a failure until abstentions replace it. */
+    static final long LEASE_LEAD = 2_000_000;
+
     /** How far ahead of the clock the timestamp limit is. It exceeds the abstention lead, a step and a round trip. */
     static final long LIMIT_LEAD = 3_000_000;
 
