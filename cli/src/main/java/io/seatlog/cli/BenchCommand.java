@@ -105,6 +105,9 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--batch-limit", paramLabel = "N", description = "The most commands in one proposal.")
     private @Nullable Long batchLimit;
 
+    @Option(names = "--lookahead", paramLabel = "auto|on|off", description = "off is plain EPaxos*. Default: auto.")
+    private @Nullable String lookahead;
+
     /** Prints the phases of a run, and a line per second. */
     record ProgressPrinter(PrintWriter output) implements BenchListener {
         @Override
@@ -138,7 +141,7 @@ final class BenchCommand implements Callable<Integer> {
 
     private BenchOptions createOptions() throws IOException {
         rejectCombination("--trace", "--workload", "--rate", "--duration", "--seed");
-        rejectCombination("--config", "--data-dir", "--replicas", "--wan", "--loss", "--batch-limit");
+        rejectCombination("--config", "--data-dir", "--replicas", "--wan", "--loss", "--batch-limit", "--lookahead");
         Scenario scenario = scenarioName == null
                 ? new Scenario("", DEFAULT_LOAD, null, "", "")
                 : Scenario.findScenario(scenarioName);
@@ -166,6 +169,9 @@ final class BenchCommand implements Callable<Integer> {
                 .withReplicaCount(replicaCount)
                 .withWan(wan)
                 .withLossRatio(lossRatio);
+        if (lookahead != null) {
+            options = options.withSetting(Setting.LOOKAHEAD, Setting.LOOKAHEAD.parseChoice(lookahead));
+        }
         return new ClusterSource.Owned(
                 limit == null ? options : options.withSetting(Setting.MAX_BATCH_COMMANDS, limit), dataDirectory);
     }

@@ -63,6 +63,9 @@ final class ClusterCommand implements Callable<Integer> {
     @Option(names = "--max-batch-commands", paramLabel = "N", description = "The most commands in one proposal.")
     private @Nullable Long maxBatchCommands;
 
+    @Option(names = "--lookahead", paramLabel = "auto|on|off", description = "off is plain EPaxos*. Default: auto.")
+    private @Nullable String lookahead;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         try (LocalCluster cluster = LocalCluster.open(dataDirectory, createOptions());
@@ -79,6 +82,9 @@ final class ClusterCommand implements Callable<Integer> {
                 .withBasePort(basePort)
                 .withWan(wan)
                 .withLossRatio(lossRatio);
+        if (lookahead != null) {
+            options = options.withSetting(Setting.LOOKAHEAD, Setting.LOOKAHEAD.parseChoice(lookahead));
+        }
         if (seatCount != null) {
             options = options.withSetting(Setting.SEAT_COUNT, seatCount);
         }

@@ -94,6 +94,10 @@ public record ClusterConfig(
         return (int) getSetting(Setting.MAX_BATCH_COMMANDS);
     }
 
+    public String getLookahead() {
+        return Setting.LOOKAHEAD.getChoice(getSetting(Setting.LOOKAHEAD));
+    }
+
     public List<String> getReplicaNames() {
         return replicas.stream().map(ReplicaConfig::name).toList();
     }

@@ -19,7 +19,7 @@ final class ConfigFormatter {
         lines.add("e = " + config.thresholds().maxFastPathFailures());
         config.settings().forEach((setting, value) -> {
             lines.add("# " + setting.getDescription());
-            lines.add(setting.getKey() + " = " + value);
+            lines.add(setting.getKey() + " = " + (setting.hasChoices() ? '"' + setting.getChoice(value) + '"' : value));
         });
         for (ReplicaConfig replica : config.replicas()) {
             lines.add("\n[[replicas]]");

@@ -49,7 +49,10 @@ final class ConfigParser {
         Optional<Integer> e = table.findInt("e");
         var settings = new EnumMap<Setting, Long>(Setting.class);
         for (Setting setting : Setting.values()) {
-            table.findLong(setting.getKey()).ifPresent(value -> settings.put(setting, value));
+            Optional<Long> value = setting.hasChoices()
+                    ? table.findString(setting.getKey()).map(setting::parseChoice)
+                    : table.findLong(setting.getKey());
+            value.ifPresent(number -> settings.put(setting, number));
         }
         List<TomlTable> replicaTables = table.findTables("replicas");
         Optional<TomlTable> emulationTable = table.findTable("emulation");

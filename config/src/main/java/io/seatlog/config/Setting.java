@@ -1,15 +1,17 @@
 package io.seatlog.config;
 
+import java.util.List;
 import java.util.Locale;
 
 /**
- * The top-level integer settings of {@code cluster.toml}. A new constant is all that a new setting needs: loading,
+ * The top-level settings of {@code cluster.toml}: integers, or choices held as their index. A new constant is all that a new setting needs: loading,
  * saving and validation follow from it. Its key is its name in lower case.
  */
 public enum Setting {
     SEAT_COUNT(3_000_000, 1, 100_000_000, true, "Seats are numbered from 0 to seat_count - 1."),
     RETRY_WINDOW_MS(60_000, 1_000, 3_600_000, true, "How long a request ID is deduplicated."),
-    MAX_BATCH_COMMANDS(8192, 1, 65_536, false, "The most commands that a replica proposes as one batch.");
+    MAX_BATCH_COMMANDS(8192, 1, 65_536, false, "The most commands that a replica proposes as one batch."),
+    LOOKAHEAD(List.of("auto", "on", "off"), "Lookahead keeps contention on the fast path; off is plain EPaxos*.");
 
     private final long defaultValue;
     private final long minimum;
@@ -17,12 +19,43 @@ public enum Setting {
     private final boolean agreementRequired;
     private final String description;
 
+    @SuppressWarnings("ImmutableEnumChecker") // Created by List.of.
+    private final List<String> choices;
+
     Setting(long defaultValue, long minimum, long maximum, boolean agreementRequired, String description) {
         this.defaultValue = defaultValue;
         this.minimum = minimum;
         this.maximum = maximum;
         this.agreementRequired = agreementRequired;
         this.description = description;
+        choices = List.of();
+    }
+
+    /** The first choice is the default. */
+    Setting(List<String> choices, String description) {
+        defaultValue = 0;
+        minimum = 0;
+        maximum = choices.size() - 1L;
+        agreementRequired = false;
+        this.description = description;
+        this.choices = choices;
+    }
+
+    public boolean hasChoices() {
+        return !choices.isEmpty();
+    }
+
+    public String getChoice(long value) {
+        return choices.get((int) value);
+    }
+
+    /** @throws IllegalArgumentException if {@code text} is not one of the choices, in any letter case */
+    public long parseChoice(String text) {
+        int index = choices.indexOf(text.toLowerCase(Locale.ROOT));
+        if (index < 0) {
+            throw Checks.createError(getKey(), text, "one of " + choices);
+        }
+        return index;
     }
 
     public String getKey() {

@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.core.model.Lookahead;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
 import io.seatlog.seats.SeatInventory;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -88,7 +90,8 @@ public final class SeatServer implements AutoCloseable {
                 config.getReplicaIndex(name),
                 dataDirectory,
                 config.getRetryWindow(),
-                config.getMaxBatchCommands());
+                config.getMaxBatchCommands(),
+                Lookahead.valueOf(config.getLookahead().toUpperCase(Locale.ROOT)));
     }
 
     private static NetworkEmulation createNetworkEmulation(EmulationConfig emulation) {

@@ -4,6 +4,7 @@ import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
 import java.util.EnumSet;
 import java.util.Set;
@@ -106,6 +107,7 @@ record Scenario(
                 1000 + replica,
                 retryWindowMicros,
                 maxBatchCommands,
+                Lookahead.AUTO,
                 snapshotIntervalMicros,
                 retentionBytes,
                 MIN_IN_FLIGHT_COMMANDS,
