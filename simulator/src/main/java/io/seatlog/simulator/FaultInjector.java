@@ -88,11 +88,8 @@ final class FaultInjector {
             Objects.requireNonNull(host.getProcess()).setPaused(false);
         }
         targetMask &= ~replicaMask;
-        // A median needs three clocks to exclude a wrong one.
         if (scenario.clockFaults() == ClockFaults.ALL_WRONG) {
             cluster.hosts.forEach(host -> host.clockOffsetMicros = highestClockOffset);
-        } else if (Integer.bitCount(replicaMask) < 3) {
-            wrongClockHost.clockOffsetMicros = 0;
         }
     }
 

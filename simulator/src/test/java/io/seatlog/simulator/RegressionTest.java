@@ -7,9 +7,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.LogStatus;
 import io.seatlog.core.message.Message;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedules of the bugs that random seeds found, scripted so that they do not depend on a seed. */
 class RegressionTest {
+    @ParameterizedTest
+    @ValueSource(longs = {3600 * SECOND, -3600 * SECOND})
+    void twoOfThreeReplicasServeWithOneWrongClock(long offsetMicros) {
+        var script = new ScriptedCluster(3);
+        script.getHost(2).stopProcess();
+        script.getHost(0).clockOffsetMicros = offsetMicros;
+        script.restartReplica(0);
+        script.restartReplica(1);
+        script.assertProgress(0b011);
+
+        script.getHost(2).startProcess();
+        script.assertProgress(0b111);
+    }
+
     @Test
     void rollbackIsDetectedAfterASecondRestart() {
         var script = new ScriptedCluster(3);

@@ -24,6 +24,8 @@ final class ClusterClock {
     private long lowerMedianOffset;
     private long upperMedianOffset;
     private int sampleCount;
+    private int lastSampledPeer;
+    private long lastKnownMicros;
 
     ClusterClock(Thresholds thresholds) {
         this.thresholds = thresholds;
@@ -49,8 +51,14 @@ final class ClusterClock {
 
     /** Returns the time for timestamps. It can step in either direction. */
     long getClusterMicros() {
-        long median = Math.clamp(ownOffset, lowerMedianOffset, upperMedianOffset);
+        long median =
+                sampleCount == 1 ? chooseOffsetOfTwo() : Math.clamp(ownOffset, lowerMedianOffset, upperMedianOffset);
         return monotonicMicros + (Math.abs(median - ownOffset) <= TOLERANCE ? ownOffset : median);
+    }
+
+    /** Notes a recent cluster time, as derived from durable state. */
+    void setLastKnownMicros(long micros) {
+        lastKnownMicros = micros;
     }
 
     /** Whether the median includes the clocks of a quorum. */
@@ -61,12 +69,24 @@ final class ClusterClock {
     void addSample(int peer, ClockSample sample, long roundTripMicros) {
         // Queueing makes the two directions unequal, so the shortest round trip gives the best estimate.
         sampleRoundTrips[peer] += 200;
-        if (!hasSample[peer] || roundTripMicros <= sampleRoundTrips[peer]) {
+        long offset = sample.wallMicros() + roundTripMicros / 2 - monotonicMicros;
+        // Each estimate is within half its round trip of the truth, so a larger difference means that the clock
+        // stepped.
+        boolean hasStepped = Math.abs(offset - peerOffsets[peer]) > (roundTripMicros + sampleRoundTrips[peer]) / 2;
+        if (!hasSample[peer] || hasStepped || roundTripMicros <= sampleRoundTrips[peer]) {
             hasSample[peer] = true;
             sampleRoundTrips[peer] = roundTripMicros;
-            peerOffsets[peer] = sample.wallMicros() + roundTripMicros / 2 - monotonicMicros;
+            peerOffsets[peer] = offset;
+            lastSampledPeer = peer;
             updateMedianBounds();
         }
+    }
+
+    /** Two clocks have no median. The one nearer to the last known time is right, or else it is the earlier one. */
+    private long chooseOffsetOfTwo() {
+        long knownOffset = lastKnownMicros - monotonicMicros;
+        long peerOffset = peerOffsets[lastSampledPeer];
+        return Math.abs(peerOffset - knownOffset) < Math.abs(ownOffset - knownOffset) ? peerOffset : ownOffset;
     }
 
     /** The median of the peers' offsets and the own one is the own one, clamped to the middle of the peers'. */

@@ -176,6 +176,7 @@ final class Membership {
 
     /** Probes, renews the limit, and starts to vote when that is safe. */
     void runChecks() {
+        clock.setLastKnownMicros(records.getHighestLimit() - Timeouts.LIMIT_LEAD);
         long now = clock.getMonotonicMicros();
         if (repliedMask != allPeersMask && now - lastProbeAt >= PROBE_INTERVAL) {
             lastProbeAt = now;
