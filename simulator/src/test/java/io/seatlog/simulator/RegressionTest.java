@@ -6,12 +6,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.LogStatus;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.SnapshotPart;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedules of the bugs that random seeds found, scripted so that they do not depend on a seed. */
 class RegressionTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void laggardServesInTimeIfTwoPeersSendNoSnapshot(int source) {
+        var script = new ScriptedCluster(5);
+        script.getHost(0).stopProcess();
+        script.scheduler.advanceTime(4 * SECOND);
+        int healthyMask = 1 << source | 1 << (source % 4 + 1);
+        script.dropMessages(~healthyMask, 0b00001, SnapshotPart.class, ScriptedCluster.FOREVER);
+        script.getHost(0).startProcess();
+
+        script.assertProgress(0b00001);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {3600 * SECOND, -3600 * SECOND})
     void twoOfThreeReplicasServeWithOneWrongClock(long offsetMicros) {

@@ -141,14 +141,9 @@ final class CatchUp {
                         ? getDecided.applyAsLong(peer) > decidedThrough
                         : getKnown.applyAsLong(peer) > knownThrough));
         int retainingMask = aheadMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
-        Peer source = chooseSource(cursor, retainingMask != 0 ? retainingMask : aheadMask);
+        Peer source = chooseSource(cursor, retainingMask);
         if (source == null) {
-            return;
-        }
-        if (retainingMask == 0) {
-            if (snapshotFetcher.startTransfer(source.index)) {
-                cursor.failedMask |= 1 << source.index;
-            }
+            startSnapshotTransfer(aheadMask);
             return;
         }
         // A peer that is the only route to the coordinator is asked for all it has. Otherwise newer data is in flight.
@@ -178,9 +173,24 @@ final class CatchUp {
         if ((candidateMask & ~cursor.failedMask) == 0) {
             cursor.failedMask = 0;
         }
+        return findNearestPeer(candidateMask & ~cursor.failedMask);
+    }
+
+    private void startSnapshotTransfer(int candidateMask) {
+        if (!snapshotFetcher.isActive()) {
+            int unsuspectedMask = candidateMask & ~detector.getSuspectedMask();
+            Peer source = findNearestPeer(
+                    snapshotFetcher.excludeFailedSources(unsuspectedMask != 0 ? unsuspectedMask : candidateMask));
+            if (source != null) {
+                snapshotFetcher.startTransfer(source.index);
+            }
+        }
+    }
+
+    private @Nullable Peer findNearestPeer(int candidateMask) {
         Peer nearest = null;
         for (Peer peer : detector.getPeers()) {
-            if (((candidateMask & ~cursor.failedMask) >> peer.index & 1) != 0
+            if ((candidateMask >> peer.index & 1) != 0
                     && (nearest == null || peer.roundTripMicros < nearest.roundTripMicros)) {
                 nearest = peer;
             }

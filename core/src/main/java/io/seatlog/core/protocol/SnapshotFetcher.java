@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** Receives a peer's snapshot, with a window of outstanding requests for its parts. */
 final class SnapshotFetcher {
     private static final int WINDOW_PARTS = 48;
-    private static final long PART_TIMEOUT = 1_000_000;
-    private static final long TRANSFER_TIMEOUT = 3_000_000;
+    private static final long PART_TIMEOUT = 500_000;
+
+    /** A source that sends nothing for this long is replaced. It may have restarted, and lost the snapshot. */
+    private static final long TRANSFER_TIMEOUT = 1_200_000;
 
     private final ClusterClock clock;
     private final Outbox outbox;
@@ -24,6 +26,7 @@ final class SnapshotFetcher {
     private int nextIndex;
     private long progressAt;
     private boolean isInstalling;
+    private int failedMask;
 
     SnapshotFetcher(ClusterClock clock, Outbox outbox) {
         this.clock = clock;
@@ -34,22 +37,30 @@ final class SnapshotFetcher {
         return source >= 0 || isInstalling;
     }
 
-    /** Returns false if a transfer is already under way. */
-    boolean startTransfer(int peer) {
-        if (isActive()) {
-            return false;
+    /** Returns the members of {@code candidateMask} whose last transfer did not fail, or all once all have. */
+    int excludeFailedSources(int candidateMask) {
+        if ((candidateMask & ~failedMask) == 0) {
+            failedMask &= ~candidateMask;
         }
+        return candidateMask & ~failedMask;
+    }
+
+    /** No transfer may be active. */
+    void startTransfer(int peer) {
         source = peer;
         snapshotId = 0;
         nextIndex = 1;
         progressAt = clock.getMonotonicMicros();
         requestPart(0);
-        return true;
     }
 
     /** Returns the snapshot once it is complete. No other transfer starts until {@link #finishInstallation}. */
     @Nullable
     Snapshot onPart(int sender, SnapshotPart part) {
+        // Any first part will do, so that sources that all need longer than the timeout for it still succeed.
+        if (source >= 0 && snapshotId == 0 && part.partIndex() == 0) {
+            source = sender;
+        }
         if (sender != source
                 || (snapshotId != 0 && part.snapshotId() != snapshotId)
                 || requestTimes.remove(part.partIndex()) == null) {
@@ -77,10 +88,12 @@ final class SnapshotFetcher {
     void runChecks() {
         long now = clock.getMonotonicMicros();
         if (source >= 0 && now - progressAt > TRANSFER_TIMEOUT) {
+            failedMask |= 1 << source;
             endTransfer();
         }
-        // While parts keep arriving, the others are queued rather than lost.
-        if (source >= 0 && now - progressAt > PART_TIMEOUT / 2) {
+        // While parts keep arriving, the others are queued rather than lost. Repeating the first request would
+        // replace the snapshot at the source.
+        if (source >= 0 && snapshotId != 0 && now - progressAt > PART_TIMEOUT / 2) {
             for (var request : new ArrayList<>(requestTimes.entrySet())) {
                 if (now - request.getValue() > PART_TIMEOUT) {
                     requestPart(request.getKey());
