@@ -14,7 +14,9 @@ import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.TraceWorkload;
 import io.seatlog.bench.workload.Workload;
 import io.seatlog.bench.workload.WorkloadProfile;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.Endpoint;
+import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.config.ClusterConfig;
@@ -61,6 +63,7 @@ final class BenchRun {
     }
 
     BenchReport executeRun() throws IOException, InterruptedException {
+        ClientCredentials credentials = ClusterCredentials.loadCredentials(config);
         Workload workload = prepareWorkload();
         var requestIds = new RequestIds(new SecureRandom().nextLong());
         var checkedRun = new CheckedRun(
@@ -77,11 +80,12 @@ final class BenchRun {
                 .build());
         try (var checker = new OnlineChecker(
                 checkedRun,
-                config.replicas().stream().map(ReplicaConfig::getGrpcAddress).toList())) {
+                config.replicas().stream().map(ReplicaConfig::getGrpcAddress).toList(),
+                credentials)) {
             var plan = new RegionLoad.Plan(
                     workload, requestIds, checker.getLedger(), options.warmup().toNanos() / 1_000);
             for (int region = 0; region < config.replicas().size(); region++) {
-                loads.add(new RegionLoad(plan, region, listEndpoints(region)));
+                loads.add(new RegionLoad(plan, region, listEndpoints(region), credentials));
             }
             checker.loadInitialState(awaitReadyReplicas(loads));
             return runLoad(plan, loads, checker, threads);

@@ -96,7 +96,8 @@ final class ClusterCommand implements Callable<Integer> {
         for (ReplicaConfig replica : cluster.getConfig().replicas()) {
             table.addRow(
                     replica.name(),
-                    "http://" + replica.host() + ":" + replica.httpPort(),
+                    (cluster.getConfig().security().isPresent() ? "https://" : "http://") + replica.host() + ":"
+                            + replica.httpPort(),
                     replica.host() + ":" + replica.grpcPort(),
                     cluster.getLogFile(replica.name()));
         }

@@ -2,9 +2,11 @@ package io.seatlog.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.SeatClient;
+import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
@@ -45,13 +47,21 @@ final class ConnectionOptions {
         return timeout;
     }
 
-    List<ReplicaConfig> loadReplicas() throws IOException {
+    ClusterConfig loadConfig() throws IOException {
         if (configPath == null) {
             throw new IllegalArgumentException(
                     "no cluster is given: pass --config with the path of its cluster.toml, or set SEATLOG_CONFIG");
         }
-        ClusterConfig config = ClusterConfig.load(
+        return ClusterConfig.load(
                 Files.isDirectory(configPath) ? configPath.resolve(LocalCluster.CONFIG_FILE_NAME) : configPath);
+    }
+
+    ClientCredentials loadCredentials() throws IOException {
+        return ClusterCredentials.loadCredentials(loadConfig());
+    }
+
+    List<ReplicaConfig> loadReplicas() throws IOException {
+        ClusterConfig config = loadConfig();
         return replicaName == null ? config.replicas() : List.of(config.getReplica(replicaName));
     }
 
@@ -59,6 +69,7 @@ final class ConnectionOptions {
         List<Endpoint> endpoints = loadReplicas().stream()
                 .map(replica -> new Endpoint(replica.host(), replica.grpcPort()))
                 .toList();
-        return new SeatClient(new ClientOptions(endpoints).withRequestTimeout(getTimeout()));
+        return new SeatClient(
+                new ClientOptions(endpoints).withCredentials(loadCredentials()).withRequestTimeout(getTimeout()));
     }
 }

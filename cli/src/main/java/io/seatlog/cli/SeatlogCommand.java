@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             DemoCommand.class,
             ClusterCommand.class,
+            ConfigureCommand.class,
             InitCommand.class,
             ServerCommand.class,
             SubmitCommand.Hold.class,

@@ -5,9 +5,12 @@ import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.server.SeatServer;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "server",
@@ -17,11 +20,22 @@ final class ServerCommand implements Callable<Integer> {
     @Mixin
     private ReplicaOptions replica;
 
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST",
+            description = "The address to listen on, such as 0.0.0.0 behind NAT. Default: the replica's host.")
+    private @Nullable String listenHost;
+
     @Override
     public Integer call() throws Exception {
         ReplicaProgram.haltWhenOwnerExits();
         ClusterConfig config = replica.loadConfig();
         String name = config.getReplica(replica.name).name();
+        if (listenHost != null) {
+            var replicas = new ArrayList<>(config.replicas());
+            replicas.set(config.getReplicaIndex(name), config.getReplica(name).withHost(listenHost));
+            config = config.withReplicas(replicas);
+        }
         SoftHeapLimit.startAdjusting();
 
         Files.createDirectories(replica.dataDirectory);

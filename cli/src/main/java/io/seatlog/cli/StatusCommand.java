@@ -1,7 +1,9 @@
 package io.seatlog.cli;
 
 import com.google.common.collect.Comparators;
+import io.grpc.StatusRuntimeException;
 import io.seatlog.api.ReplicaStatus;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.cluster.AdminConnection;
 import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
@@ -21,9 +23,6 @@ final class StatusCommand implements Callable<Integer> {
     /** A paused replica should not delay the report on the others for the whole timeout. */
     private static final Duration MAX_TIMEOUT = Duration.ofSeconds(5);
 
-    private static final ReplicaStatus UNREACHABLE =
-            ReplicaStatus.newBuilder().setState("UNREACHABLE").build();
-
     @Mixin
     private ConnectionOptions connection;
 
@@ -33,9 +32,10 @@ final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         List<ReplicaConfig> replicas = connection.loadReplicas();
+        ClientCredentials credentials = connection.loadCredentials();
         Duration timeout = Comparators.min(connection.getTimeout(), MAX_TIMEOUT);
         List<ReplicaStatus> statuses = replicas.stream()
-                .gather(Gatherers.mapConcurrent(replicas.size(), replica -> fetchStatus(replica, timeout)))
+                .gather(Gatherers.mapConcurrent(replicas.size(), replica -> fetchStatus(replica, credentials, timeout)))
                 .toList();
         long readyCount = statuses.stream().filter(ReplicaStatus::getReady).count();
 
@@ -49,9 +49,14 @@ final class StatusCommand implements Callable<Integer> {
         return readyCount > 0 ? ExitCode.OK : ExitCode.REFUSED;
     }
 
-    private static ReplicaStatus fetchStatus(ReplicaConfig replica, Duration timeout) {
-        try (var admin = new AdminConnection(replica)) {
-            return admin.fetchStatus(timeout).orElse(UNREACHABLE);
+    private static ReplicaStatus fetchStatus(ReplicaConfig replica, ClientCredentials credentials, Duration timeout) {
+        try (var admin = new AdminConnection(replica, credentials)) {
+            return admin.requireStatus(timeout);
+        } catch (StatusRuntimeException exception) {
+            boolean isRejected = ClientCredentials.isCredentialFailure(exception.getStatus());
+            return ReplicaStatus.newBuilder()
+                    .setState(isRejected ? "UNAUTHENTICATED" : "UNREACHABLE")
+                    .build();
         }
     }
 

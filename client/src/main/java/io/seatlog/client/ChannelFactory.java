@@ -1,8 +1,6 @@
 package io.seatlog.client;
 
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
-import io.grpc.netty.NettyChannelBuilder;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -22,8 +20,9 @@ final class ChannelFactory {
     }
 
     /** Creates a channel whose I/O and callbacks all run on {@code loop}. */
-    static ManagedChannel createChannel(Endpoint endpoint, EventLoop loop) {
-        return NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port(), InsecureChannelCredentials.create())
+    static ManagedChannel createChannel(Endpoint endpoint, ClientCredentials credentials, EventLoop loop) {
+        return credentials
+                .createChannelBuilder(endpoint.host(), endpoint.port())
                 .eventLoopGroup(loop)
                 .channelType(NioSocketChannel.class)
                 .executor(loop)

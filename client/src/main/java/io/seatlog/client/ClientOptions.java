@@ -15,6 +15,7 @@ import java.util.List;
  * @param attemptTimeout a command that has no answer for this long is also sent to the next replica
  * @param maxAttempts how often one command is sent at most
  * @param maxInFlight the limit on commands that the client holds; a batch counts in full until its last result
+ * @param credentials required by every cluster beyond loopback
  */
 public record ClientOptions(
         List<Endpoint> endpoints,
@@ -22,7 +23,8 @@ public record ClientOptions(
         Duration silenceTimeout,
         Duration attemptTimeout,
         int maxAttempts,
-        int maxInFlight) {
+        int maxInFlight,
+        ClientCredentials credentials) {
 
     public ClientOptions {
         endpoints = List.copyOf(endpoints);
@@ -36,27 +38,44 @@ public record ClientOptions(
 
     /** Creates the default settings for {@code endpoints}, nearest first. */
     public ClientOptions(List<Endpoint> endpoints) {
-        this(endpoints, Duration.ofSeconds(10), Duration.ofSeconds(1), Duration.ofMillis(1_800), 6, 2_000_000);
+        this(
+                endpoints,
+                Duration.ofSeconds(10),
+                Duration.ofSeconds(1),
+                Duration.ofMillis(1_800),
+                6,
+                2_000_000,
+                ClientCredentials.PLAINTEXT);
     }
 
     public ClientOptions withRequestTimeout(Duration timeout) {
-        return new ClientOptions(endpoints, timeout, silenceTimeout, attemptTimeout, maxAttempts, maxInFlight);
+        return new ClientOptions(
+                endpoints, timeout, silenceTimeout, attemptTimeout, maxAttempts, maxInFlight, credentials);
     }
 
     public ClientOptions withSilenceTimeout(Duration timeout) {
-        return new ClientOptions(endpoints, requestTimeout, timeout, attemptTimeout, maxAttempts, maxInFlight);
+        return new ClientOptions(
+                endpoints, requestTimeout, timeout, attemptTimeout, maxAttempts, maxInFlight, credentials);
     }
 
     public ClientOptions withAttemptTimeout(Duration timeout) {
-        return new ClientOptions(endpoints, requestTimeout, silenceTimeout, timeout, maxAttempts, maxInFlight);
+        return new ClientOptions(
+                endpoints, requestTimeout, silenceTimeout, timeout, maxAttempts, maxInFlight, credentials);
     }
 
     public ClientOptions withMaxAttempts(int count) {
-        return new ClientOptions(endpoints, requestTimeout, silenceTimeout, attemptTimeout, count, maxInFlight);
+        return new ClientOptions(
+                endpoints, requestTimeout, silenceTimeout, attemptTimeout, count, maxInFlight, credentials);
     }
 
     public ClientOptions withMaxInFlight(int count) {
-        return new ClientOptions(endpoints, requestTimeout, silenceTimeout, attemptTimeout, maxAttempts, count);
+        return new ClientOptions(
+                endpoints, requestTimeout, silenceTimeout, attemptTimeout, maxAttempts, count, credentials);
+    }
+
+    public ClientOptions withCredentials(ClientCredentials newCredentials) {
+        return new ClientOptions(
+                endpoints, requestTimeout, silenceTimeout, attemptTimeout, maxAttempts, maxInFlight, newCredentials);
     }
 
     private static void checkRange(String name, int value, int max) {

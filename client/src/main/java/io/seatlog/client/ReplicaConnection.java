@@ -17,6 +17,7 @@ import io.seatlog.api.SeatLogGrpc;
 import java.lang.System.Logger.Level;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ final class ReplicaConnection {
     private long lastProbeEndNanos;
     private int initialProbesLeft = INITIAL_PROBE_COUNT;
     private boolean probing;
+    private boolean credentialFailureLogged;
 
     ReplicaConnection(int index, ClientOptions options, EventLoop loop, Listener listener) {
         this.bit = 1L << index;
@@ -71,7 +73,7 @@ final class ReplicaConnection {
         this.options = options;
         this.loop = loop;
         this.listener = listener;
-        channel = ChannelFactory.createChannel(endpoint, loop);
+        channel = ChannelFactory.createChannel(endpoint, options.credentials(), loop);
         lastExecutedNanos = System.nanoTime() - options.silenceTimeout().toNanos();
         lastOverloadedNanos = lastExecutedNanos;
     }
@@ -203,6 +205,14 @@ final class ReplicaConnection {
     private void handleProbeFailure(Status status) {
         long nowNanos = System.nanoTime();
         LOGGER.log(Level.DEBUG, "GetStatus on {0} failed: {1}", endpoint, status);
+        if (!credentialFailureLogged && ClientCredentials.isCredentialFailure(status)) {
+            credentialFailureLogged = true;
+            LOGGER.log(
+                    Level.WARNING,
+                    "Authentication with {0} failed: {1}",
+                    endpoint.host() + ":" + endpoint.port(),
+                    Objects.requireNonNullElse(status.getCause(), status.getDescription()));
+        }
         if (!isExecuting(nowNanos)) {
             health.recordUnreachable();
         }

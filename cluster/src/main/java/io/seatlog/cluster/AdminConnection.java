@@ -2,12 +2,12 @@ package io.seatlog.cluster;
 
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
-import io.grpc.netty.NettyChannelBuilder;
 import io.seatlog.api.FaultInjectionGrpc;
 import io.seatlog.api.Faults;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ReplicaConfig;
 import java.time.Duration;
 import java.util.Optional;
@@ -16,22 +16,27 @@ import java.util.Optional;
 public final class AdminConnection implements AutoCloseable {
     private final ManagedChannel channel;
 
-    public AdminConnection(ReplicaConfig replica) {
-        channel = NettyChannelBuilder.forAddress(replica.getGrpcAddress())
-                .usePlaintext()
+    public AdminConnection(ReplicaConfig replica, ClientCredentials credentials) {
+        channel = credentials
+                .createChannelBuilder(replica.host(), replica.grpcPort())
                 .build();
     }
 
     /** Returns the replica's status, or nothing if it is down or does not answer within {@code timeout}. */
     public Optional<ReplicaStatus> fetchStatus(Duration timeout) {
-        channel.resetConnectBackoff();
         try {
-            return Optional.of(SeatLogGrpc.newBlockingStub(channel)
-                    .withDeadlineAfter(timeout)
-                    .getStatus(GetStatusRequest.getDefaultInstance()));
+            return Optional.of(requireStatus(timeout));
         } catch (StatusRuntimeException _) {
             return Optional.empty();
         }
+    }
+
+    /** @throws StatusRuntimeException with the reason if the replica gives no status */
+    public ReplicaStatus requireStatus(Duration timeout) {
+        channel.resetConnectBackoff();
+        return SeatLogGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(timeout)
+                .getStatus(GetStatusRequest.getDefaultInstance());
     }
 
     /** Has no deadline: a paused replica could apply an abandoned call after a later one. */

@@ -41,12 +41,7 @@ final class ConfigResolver {
         ClusterConfig config = stored;
         Integer basePort = options.basePort();
         if (basePort != null) {
-            config = new ClusterConfig(
-                    stored.clusterId(),
-                    PortLayout.assignPorts(names, basePort),
-                    stored.thresholds(),
-                    stored.settings(),
-                    stored.emulation());
+            config = stored.withReplicas(PortLayout.assignPorts(names, basePort));
         }
         String wan = options.wan();
         if (wan != null || options.lossRatio() != null) {

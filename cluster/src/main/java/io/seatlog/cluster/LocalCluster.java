@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.seatlog.api.Faults;
 import io.seatlog.api.ReplicaStatus;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ClusterConfig;
 import java.io.Closeable;
 import java.io.IOException;
@@ -53,10 +54,11 @@ public final class LocalCluster implements AutoCloseable {
         this.launcher = new ReplicaLauncher(directory, options, lock != null);
         this.ownerLock = lock;
         this.faultState = new FaultState(config.getReplicaNames());
+        ClientCredentials credentials = ClusterCredentials.loadCredentials(config);
         this.members = config.replicas().stream()
                 .map(replica -> {
                     String name = replica.name();
-                    var connection = new AdminConnection(replica);
+                    var connection = new AdminConnection(replica, credentials);
                     var process = new ReplicaProcess(name, directory.getReplicaDirectory(name));
                     return new Member(name, process, connection, new FaultSender(name, connection));
                 })

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** Assigns the loopback ports of a local cluster. */
-final class PortLayout {
+/** Assigns the ports of a new cluster. */
+public final class PortLayout {
     private static final int GRPC_OFFSET = 100;
     private static final int PEER_OFFSET = 200;
     private static final int MAX_PORT = 65_535;
@@ -23,17 +23,16 @@ final class PortLayout {
 
     private PortLayout() {}
 
+    public static ReplicaConfig createReplica(String name, String host, int httpPort) {
+        return new ReplicaConfig(name, host, httpPort + PEER_OFFSET, httpPort + GRPC_OFFSET, httpPort);
+    }
+
     static List<ReplicaConfig> assignPorts(List<String> names, int basePort) {
         int maxBasePort = MAX_PORT - PEER_OFFSET - names.size() + 1;
         checkArgument(
                 basePort >= 1 && basePort <= maxBasePort, "base port is %s, expected 1 to %s", basePort, maxBasePort);
         return IntStream.range(0, names.size())
-                .mapToObj(index -> new ReplicaConfig(
-                        names.get(index),
-                        ReplicaConfig.DEFAULT_HOST,
-                        basePort + PEER_OFFSET + index,
-                        basePort + GRPC_OFFSET + index,
-                        basePort + index))
+                .mapToObj(index -> createReplica(names.get(index), ReplicaConfig.DEFAULT_HOST, basePort + index))
                 .toList();
     }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seatlog.api.ReplicaStatus;
+import io.seatlog.client.ClientCredentials;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -130,7 +131,7 @@ class LocalClusterTest {
     private static ReplicaStatus fetchStatusWithFaults(LocalCluster cluster, String name) throws Exception {
         cluster.awaitReady(List.of(name));
         assertThat(cluster.awaitFaultsDelivered(TIMEOUT)).isTrue();
-        try (var connection = new AdminConnection(cluster.getConfig().getReplica(name))) {
+        try (var connection = new AdminConnection(cluster.getConfig().getReplica(name), ClientCredentials.PLAINTEXT)) {
             return connection.fetchStatus(TIMEOUT).orElseThrow();
         }
     }

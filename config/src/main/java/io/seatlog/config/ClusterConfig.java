@@ -22,13 +22,15 @@ import java.util.UUID;
  * @param replicas the members, whose order defines the replica indexes
  * @param settings omitted settings take their default values
  * @param emulation if present, enables WAN emulation and fault injection
+ * @param security if present, enables TLS on all ports and token authentication of clients
  */
 public record ClusterConfig(
         UUID clusterId,
         List<ReplicaConfig> replicas,
         Thresholds thresholds,
         Map<Setting, Long> settings,
-        Optional<EmulationConfig> emulation) {
+        Optional<EmulationConfig> emulation,
+        Optional<SecurityConfig> security) {
     public static final int MAX_REPLICA_COUNT = Thresholds.MAX_REPLICA_COUNT;
 
     public ClusterConfig {
@@ -47,12 +49,15 @@ public record ClusterConfig(
         if (emulation.isPresent()) {
             emulation.get().checkReplicas(replicas);
         }
+        if (security.isPresent()) {
+            checkCertificateNames(replicas);
+        }
     }
 
     /** Returns a new cluster with a random ID, default settings and no emulation. */
     public static ClusterConfig create(List<ReplicaConfig> replicas) {
         var thresholds = Thresholds.createDefault(replicas.size());
-        return new ClusterConfig(UUID.randomUUID(), replicas, thresholds, Map.of(), Optional.empty());
+        return new ClusterConfig(UUID.randomUUID(), replicas, thresholds, Map.of(), Optional.empty(), Optional.empty());
     }
 
     /** @throws IllegalArgumentException if the content is invalid; the message names the file, the key and the value */
@@ -61,21 +66,41 @@ public record ClusterConfig(
     }
 
     public void save(Path file) throws IOException {
-        Files.writeString(file, ConfigFormatter.formatConfig(this));
+        Files.writeString(file, ConfigFormatter.formatConfig(this, file));
     }
 
     public ClusterConfig withSetting(Setting setting, long value) {
         var newSettings = new EnumMap<>(settings);
         newSettings.put(setting, value);
-        return new ClusterConfig(clusterId, replicas, thresholds, newSettings, emulation);
+        return new ClusterConfig(clusterId, replicas, thresholds, newSettings, emulation, security);
     }
 
     public ClusterConfig withThresholds(Thresholds newThresholds) {
-        return new ClusterConfig(clusterId, replicas, newThresholds, settings, emulation);
+        return new ClusterConfig(clusterId, replicas, newThresholds, settings, emulation, security);
     }
 
     public ClusterConfig withEmulation(EmulationConfig newEmulation) {
-        return new ClusterConfig(clusterId, replicas, thresholds, settings, Optional.of(newEmulation));
+        return new ClusterConfig(clusterId, replicas, thresholds, settings, Optional.of(newEmulation), security);
+    }
+
+    public ClusterConfig withSecurity(SecurityConfig newSecurity) {
+        return new ClusterConfig(clusterId, replicas, thresholds, settings, emulation, Optional.of(newSecurity));
+    }
+
+    public ClusterConfig withReplicas(List<ReplicaConfig> newReplicas) {
+        return new ClusterConfig(clusterId, newReplicas, thresholds, settings, emulation, security);
+    }
+
+    /** @throws IllegalArgumentException if traffic would leave this machine without TLS and authentication */
+    public void requireSecurityBeyondLoopback() {
+        for (ReplicaConfig replica : replicas) {
+            if (security.isEmpty() && !replica.isLoopback()) {
+                throw Checks.createError(
+                        "replicas." + replica.name() + ".host",
+                        replica.host(),
+                        "a loopback address, or a [security] table as 'seatlog configure' writes it");
+            }
+        }
     }
 
     public long getSetting(Setting setting) {
@@ -142,6 +167,16 @@ public record ClusterConfig(
             reservePort(keysByAddress, replica, "peer_port", replica.peerPort());
             reservePort(keysByAddress, replica, "grpc_port", replica.grpcPort());
             reservePort(keysByAddress, replica, "http_port", replica.httpPort());
+        }
+    }
+
+    /** NAME.pem must not be the authority's certificate or another replica's key. */
+    private static void checkCertificateNames(List<ReplicaConfig> replicas) {
+        for (ReplicaConfig replica : replicas) {
+            if (replica.name().matches("(?i)ca|.*-key")) {
+                throw Checks.createError(
+                        "replicas.name", replica.name(), "a name other than ca and without the suffix -key");
+            }
         }
     }
 

@@ -1,8 +1,10 @@
 package io.seatlog.config;
 
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.StringJoiner;
+import tools.jackson.databind.node.StringNode;
 
 /**
  * Writes {@code cluster.toml} for people to edit. Jackson's writer has no comments and puts all replicas on one line.
@@ -11,7 +13,7 @@ import java.util.StringJoiner;
 final class ConfigFormatter {
     private ConfigFormatter() {}
 
-    static String formatConfig(ClusterConfig config) {
+    static String formatConfig(ClusterConfig config, Path file) {
         var lines = new StringJoiner("\n", "", "\n");
         lines.add("cluster_id = \"" + config.clusterId() + "\"");
         lines.add("# The cluster survives f crashes, and keeps its fast path with up to e.");
@@ -29,8 +31,17 @@ final class ConfigFormatter {
             lines.add("grpc_port = " + replica.grpcPort());
             lines.add("http_port = " + replica.httpPort());
         }
+        config.security().ifPresent(security -> appendSecurity(lines, security, file));
         config.emulation().ifPresent(emulation -> appendEmulation(lines, emulation, config.getReplicaNames()));
         return lines.toString();
+    }
+
+    private static void appendSecurity(StringJoiner lines, SecurityConfig security, Path file) {
+        Path directory = file.toAbsolutePath().resolveSibling(".").normalize().relativize(security.directory());
+        lines.add("\n# This table enables TLS and client tokens. The path is relative to this file.");
+        lines.add("[security]");
+        // A JSON string is a valid TOML string.
+        lines.add("directory = " + StringNode.valueOf(directory.toString()));
     }
 
     private static void appendEmulation(StringJoiner lines, EmulationConfig emulation, List<String> names) {

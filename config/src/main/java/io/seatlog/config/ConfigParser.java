@@ -28,7 +28,7 @@ final class ConfigParser {
             throw new IllegalArgumentException(file + " contains NUL bytes, as UTF-16 does: save it as UTF-8");
         }
         try {
-            return parseCluster(new TomlTable(new TomlMapper().readTree(text.replaceFirst("^\uFEFF", "")), ""));
+            return parseCluster(new TomlTable(new TomlMapper().readTree(text.replaceFirst("^\uFEFF", "")), ""), file);
         } catch (JacksonException exception) {
             throw new IllegalArgumentException(file + ": " + describeSyntaxError(exception, text), exception);
         } catch (IllegalArgumentException exception) {
@@ -43,7 +43,7 @@ final class ConfigParser {
         return "invalid TOML at line " + lineNumber + " (" + line.strip() + "): " + exception.getOriginalMessage();
     }
 
-    private static ClusterConfig parseCluster(TomlTable table) {
+    private static ClusterConfig parseCluster(TomlTable table, Path file) {
         Optional<String> clusterId = table.findString("cluster_id");
         Optional<Integer> f = table.findInt("f");
         Optional<Integer> e = table.findInt("e");
@@ -56,13 +56,15 @@ final class ConfigParser {
         }
         List<TomlTable> replicaTables = table.findTables("replicas");
         Optional<TomlTable> emulationTable = table.findTable("emulation");
+        Optional<TomlTable> securityTable = table.findTable("security");
         table.rejectUnknownKeys();
         var config = new ClusterConfig(
                 parseClusterId(table.requireValue("cluster_id", clusterId)),
                 replicaTables.stream().map(ConfigParser::parseReplica).toList(),
                 resolveThresholds(replicaTables.size(), f, e),
                 settings,
-                Optional.empty());
+                Optional.empty(),
+                securityTable.map(security -> parseSecurity(security, file)));
         return emulationTable
                 .map(emulation -> config.withEmulation(parseEmulation(emulation, config.getReplicaNames())))
                 .orElse(config);
@@ -100,6 +102,12 @@ final class ConfigParser {
                 table.requireValue("peer_port", peerPort),
                 table.requireValue("grpc_port", grpcPort),
                 table.requireValue("http_port", httpPort));
+    }
+
+    private static SecurityConfig parseSecurity(TomlTable table, Path file) {
+        Optional<String> directory = table.findString("directory");
+        table.rejectUnknownKeys();
+        return new SecurityConfig(file.resolveSibling(table.requireValue("directory", directory)));
     }
 
     private static EmulationConfig parseEmulation(TomlTable table, List<String> names) {

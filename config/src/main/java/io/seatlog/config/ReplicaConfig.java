@@ -26,6 +26,10 @@ public record ReplicaConfig(String name, String host, int peerPort, int grpcPort
         Checks.checkRange(prefix + "http_port", httpPort, 1, MAX_PORT);
     }
 
+    public ReplicaConfig withHost(String newHost) {
+        return new ReplicaConfig(name, newHost, peerPort, grpcPort, httpPort);
+    }
+
     public InetSocketAddress getPeerAddress() {
         return new InetSocketAddress(host, peerPort);
     }

@@ -84,7 +84,7 @@ public final class FrontEnd implements AutoCloseable {
         try {
             frontEnd.updateHealth();
             frontEnd.startGrpcServer(options);
-            frontEnd.startHttpServer(options.httpAddress());
+            frontEnd.startHttpServer(options.httpAddress(), options.security());
             frontEnd.scheduleMaintenance();
             return frontEnd;
         } catch (IOException | RuntimeException exception) {
@@ -117,6 +117,9 @@ public final class FrontEnd implements AutoCloseable {
                 .addService(health.getHealthService())
                 .addService(ProtoReflectionServiceV1.newInstance());
         options.extraServices().forEach(builder::addService);
+        if (options.security() != null) {
+            options.security().protectGrpcServer(builder);
+        }
         try {
             grpcServer = builder.build().start();
         } catch (IOException exception) {
@@ -125,7 +128,7 @@ public final class FrontEnd implements AutoCloseable {
         }
     }
 
-    private void startHttpServer(InetSocketAddress address) throws IOException {
+    private void startHttpServer(InetSocketAddress address, @Nullable ClientSecurity security) throws IOException {
         ChannelFactory<ServerChannel> channelFactory = httpConnections::createServerChannel;
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
@@ -134,7 +137,7 @@ public final class FrontEnd implements AutoCloseable {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         HttpConnection.installHandlers(
-                                channel, new HttpApi(log, getCurrentDispatcher(), metrics), httpConnections);
+                                channel, new HttpApi(log, getCurrentDispatcher(), metrics), httpConnections, security);
                     }
                 })
                 .bind(address)

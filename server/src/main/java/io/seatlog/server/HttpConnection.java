@@ -9,6 +9,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final SocketChannel channel;
     private final HttpApi api;
     private final ClientConnections connections;
+    private final @Nullable ClientSecurity security;
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>(4);
     private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
     private @Nullable HttpRequest request;
@@ -58,13 +61,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean lingerRequired;
     private boolean closing;
 
-    private HttpConnection(SocketChannel channel, HttpApi api, ClientConnections connections) {
+    private HttpConnection(
+            SocketChannel channel, HttpApi api, ClientConnections connections, @Nullable ClientSecurity security) {
         this.channel = channel;
         this.api = api;
         this.connections = connections;
+        this.security = security;
     }
 
-    static void installHandlers(SocketChannel channel, HttpApi api, ClientConnections connections) {
+    static void installHandlers(
+            SocketChannel channel, HttpApi api, ClientConnections connections, @Nullable ClientSecurity security) {
         channel.config().setAllowHalfClosure(true);
         channel.pipeline()
                 .addLast(
@@ -72,7 +78,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                         new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                         new HttpRequestDecoder(),
                         new HttpResponseEncoder(),
-                        new HttpConnection(channel, api, connections));
+                        new HttpConnection(channel, api, connections, security));
+        if (security != null) {
+            security.installTlsHandler(channel);
+        }
     }
 
     @Override
@@ -96,6 +105,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void startRequest(HttpRequest head) {
+        if (security != null && !security.isAuthorized(head)) {
+            rejectRequest(HttpResponseStatus.UNAUTHORIZED, ClientSecurity.REJECTION_MESSAGE);
+            return;
+        }
         long contentLength = HttpUtil.getContentLength(head, 0L);
         if (contentLength > MAX_BODY_BYTES) {
             rejectOversizedBody(Long.toString(contentLength));
@@ -148,6 +161,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         acceptingRequests = false;
         lingerRequired = true;
         FullHttpResponse response = HttpApi.createError(status, message);
+        if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+            response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, ClientSecurity.HTTP_CHALLENGES);
+        }
         HttpUtil.setKeepAlive(response, false);
         completeResponse(reserveResponse(), response);
     }
@@ -230,7 +246,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
+        // The cause of a failed TLS handshake can quote what the client sent.
+        if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
             LOGGER.warn("Closing the HTTP connection from {} after an error", channel.remoteAddress(), cause);
         }
         closeChannel();

@@ -47,6 +47,10 @@ public final class SeatServer implements AutoCloseable {
      * @throws IOException if the gRPC or HTTP address is unavailable
      */
     public static SeatServer start(ClusterConfig config, String name, Path dataDirectory) throws IOException {
+        config.requireSecurityBeyondLoopback();
+        ClientSecurity security = config.security().isPresent()
+                ? new ClientSecurity(config.security().get(), name)
+                : null;
         Optional<NetworkEmulation> network = config.emulation().map(SeatServer::createNetworkEmulation);
         var inventory = new SeatInventory(config.getSeatCount());
         var history = new HistoryRecorder(inventory, config.emulation().isPresent());
@@ -70,7 +74,8 @@ public final class SeatServer implements AutoCloseable {
                     config.getSeatCount(),
                     self.getGrpcAddress(),
                     self.getHttpAddress(),
-                    services);
+                    services,
+                    security);
             return new SeatServer(replica, FrontEnd.start(replica, options));
         } catch (IOException | RuntimeException exception) {
             replica.close();
@@ -106,7 +111,10 @@ public final class SeatServer implements AutoCloseable {
                 config.clusterId(),
                 config.computeFingerprint(),
                 config.getReplicaIndex(name),
-                config.replicas().stream().map(ReplicaConfig::getPeerAddress).toList());
+                config.replicas().stream().map(ReplicaConfig::getPeerAddress).toList(),
+                config.security()
+                        .map(security -> SecurityFiles.getPeerCredentials(security, name))
+                        .orElse(null));
         return network.isPresent() ? Transports.createEmulated(options, network.get()) : Transports.create(options);
     }
 

@@ -1,15 +1,14 @@
 package io.seatlog.bench.check;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
-import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
 import io.seatlog.api.history.HistoryChunk;
 import io.seatlog.api.history.HistoryEvent;
 import io.seatlog.api.history.HistoryGrpc;
 import io.seatlog.api.history.StateRequest;
+import io.seatlog.client.ClientCredentials;
 import java.net.InetSocketAddress;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -47,10 +46,12 @@ final class HistoryFollower implements AutoCloseable {
     private volatile long latestTimestampMicros;
     private volatile long lastProgressNanos = System.nanoTime();
 
-    HistoryFollower(ReplicaHistory history, InetSocketAddress address, Findings findings) {
+    HistoryFollower(
+            ReplicaHistory history, InetSocketAddress address, ClientCredentials credentials, Findings findings) {
         this.history = history;
         this.findings = findings;
-        channel = NettyChannelBuilder.forAddress(address, InsecureChannelCredentials.create())
+        channel = credentials
+                .createChannelBuilder(address.getHostString(), address.getPort())
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_CHUNK_BYTES)
                 .build();

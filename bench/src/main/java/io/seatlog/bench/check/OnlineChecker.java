@@ -1,5 +1,6 @@
 package io.seatlog.bench.check;
 
+import io.seatlog.client.ClientCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -21,12 +22,12 @@ public final class OnlineChecker implements AutoCloseable {
     private final List<HistoryFollower> followers;
 
     /** @param addresses the gRPC address of each replica */
-    public OnlineChecker(CheckedRun run, List<InetSocketAddress> addresses) {
+    public OnlineChecker(CheckedRun run, List<InetSocketAddress> addresses, ClientCredentials credentials) {
         this.run = run;
         checker = new HistoryChecker(run);
         followers = IntStream.range(0, addresses.size())
-                .mapToObj(index ->
-                        new HistoryFollower(checker.histories.get(index), addresses.get(index), checker.findings))
+                .mapToObj(index -> new HistoryFollower(
+                        checker.histories.get(index), addresses.get(index), credentials, checker.findings))
                 .toList();
     }
 

@@ -13,6 +13,7 @@ import io.seatlog.bench.check.RequestLedger;
 import io.seatlog.bench.workload.GeneratedWorkload;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.WorkloadProfile;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -46,7 +47,7 @@ public final class GeneratorWarmup {
             var plan = new RegionLoad.Plan(workload, new RequestIds(0), new RequestLedger(), 0);
             List<Endpoint> endpoints = List.of(new Endpoint(loopback.getHostAddress(), server.getPort()));
             for (int round = 0; round < ROUND_COUNT; round++) {
-                try (var load = new RegionLoad(plan, 0, endpoints)) {
+                try (var load = new RegionLoad(plan, 0, endpoints, ClientCredentials.PLAINTEXT)) {
                     if (load.awaitConnected(Duration.ofSeconds(10))) {
                         load.runLoad(RunClock.startAfter(Duration.ZERO));
                     }

@@ -8,6 +8,7 @@ import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
 import io.seatlog.client.BatchClient;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.Statuses;
@@ -43,10 +44,12 @@ public final class RegionLoad implements AutoCloseable {
     public record Plan(Workload workload, RequestIds requestIds, RequestLedger ledger, long warmupMicros) {}
 
     /** @param endpoints the replicas, nearest first */
-    public RegionLoad(Plan plan, int region, List<Endpoint> endpoints) {
+    public RegionLoad(Plan plan, int region, List<Endpoint> endpoints, ClientCredentials credentials) {
         this.plan = plan;
         this.region = region;
-        client = new BatchClient(new ClientOptions(endpoints).withMaxInFlight(MAX_IN_FLIGHT), this::recordResult);
+        client = new BatchClient(
+                new ClientOptions(endpoints).withCredentials(credentials).withMaxInFlight(MAX_IN_FLIGHT),
+                this::recordResult);
     }
 
     public boolean awaitConnected(Duration timeout) throws InterruptedException {

@@ -1,0 +1,78 @@
+package io.seatlog.client;
+
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettySslContextChannelCredentials;
+import io.grpc.stub.MetadataUtils;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** How a client verifies the replicas and authenticates itself. The token is only ever sent over TLS. */
+public final class ClientCredentials {
+    /** No TLS and no token, which only a cluster on loopback accepts. */
+    public static final ClientCredentials PLAINTEXT = new ClientCredentials(null, "");
+
+    private static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+    private final @Nullable SslContext tlsContext;
+    private final String token;
+
+    private ClientCredentials(@Nullable SslContext tlsContext, String token) {
+        this.tlsContext = tlsContext;
+        this.token = token;
+    }
+
+    /**
+     * @param authorityFile the cluster's {@code ca.pem}, the only certificates that the client trusts
+     * @param token a line of the cluster's {@code client-token} file; surrounding white space is ignored
+     */
+    public static ClientCredentials create(Path authorityFile, String token) throws IOException {
+        // gRPC would log a header value with other characters.
+        if (!token.strip().matches("\\p{Graph}+")) {
+            throw new IllegalArgumentException("token must be one line of printable ASCII characters without spaces");
+        }
+        try (InputStream certificates = Files.newInputStream(authorityFile)) {
+            return new ClientCredentials(
+                    GrpcSslContexts.forClient().trustManager(certificates).build(), token.strip());
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException(authorityFile + " contains no valid PEM certificate", exception);
+        }
+    }
+
+    /** Returns true if {@code status} means that the replica rejected the token, or that the TLS handshake failed. */
+    public static boolean isCredentialFailure(Status status) {
+        for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
+            // A handshake with a paused replica times out, which says nothing about the credentials.
+            if (cause instanceof SSLException && !(cause instanceof SslHandshakeTimeoutException)) {
+                return true;
+            }
+        }
+        return status.getCode() == Status.Code.UNAUTHENTICATED;
+    }
+
+    /** Returns a builder of a channel with these credentials, for calls through the generated gRPC stubs. */
+    public NettyChannelBuilder createChannelBuilder(String host, int port) {
+        if (tlsContext == null) {
+            return NettyChannelBuilder.forAddress(host, port, InsecureChannelCredentials.create());
+        }
+        Metadata headers = new Metadata();
+        headers.put(AUTHORIZATION, "Bearer " + token);
+        return NettyChannelBuilder.forAddress(host, port, NettySslContextChannelCredentials.create(tlsContext))
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+    }
+
+    @Override
+    public String toString() {
+        return tlsContext == null ? "plaintext" : "TLS with a token";
+    }
+}

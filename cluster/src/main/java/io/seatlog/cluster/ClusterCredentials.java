@@ -1,0 +1,20 @@
+package io.seatlog.cluster;
+
+import io.seatlog.client.ClientCredentials;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.SecurityConfig;
+import java.io.IOException;
+
+/** Reads the client credentials to which a cluster's configuration refers. */
+public final class ClusterCredentials {
+    private ClusterCredentials() {}
+
+    public static ClientCredentials loadCredentials(ClusterConfig config) throws IOException {
+        if (config.security().isEmpty()) {
+            return ClientCredentials.PLAINTEXT;
+        }
+        SecurityConfig security = config.security().get();
+        return ClientCredentials.create(
+                security.getAuthorityFile(), security.readTokens().getFirst());
+    }
+}

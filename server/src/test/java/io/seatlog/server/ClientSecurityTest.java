@@ -1,0 +1,198 @@
+package io.seatlog.server;
+
+import static io.seatlog.server.FrontEndFixture.ANY_PORT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.TlsChannelCredentials;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.stub.MetadataUtils;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.seatlog.api.FaultInjectionGrpc;
+import io.seatlog.api.Faults;
+import io.seatlog.api.GetStatusRequest;
+import io.seatlog.api.Operation;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.Status;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.SecurityConfig;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ClientSecurityTest {
+    private static final String SECOND_TOKEN = "b".repeat(32);
+    private static final ReplicaConfig REPLICA = new ReplicaConfig("sydney", "127.0.0.1", 1, 2, 3);
+
+    @TempDir
+    static Path directory;
+
+    private static SecurityConfig files;
+    private static String token;
+    private static FrontEnd frontEnd;
+    private static ManagedChannel channel;
+    private static HttpClient httpClient;
+
+    @BeforeAll
+    static void startFrontEnd() throws IOException {
+        files = new SecurityConfig(directory.resolve("security"));
+        SecurityFiles.generateFiles(ClusterConfig.create(List.of(REPLICA)).withSecurity(files));
+        token = files.readTokens().getFirst();
+        Files.writeString(files.getTokenFile(), "\uFEFF" + token + "\r\n\r\n" + SECOND_TOKEN + " \r\n");
+        frontEnd = FrontEnd.start(
+                new InProcessLog(),
+                new FrontEndOptions(
+                        "sydney",
+                        List.of("sydney"),
+                        InProcessLog.SEAT_COUNT,
+                        ANY_PORT,
+                        ANY_PORT,
+                        List.of(new FaultInjectionGrpc.FaultInjectionImplBase() {}),
+                        new ClientSecurity(files, "sydney")));
+        var authority = files.getAuthorityFile().toFile();
+        channel = Grpc.newChannelBuilderForAddress(
+                        "127.0.0.1",
+                        frontEnd.getGrpcPort(),
+                        TlsChannelCredentials.newBuilder()
+                                .trustManager(authority)
+                                .build())
+                .build();
+        var context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(authority)
+                .build();
+        httpClient = HttpClient.newBuilder().sslContext(context.context()).build();
+    }
+
+    @AfterAll
+    static void stopFrontEnd() {
+        httpClient.shutdownNow();
+        channel.shutdownNow();
+        frontEnd.close();
+    }
+
+    private static SeatLogGrpc.SeatLogBlockingStub createStub(String authorization) {
+        var headers = new Metadata();
+        headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), authorization);
+        return SeatLogGrpc.newBlockingStub(channel)
+                .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
+    }
+
+    private static HttpResponse<String> sendRequest(String method, String path, String authorization) throws Exception {
+        String body = "{\"requestId\": \"%s\", \"operation\": \"release\", \"seats\": [1], \"owner\": 1}"
+                .formatted(FrontEndFixture.createRequestId());
+        var request = HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + frontEnd.getHttpPort() + path))
+                .method(method, HttpRequest.BodyPublishers.ofString(method.equals("POST") ? body : ""));
+        if (!authorization.isEmpty()) {
+            request.header("Authorization", authorization);
+        }
+        return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+
+    private static String formatBasic(String password) {
+        return "Basic " + Base64.getEncoder().encodeToString(("anyone:" + password).getBytes(UTF_8));
+    }
+
+    private static List<String> listWrongAuthorizations() {
+        return List.of(
+                "",
+                "Bearer",
+                token,
+                "Bearer " + token + "x",
+                "Bearer " + token.substring(0, 42),
+                "Basic !",
+                formatBasic(""));
+    }
+
+    @Test
+    void grpcAcceptsEachListedTokenAndNoOther() {
+        for (String authorization : List.of("Bearer " + token, "bearer " + SECOND_TOKEN)) {
+            assertThat(createStub(authorization)
+                            .submit(GrpcUnaryTest.createCommand(Operation.RELEASE, 1, 1))
+                            .getStatus())
+                    .isEqualTo(Status.NOT_HELD);
+        }
+        for (String authorization : listWrongAuthorizations()) {
+            assertThatThrownBy(() -> createStub(authorization).getStatus(GetStatusRequest.getDefaultInstance()))
+                    .hasMessageStartingWith("UNAUTHENTICATED");
+        }
+    }
+
+    @Test
+    void grpcProtectsAddedServicesButNotHealth() {
+        assertThatThrownBy(() -> FaultInjectionGrpc.newBlockingStub(channel).setFaults(Faults.getDefaultInstance()))
+                .hasMessageStartingWith("UNAUTHENTICATED");
+        assertThat(HealthGrpc.newBlockingStub(channel)
+                        .check(HealthCheckRequest.getDefaultInstance())
+                        .getStatus())
+                .isEqualTo(ServingStatus.SERVING);
+    }
+
+    @Test
+    void httpProtectsEveryPathButReadiness() throws Exception {
+        assertThat(sendRequest("GET", "/health/ready", "").statusCode()).isEqualTo(200);
+        for (String path : List.of("/", "/metrics", "/v1/seats/1", "/future", "/health/ready/../../metrics")) {
+            assertThat(sendRequest("GET", path, "").statusCode()).as(path).isEqualTo(401);
+        }
+        for (String authorization : listWrongAuthorizations()) {
+            HttpResponse<String> response = sendRequest("POST", "/v1/commands", authorization);
+            assertThat(response.statusCode()).isEqualTo(401);
+            assertThat(response.body()).doesNotContain(token.substring(0, 16));
+        }
+        assertThat(sendRequest("POST", "/v1/commands", "Bearer " + token).body())
+                .contains("NOT_HELD");
+    }
+
+    @Test
+    void basicAuthenticationPermitsOnlyReads() throws Exception {
+        assertThat(sendRequest("GET", "/", "").headers().allValues("WWW-Authenticate"))
+                .contains("Basic realm=\"seatlog\"");
+        assertThat(sendRequest("GET", "/metrics", formatBasic(token)).statusCode())
+                .isEqualTo(200);
+        assertThat(sendRequest("GET", "/metrics", formatBasic("c".repeat(32))).statusCode())
+                .isEqualTo(401);
+        assertThat(sendRequest("POST", "/v1/commands", formatBasic(token)).statusCode())
+                .isEqualTo(401);
+    }
+
+    @Test
+    void secretsAreReadableOnlyByTheirOwner() throws IOException {
+        for (Path file :
+                List.of(files.getTokenFile(), files.getPrivateKeyFile("sydney"), files.getPrivateKeyFile("ca"))) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                    .isEqualTo("rw-------");
+        }
+    }
+
+    @Test
+    void refusesToListenBeyondLoopbackWithoutSecurity() {
+        assertThatThrownBy(() -> FrontEndFixture.createOptions(ANY_PORT, new InetSocketAddress(0)))
+                .hasMessageContaining("expected a loopback address");
+        ClusterConfig config = ClusterConfig.create(List.of(REPLICA.withHost("0.0.0.0")));
+        assertThatThrownBy(() -> SeatServer.start(config, "sydney", directory.resolve("data")))
+                .hasMessageContainingAll("replicas.sydney.host = \"0.0.0.0\"", "[security]");
+    }
+}
