@@ -5,7 +5,9 @@ import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.AcceptedNop;
+import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.message.Message.RecoverOk;
@@ -86,8 +88,26 @@ final class BugInjector {
             case RecoverOk ok
             when bug == PlantedBug.ONE_BALLOT_FIELD ->
                 raiseAcceptedBallots(ok, previousBallots[sender][ok.coordinator()]);
+            case Heartbeat heartbeat when bug == PlantedBug.BROKEN_LEASE -> extendLease(heartbeat);
             default -> message;
         };
+    }
+
+    private static Heartbeat extendLease(Heartbeat heartbeat) {
+        Announcement announcement = heartbeat.announcement();
+        return new Heartbeat(
+                heartbeat.clock(),
+                announcement == null
+                        ? null
+                        : new Announcement(announcement.unused(), announcement.leaseFrom(), heartbeat.requestedLimit()),
+                heartbeat.hasQuorum(),
+                heartbeat.stuckMask(),
+                heartbeat.truncatedThrough(),
+                heartbeat.knownThrough(),
+                heartbeat.decidedThrough(),
+                heartbeat.requestedLimit(),
+                heartbeat.storedLimit(),
+                heartbeat.incarnations());
     }
 
     private static RecoverOk raiseAcceptedBallots(RecoverOk ok, long promisedBallot) {

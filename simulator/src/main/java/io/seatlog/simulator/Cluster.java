@@ -53,6 +53,7 @@ final class Cluster {
     void onRecordSynced(int replica, Envelope record) {
         context.trace().printMessages(() -> "R" + replica + " syncs #" + record.position(), record.messages());
         record.messages().forEach(message -> consensus.checkMessage(replica, message));
+        coverage.countLeasedProposals(replica, record.messages());
         diskLosses.onRecordSynced(replica, record);
         bugInjector.onRecordSynced(replica, record);
     }

@@ -4,6 +4,7 @@ import io.seatlog.command.BatchReader;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.CommitNop;
 import io.seatlog.core.message.Message.Heartbeat;
@@ -27,11 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Checks Agreement and Visibility over every decision that a replica has synced, sent or passed to its executor. */
 final class ConsensusChecker {
@@ -47,6 +48,7 @@ final class ConsensusChecker {
     private final NavigableMap<InstanceId, Decision> decisions = new TreeMap<>();
     private final List<NavigableSet<Long>> committedTimestamps = new ArrayList<>();
     private final List<IntervalSet> nops = new ArrayList<>();
+    private final List<LeaseChecker> leaseCheckers = new ArrayList<>();
     private final BatchReader reader = new BatchReader();
 
     ConsensusChecker(Thresholds thresholds) {
@@ -54,6 +56,7 @@ final class ConsensusChecker {
         for (int coordinator = 0; coordinator < thresholds.replicaCount(); coordinator++) {
             committedTimestamps.add(new TreeSet<>());
             nops.add(new IntervalSet());
+            leaseCheckers.add(new LeaseChecker());
         }
     }
 
@@ -86,12 +89,7 @@ final class ConsensusChecker {
             case AcceptOk ok -> checkAcceptance(replica, ok);
             case Commit commit -> checkCommit(replica, commit.id(), commit.deps());
             case CommitNop commit -> commit.intervals().forEach(nop -> checkNop(replica, commit.coordinator(), nop));
-            case Heartbeat heartbeat
-            when heartbeat.announcement() != null ->
-                checkNop(
-                        replica,
-                        replica,
-                        Objects.requireNonNull(heartbeat.announcement()).unused());
+            case Heartbeat heartbeat -> checkAnnouncement(replica, heartbeat.announcement());
             default -> {}
         }
     }
@@ -106,10 +104,18 @@ final class ConsensusChecker {
         }
     }
 
+    private void checkAnnouncement(int replica, @Nullable Announcement announcement) {
+        if (announcement != null) {
+            checkNop(replica, replica, announcement.unused());
+            leaseCheckers.get(replica).checkLease(announcement.leaseFrom(), announcement.leaseThrough());
+        }
+    }
+
     private void checkProposal(int replica, Proposal proposal) {
         InstanceId id = proposal.id();
         Proposal first = proposals.putIfAbsent(id, proposal);
         if (first == null) {
+            leaseCheckers.get(id.coordinator()).checkProposal(proposal);
             checkNop(replica, id.coordinator(), new Interval(proposal.previousTimestamp(), id.timestamp() - 1));
         } else if (!first.equals(proposal)) {
             throw new Violation(Property.AGREEMENT, "R%d has %s, but the first was %s", replica, proposal, first);

@@ -2,6 +2,10 @@ package io.seatlog.simulator;
 
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.RecoveryBranch;
 import io.seatlog.core.protocol.ReplicaCore;
 import java.util.LinkedHashMap;
@@ -11,6 +15,11 @@ import java.util.stream.Stream;
 
 /** Counts how often simulations reached each recovery branch, fault and protocol event. */
 final class Coverage {
+    enum Event {
+        /** A proposal that is its own Accept. */
+        LEASED_PROPOSAL
+    }
+
     private static final List<Metric> METRICS = List.of(
             Metric.FAST_PATH_COMMANDS_TOTAL,
             Metric.SLOW_PATH_COMMANDS_TOTAL,
@@ -25,7 +34,8 @@ final class Coverage {
                         List.of(RecoveryBranch.values()),
                         List.of(FaultKind.values()),
                         List.of(Outcome.values()),
-                        METRICS)
+                        METRICS,
+                        List.of(Event.values()))
                 .flatMap(List::stream)
                 .forEach(event -> counts.put(event, 0L));
     }
@@ -36,6 +46,16 @@ final class Coverage {
 
     void addCount(Enum<?> event, long count) {
         counts.merge(event, count, Long::sum);
+    }
+
+    void countLeasedProposals(int replica, List<Message> records) {
+        for (int index = 1; index < records.size(); index++) {
+            if (records.get(index - 1) instanceof Payload(Proposal proposal)
+                    && proposal.id().coordinator() == replica
+                    && records.get(index).equals(new AcceptOk(proposal.id(), 0, proposal.initialDeps()))) {
+                addCount(Event.LEASED_PROPOSAL, 1);
+            }
+        }
     }
 
     void addCounts(ReplicaCore core) {

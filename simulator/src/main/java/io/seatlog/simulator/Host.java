@@ -3,6 +3,7 @@ package io.seatlog.simulator;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
+import io.seatlog.core.model.Lookahead;
 import io.seatlog.replica.ReplicaStorage;
 import io.seatlog.storage.SimulatedDisk;
 import io.seatlog.storage.StorageException;
@@ -28,7 +29,7 @@ final class Host {
         this.index = index;
         disk = new SimulatedDisk(context.random().drawLong());
         Scenario scenario = context.scenario();
-        ReplicaStorage.initializeDisk(disk, scenario.createConfig(index), scenario.segmentBytes());
+        ReplicaStorage.initializeDisk(disk, scenario.createConfig(index, Lookahead.AUTO), scenario.segmentBytes());
     }
 
     /** Returns null while the replica is down. */
@@ -44,7 +45,6 @@ final class Host {
     /** Does nothing if the replica is running. */
     void startProcess() {
         if (process == null) {
-            printEvent("starts");
             generation++;
             runDiskOperation(() -> process = new ReplicaProcess(cluster, this));
         }

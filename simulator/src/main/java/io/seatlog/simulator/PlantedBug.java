@@ -10,5 +10,7 @@ enum PlantedBug {
     /** The coordinator reveals a commit before the record is synced. */
     UNSYNCED_FAST_COMMIT,
     /** A command counts as acknowledged once its coordinator has committed it. */
-    ACKNOWLEDGMENT_AT_COMMIT
+    ACKNOWLEDGMENT_AT_COMMIT,
+    /** A replica announces a lookahead lease that its proposals do not honor. */
+    BROKEN_LEASE
 }

@@ -51,7 +51,8 @@ final class ReplicaProcess {
         this.host = host;
         Scenario scenario = context.scenario();
         SeededRandom random = context.random();
-        CoreConfig config = scenario.createConfig(host.index);
+        CoreConfig config = scenario.createConfig(host.index, random.chooseElement(scenario.lookaheads()));
+        host.printEvent("starts with lookahead " + config.lookahead());
         storage = ReplicaStorage.open(host.disk, config, scenario.segmentBytes(), random.drawLong());
         core = storage.core();
         inventory = new SeatInventory(scenario.seatCount());

@@ -7,11 +7,13 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /**
  * The parameters that a seed determines before the simulation starts.
  *
+ * @param lookaheads the settings from which each replica draws one at each start
  * @param meanSubmissionGapMicros the mean time between two submissions to the cluster
  * @param maxLatencyMicros the longest one-way delay of a healthy link
  * @param maxSyncMicros the longest log sync of a healthy disk
@@ -22,6 +24,7 @@ record Scenario(
         Thresholds thresholds,
         int seatCount,
         int maxBatchCommands,
+        List<Lookahead> lookaheads,
         long retryWindowMicros,
         long snapshotIntervalMicros,
         long retentionBytes,
@@ -49,6 +52,16 @@ record Scenario(
 
     private static final int MIN_IN_FLIGHT_COMMANDS = 10_000;
 
+    /** Most recovery branches need instances that do not cover each other, so OFF has extra weight. */
+    private static final List<List<Lookahead>> LOOKAHEAD_MIXES = List.of(
+            List.of(Lookahead.OFF),
+            List.of(Lookahead.OFF),
+            List.of(Lookahead.ON),
+            List.of(Lookahead.AUTO),
+            List.of(Lookahead.AUTO, Lookahead.ON),
+            List.of(Lookahead.ON, Lookahead.ON, Lookahead.ON, Lookahead.OFF),
+            List.of(Lookahead.AUTO, Lookahead.ON, Lookahead.OFF));
+
     static Scenario drawScenario(SeededRandom random) {
         Thresholds thresholds = drawThresholds(random);
         var faultKinds = EnumSet.noneOf(FaultKind.class);
@@ -66,6 +79,7 @@ record Scenario(
                 thresholds,
                 random.chooseValue(1, 2, 4, 8, 30, 200, 2000),
                 random.chooseValue(1, 1, 3, 8192),
+                random.chooseElement(LOOKAHEAD_MIXES),
                 random.chooseValue(2 * SECOND, 60 * SECOND, 60 * SECOND),
                 random.drawLogUniform(100 * MILLISECOND, 10 * SECOND),
                 random.chooseValue(0L, 0L, 20_000L, 256L << 20),
@@ -100,14 +114,14 @@ record Scenario(
         return (1 << getReplicaCount()) - 1;
     }
 
-    CoreConfig createConfig(int replica) {
+    CoreConfig createConfig(int replica, Lookahead lookahead) {
         return new CoreConfig(
                 thresholds,
                 replica,
                 1000 + replica,
                 retryWindowMicros,
                 maxBatchCommands,
-                Lookahead.AUTO,
+                lookahead,
                 snapshotIntervalMicros,
                 retentionBytes,
                 MIN_IN_FLIGHT_COMMANDS,

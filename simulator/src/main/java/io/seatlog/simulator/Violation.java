@@ -10,6 +10,7 @@ final class Violation extends RuntimeException {
     enum Property {
         AGREEMENT,
         VISIBILITY,
+        LEASE,
         EXECUTION_ORDER,
         SEQUENTIAL_REPLAY,
         REAL_TIME_ORDER,

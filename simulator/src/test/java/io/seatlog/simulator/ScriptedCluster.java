@@ -5,10 +5,12 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.LogStatus;
+import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
 import io.seatlog.simulator.Scenario.ClockFaults;
+import java.util.List;
 import java.util.Set;
 
 /** A simulated cluster under load whose faults a test chooses. All checkers run. */
@@ -25,6 +27,7 @@ final class ScriptedCluster {
                 Thresholds.createDefault(replicaCount),
                 /* seatCount= */ 8,
                 /* maxBatchCommands= */ 8192,
+                List.of(Lookahead.AUTO),
                 /* retryWindowMicros= */ 60 * SECOND,
                 /* snapshotIntervalMicros= */ SECOND,
                 /* retentionBytes= */ 0,
