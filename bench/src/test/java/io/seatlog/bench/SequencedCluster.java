@@ -27,10 +27,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/**
- * Real front ends, inventories and history services in one process, ordered by a lock instead of consensus. Its main
- * method gives the load generator a target that is faster than a real cluster.
- */
+/** Real front ends, inventories and history services in one process, ordered by a lock instead of consensus. */
 final class SequencedCluster implements AutoCloseable {
     private static final List<String> NAMES = List.of("sydney", "tokyo", "frankfurt", "virginia", "sao-paulo");
 
@@ -82,13 +79,6 @@ final class SequencedCluster implements AutoCloseable {
                 .withSetting(Setting.RETRY_WINDOW_MS, 10_000)
                 .save(configFile);
         var _ = timer.scheduleWithFixedDelay(this::advanceWatermark, 0, 10, TimeUnit.MILLISECONDS);
-    }
-
-    /** Runs five replicas until standard input ends. The argument is the path of the cluster.toml to write. */
-    public static void main(String[] arguments) throws IOException {
-        try (var _ = new SequencedCluster(NAMES.size(), 3_000_000, Path.of(arguments[0]))) {
-            System.in.readAllBytes();
-        }
     }
 
     private long takeTimestamp() {

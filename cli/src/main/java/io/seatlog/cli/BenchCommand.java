@@ -132,6 +132,7 @@ final class BenchCommand implements Callable<Integer> {
             output.println(table);
             return ExitCode.OK;
         }
+        SoftHeapLimit.startAdjusting();
         BenchReport report = Bench.runBenchmark(
                 createOptions(), new ProgressPrinter(spec.commandLine().getErr()));
         output.println(

@@ -4,6 +4,7 @@ import io.seatlog.api.history.ExecutedInstance;
 import io.seatlog.api.history.Gap;
 import io.seatlog.api.history.HistoryEvent;
 import io.seatlog.api.history.StatePage;
+import io.seatlog.command.BatchReader;
 import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
 import java.util.ArrayList;
@@ -43,6 +44,10 @@ final class ReplicaHistory {
     // Per seat: the model position of the last command that this replica executed in the current segment.
     private final int[] lastPositions;
     private int skippedSeatCount;
+
+    @SuppressWarnings("UnusedVariable") // The store keeps the loads of prefetchPositions alive.
+    private int prefetchSink;
+
     private volatile boolean initialStateSource;
     private volatile boolean contiguous;
     private volatile boolean delivering = true;
@@ -174,6 +179,7 @@ final class ReplicaHistory {
             }
             replay.executePendingCommands(instance);
         }
+        prefetchPositions(instance.getBatch());
         int executedCount = 0;
         for (int entry = 0; entry < instance.getEntryCount(); entry++) {
             Outcome outcome = instance.getOutcome(entry);
@@ -191,6 +197,16 @@ final class ReplicaHistory {
             counts.put(interval, counts.get(interval) + executedCount);
         }
         return true;
+    }
+
+    /** Overlaps the cache misses of a batch. */
+    private void prefetchPositions(BatchReader batch) {
+        long[] seats = batch.getAllKeys();
+        int sum = 0;
+        for (int index = 0; index < batch.getTotalKeyCount(); index++) {
+            sum += lastPositions[Math.clamp(seats[index], 0, lastPositions.length - 1)];
+        }
+        prefetchSink = sum;
     }
 
     private boolean isOwnRequest(int entry) {

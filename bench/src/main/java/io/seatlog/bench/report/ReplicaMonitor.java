@@ -51,17 +51,23 @@ final class ReplicaMonitor implements AutoCloseable {
         if (status.isEmpty()) {
             return;
         }
+        // Until a restarted replica has a watermark, its lag is the time since 1970.
+        boolean hasWatermark = status.get().getMetricsOrDefault(getKey(Metric.EXECUTED_WATERMARK_MICROS), 0) > 0;
         for (Metric metric : Metric.values()) {
-            String key = metric.name().toLowerCase(Locale.ROOT);
+            String key = getKey(metric);
             long value = status.get().getMetricsOrDefault(key, 0);
             long previousValue = metrics.getOrDefault(key, value);
             // A counter that has decreased was reset by a restart.
             increases.merge(metric, value >= previousValue ? value - previousValue : value, Long::sum);
-            if (!"STARTING".equals(state) && !"REJOINING".equals(state)) {
+            if (hasWatermark) {
                 maximums.merge(metric, value, Math::max);
             }
         }
         metrics = status.get().getMetricsMap();
+    }
+
+    private static String getKey(Metric metric) {
+        return metric.name().toLowerCase(Locale.ROOT);
     }
 
     /** Returns how much a counter has grown since the first poll, across restarts. */
