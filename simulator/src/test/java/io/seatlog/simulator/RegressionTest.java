@@ -7,12 +7,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.LogStatus;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.SnapshotPart;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedules of the bugs that random seeds found, scripted so that they do not depend on a seed. */
 class RegressionTest {
+    @Test
+    void clusterServesWithinASecondOfRestartingAllReplicas() {
+        var script = new ScriptedCluster(3);
+        IntStream.range(0, 3).forEach(script::restartReplica);
+
+        assertThat(script.scheduler.runUntil(() -> script.getState(0) == LogStatus.State.SERVING, SECOND))
+                .isTrue();
+        script.assertProgress(0b111);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
     void laggardServesInTimeIfTwoPeersSendNoSnapshot(int source) {

@@ -136,7 +136,7 @@ public final class EnvelopeDecoder {
                         readVector(0),
                         readVector(0),
                         readVector(0));
-            case 26 -> new ProposerState(readValue(), readVector(0));
+            case 26 -> new ProposerState(readValue(), readVector(0), readValue());
             case 27 -> new SnapshotSaved(readValue());
             default -> throw new IllegalArgumentException("unknown message tag " + tag);
         };

@@ -117,7 +117,9 @@ public final class EnvelopeEncoder {
                         .writeVector(state.probedPositions(), 0);
             case SnapshotSaved(long watermark) -> writeValues(27, watermark);
             case ProposerState state ->
-                writeValues(26, state.previousTimestamp()).writeVector(state.previousDeps(), 0);
+                writeValues(26, state.previousTimestamp())
+                        .writeVector(state.previousDeps(), 0)
+                        .writeValues(state.reservedThrough());
         }
     }
 

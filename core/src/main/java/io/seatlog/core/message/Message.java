@@ -165,6 +165,11 @@ public sealed interface Message {
     /** The log may lack records that the snapshot with this watermark has made obsolete. */
     record SnapshotSaved(long watermark) implements Message {}
 
-    /** Outlives the last own proposal when the log is truncated. */
-    record ProposerState(long previousTimestamp, TimestampVector previousDeps) implements Message {}
+    /**
+     * Outlives the last own proposal when the log is truncated.
+     *
+     * @param reservedThrough no later timestamp has been announced as unused
+     */
+    record ProposerState(long previousTimestamp, TimestampVector previousDeps, long reservedThrough)
+            implements Message {}
 }

@@ -103,7 +103,7 @@ public final class ReplicaCore {
         acceptor = new Acceptor(ledger, membership, outbox);
         learner = new Learner(config.thresholds(), ledger, counters);
         policy = new LookaheadPolicy(config.lookahead(), clock);
-        stamper = new Stamper(config, ledger, membership, detector, policy, clock);
+        stamper = new Stamper(config, ledger, membership, detector, policy, clock, outbox);
         proposer = new Proposer(config, acceptor, learner, detector, clock, outbox, counters);
         abstentions = new Abstentions(config, acceptor, detector, clock, counters);
         trigger = new RecoveryTrigger(config, ledger, detector, abstentions, clock);
@@ -138,7 +138,7 @@ public final class ReplicaCore {
                 default -> ledger.applyRecord(message);
             }
             if (message instanceof Payload(Proposal proposal) && proposal.id().coordinator() == self) {
-                stamper.restoreState(new ProposerState(proposal.id().timestamp(), proposal.initialDeps()));
+                stamper.restoreState(new ProposerState(proposal.id().timestamp(), proposal.initialDeps(), 0));
             }
         }
         finishStep();

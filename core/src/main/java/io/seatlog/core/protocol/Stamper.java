@@ -19,12 +19,16 @@ final class Stamper {
     private final FailureDetector detector;
     private final LookaheadPolicy policy;
     private final ClusterClock clock;
+    private final Outbox outbox;
 
     private long previousTimestamp;
     private TimestampVector previousDeps;
 
     /** The highest timestamp that may have been used or announced. */
     private long lastTimestamp;
+
+    /** The durable bound of the announced timestamps. */
+    private long reservedThrough;
 
     /** The last own timestamp that may not cover all coordinators up to itself. */
     private long leaseFrom;
@@ -38,30 +42,33 @@ final class Stamper {
             Membership membership,
             FailureDetector detector,
             LookaheadPolicy policy,
-            ClusterClock clock) {
+            ClusterClock clock,
+            Outbox outbox) {
         this.policy = policy;
         this.config = config;
         this.ledger = ledger;
         this.membership = membership;
         this.detector = detector;
         this.clock = clock;
+        this.outbox = outbox;
         previousDeps = TimestampVector.createZero(config.getReplicaCount());
     }
 
     void restoreState(ProposerState state) {
         previousTimestamp = Math.max(previousTimestamp, state.previousTimestamp());
         previousDeps = previousDeps.union(state.previousDeps());
+        reservedThrough = Math.max(reservedThrough, state.reservedThrough());
     }
 
     ProposerState getState() {
-        return new ProposerState(previousTimestamp, previousDeps);
+        return new ProposerState(previousTimestamp, previousDeps, reservedThrough);
     }
 
-    /** Announcements and leases are not logged, but the limit that bounds them is. */
+    /** Announcements and leases are not logged, but the reservation and the limit that bound them are. */
     void start() {
-        lastTimestamp = membership.getRecords().getLimit(config.self());
+        lastTimestamp = Math.max(previousTimestamp, reservedThrough);
         leaseFrom = previousTimestamp;
-        leaseThrough = lastTimestamp;
+        leaseThrough = membership.getRecords().getLimit(config.self());
     }
 
     /** Returns the lowest timestamp that is not in the past and for which a quorum can still take part in ballot 0. */
@@ -116,6 +123,10 @@ final class Stamper {
             return null;
         }
         lastTimestamp = Math.max(lastTimestamp, Math.min(getNextTimestamp() - 1, membership.getLimit()));
+        if (lastTimestamp > reservedThrough) {
+            reservedThrough = lastTimestamp + Timeouts.RESERVATION_STEP;
+            outbox.appendRecord(getState(), 0);
+        }
         long after = getUnusedAfter();
         var unused = new Interval(after, Math.max(after, Math.min(lastTimestamp, membership.getLimit())));
         ledger.markUnused(config.self(), unused);

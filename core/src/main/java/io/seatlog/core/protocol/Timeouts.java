@@ -49,6 +49,9 @@ final class Timeouts {
 
     static final long LIMIT_STEP = 400_000;
 
+    /** How many timestamps one log record reserves for announcements. A restart skips those that remain. */
+    static final long RESERVATION_STEP = 400_000;
+
     /** Commands are refused while the next timestamp is further ahead of the clock. */
     static final long MAX_TIMESTAMP_LEAD = 1_000_000;
 
