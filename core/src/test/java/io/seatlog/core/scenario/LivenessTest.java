@@ -1,0 +1,222 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Progress and bounded memory under load, over wide-area links, with failed and half-failed replicas. */
+class LivenessTest extends Scenario {
+    private static final int[] ALL = {R0, R1, R2, R3, R4};
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @ParameterizedTest(name = "lookahead {1}, but {2} in Virginia, on {0} keys")
+    @CsvSource({"1, OFF, OFF", "40, OFF, OFF", "40, ON, OFF", "40, OFF, ON", "40, AUTO, AUTO"})
+    void executesConflictingStreamWhileItContinues(int keyCount, Lookahead lookahead, Lookahead virginiaLookahead) {
+        startWideAreaCluster(
+                new Settings().setLookahead(lookahead, lookahead, lookahead, virginiaLookahead, lookahead));
+
+        List<Attempt> attempts = runLoad(3 * SECOND, keyCount, ALL);
+        runUntilAnswered(attempts);
+        assertThat(attempts).allMatch(attempt -> attempt.isAcknowledged() && attempt.getLatencyMicros() < SECOND);
+    }
+
+    static Stream<Arguments> listFailures() {
+        return Stream.of(Lookahead.OFF, Lookahead.ON)
+                .flatMap(lookahead -> IntStream.of(1, 2)
+                        .boxed()
+                        .flatMap(size -> Sets.combinations(new TreeSet<>(Ints.asList(ALL)), size).stream())
+                        .map(dead -> Arguments.of(lookahead, dead)));
+    }
+
+    @ParameterizedTest(name = "lookahead {0}, without {1}")
+    @MethodSource("listFailures")
+    void settlesAtRoundTripToNearestLiveQuorum(Lookahead lookahead, Set<Integer> dead) {
+        startWideAreaCluster(new Settings().setLookahead(lookahead));
+        crashReplicas(Ints.toArray(dead));
+        runFor(2 * SECOND);
+
+        List<Integer> live = Arrays.stream(ALL)
+                .filter(replica -> !dead.contains(replica))
+                .boxed()
+                .toList();
+        List<Attempt> attempts = live.stream()
+                .map(replica -> submitRequest(replica, createRequest("x" + replica, replica)))
+                .toList();
+        runUntilAnswered(attempts);
+        for (int replica : live) {
+            long quorumRoundTrip = live.stream()
+                    .map(peer -> ScriptedCluster.getRoundTripMicros(replica, peer))
+                    .sorted()
+                    .toList()
+                    .get(2);
+            Attempt attempt = attempts.get(live.indexOf(replica));
+            assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+            assertThat(attempt.getLatencyMicros())
+                    .isBetween(quorumRoundTrip, quorumRoundTrip + 3 * ScriptedCluster.STEP_MICROS);
+        }
+    }
+
+    @Test
+    void recoversThousandsOfChainedInstancesInOneBallot() {
+        startWideAreaCluster(new Settings().setMaxBatchCommands(1));
+        List<Request> requests = IntStream.range(0, 3_000)
+                .mapToObj(index -> createRequest("x" + index, index % 10))
+                .toList();
+        cluster.submitRequests(R0, requests);
+        runTimers(R0);
+        deliverMessages(PreAccept.class, R0, R1, R2, R3);
+        crashReplicas(R0);
+        dropHeldMessages();
+
+        requireProgress(R1, R2, R3, R4);
+        assertThat(hasExecuted(R4, requests.getLast())).isTrue();
+        assertThat(Arrays.stream(ALL)
+                        .boxed()
+                        .flatMap(sender -> listSent(Recover.class, sender).stream())
+                        .map(Recover::ballot)
+                        .distinct())
+                .hasSize(1);
+    }
+
+    @Test
+    void boundsMemoryAndLogWithoutLaggardAndSendsItSnapshot() {
+        startWideAreaCluster(new Settings().setLookahead(Lookahead.AUTO).enableEagerCompaction());
+        crashReplicas(R4);
+        runLoad(4 * SECOND, 40, R0, R1);
+        long retainedBytes = getReplica(R2).getMetric(Metric.RETAINED_BYTES);
+        int loggedCount = getReplica(R2).listRecords(Payload.class).size();
+        runLoad(3 * SECOND, 40, R0, R1);
+        assertThat(getReplica(R2).getMetric(Metric.RETAINED_BYTES)).isLessThan(retainedBytes * 5 / 4);
+        assertThat(getReplica(R2).listRecords(Payload.class).size()).isLessThan(loggedCount * 5 / 4);
+
+        getReplica(R4).startProcess();
+        runLoad(5 * SECOND, 40, R0, R1);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isPositive();
+        assertThat(getReplica(R4).getMetric(Metric.EXECUTION_LAG_MICROS)).isLessThan(SECOND);
+        requireProgress(ALL);
+    }
+
+    @Test
+    void catchesUpFromMemoryOfPeersUnderLoad() {
+        startWideAreaCluster(new Settings().setLookahead(Lookahead.AUTO));
+        partitionReplicas(R4);
+        runLoad(4 * SECOND, 40, R0, R1);
+
+        cluster.clearDropRules();
+        runLoad(2 * SECOND, 40, R0, R1);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
+        assertThat(getReplica(R4).getMetric(Metric.EXECUTION_LAG_MICROS)).isLessThan(SECOND);
+        requireProgress(ALL);
+    }
+
+    @Test
+    void recoversOwnInstanceThatOnlyQuorumRejects() {
+        startWideAreaCluster(new Settings());
+        crashReplicas(R3, R4);
+        runFor(SECOND);
+        // R1 promises its own ballot on R0's future, and nobody hears of that ballot.
+        cluster.addDropRule(packet ->
+                packet.sender() == R1 && packet.message() instanceof Recover recover && recover.coordinator() == R0);
+        startBallot(R1, R0, cluster.getTime() + 500 * MILLISECOND);
+
+        Attempt attempt = submitRequest(R0, createRequest("x", KEY));
+        runUntilAnswered(List.of(attempt));
+        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+        assertBranchTaken(R0, RecoveryBranch.COORDINATOR_IN_QUORUM);
+        settleCluster();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OFF", "ON"})
+    void startsNoBallotWithoutContactToQuorum(Lookahead lookahead) {
+        startWideAreaCluster(new Settings().setLookahead(lookahead));
+        crashReplicas(R4);
+        Set<Integer> unreachable = Set.of(R1, R2);
+        cluster.addDropRule(packet -> (packet.sender() == R3 && unreachable.contains(packet.receiver()))
+                || (packet.receiver() == R3 && unreachable.contains(packet.sender())));
+        submitRequest(R3, createRequest("x", KEY));
+
+        for (int round = 0; round < 3; round++) {
+            requireProgress(R0, R1, R2);
+            runFor(SECOND);
+        }
+        assertThat(listSent(Recover.class, R3)).isEmpty();
+    }
+
+    @ParameterizedTest(name = "n = {0}, and one clock is off by {1} s")
+    @CsvSource({"5, 3600", "5, -3600", "3, 3600", "3, -3600"})
+    void stampsWithTimeOfMajorityFromStart(int replicaCount, long offsetSeconds) {
+        cluster = new ScriptedCluster(new Settings().setReplicaCount(replicaCount));
+        getReplica(R0).clockOffsetMicros = offsetSeconds * SECOND;
+        // R0 first hears a bare quorum.
+        cluster.replicas.stream().limit(replicaCount / 2 + 1).forEach(ScriptedReplica::startProcess);
+        runFor(SECOND);
+        cluster.replicas.stream().skip(replicaCount / 2 + 1).forEach(ScriptedReplica::startProcess);
+
+        requireProgress(IntStream.range(0, replicaCount).toArray());
+        assertThat(cluster.checker.getLatestTimestamp())
+                .isBetween(cluster.getTime() - 5 * SECOND, cluster.getTime() + SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void servesInSmallCluster(int replicaCount) {
+        startCluster(new Settings().setReplicaCount(replicaCount).setLookahead(Lookahead.AUTO));
+        Attempt attempt = submitRequest(R0, createRequest("x", KEY));
+        runUntilAnswered(List.of(attempt));
+        restartReplicas(R0);
+        settleCluster();
+        assertThat(getReplica(R0).stateMachine.listNames(KEY)).startsWith("x");
+    }
+
+    /** The delays start abruptly, so this waits for the false suspicions to end and the round trips to be measured. */
+    private void startWideAreaCluster(Settings settings) {
+        startCluster(settings);
+        cluster.enableLatency();
+        runFor(SECOND);
+        cluster.sentPackets.clear();
+    }
+
+    /** Each coordinator receives a command on two adjacent keys every 10 ms. */
+    private List<Attempt> runLoad(long micros, int keyCount, int... coordinators) {
+        List<Attempt> attempts = new ArrayList<>();
+        for (long end = cluster.getTime() + micros; cluster.getTime() < end; runFor(10 * MILLISECOND)) {
+            for (int coordinator : coordinators) {
+                long key = 1L + random.nextInt(keyCount);
+                attempts.add(
+                        submitRequest(coordinator, createRequest(coordinator + "/" + cluster.getTime(), key, key + 1)));
+            }
+        }
+        return attempts;
+    }
+
+    private void runUntilAnswered(List<Attempt> attempts) {
+        runUntil(() -> attempts.stream().allMatch(attempt -> attempt.outcome != null));
+    }
+}

@@ -1,0 +1,156 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.core.execution.Executor;
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.core.testing.HistoryStateMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A real core and executor on an in-memory disk. Each step is synced before its effects are released. */
+final class ScriptedReplica {
+    private final ScriptedCluster cluster;
+    private final SafetyChecker checker;
+    private final EnvelopeEncoder encoder = new EnvelopeEncoder();
+    private final EnvelopeDecoder decoder;
+
+    CoreConfig config;
+    final List<Output.LogRecord> log = new ArrayList<>();
+
+    @Nullable
+    Snapshot savedSnapshot;
+
+    long clockOffsetMicros;
+    HistoryStateMachine stateMachine = new HistoryStateMachine();
+
+    private ReplicaCore core;
+    private Executor executor;
+    private boolean isRunning;
+    private int startCount;
+
+    ScriptedReplica(CoreConfig config, ScriptedCluster cluster, SafetyChecker checker) {
+        this.config = config;
+        this.cluster = cluster;
+        this.checker = checker;
+        decoder = new EnvelopeDecoder(config.getReplicaCount());
+        log.add(ReplicaCore.createInitialRecord(config));
+    }
+
+    boolean isRunning() {
+        return isRunning;
+    }
+
+    /** Discards all volatile state, and starts from the log and the saved snapshot. */
+    void startProcess() {
+        checker.recordHistories(stateMachine);
+        stateMachine = new HistoryStateMachine();
+        Snapshot snapshot = savedSnapshot == null ? null : Snapshot.decodeParts(savedSnapshot.encodeParts());
+        core = new ReplicaCore(config, snapshot, 100L * ++startCount + config.self());
+        var listener = new ExecutionListener() {};
+        executor = new Executor(config, stateMachine, listener, core::onExecutorOutput);
+        log.forEach(record -> core.replayRecord(record.envelope()));
+        assertThat(core.isLogComplete()).isTrue();
+        isRunning = true;
+        runStep(ReplicaCore::start);
+    }
+
+    void killProcess() {
+        isRunning = false;
+    }
+
+    void eraseDisk() {
+        log.clear();
+        savedSnapshot = null;
+    }
+
+    /** Applies one input and all its effects. Does nothing while the process is down. */
+    void runStep(Consumer<ReplicaCore> input) {
+        if (!isRunning) {
+            return;
+        }
+        core.setTime(cluster.getTime(), cluster.getTime() + clockOffsetMicros);
+        input.accept(core);
+        for (Output output = core.takeOutput(); !output.isEmpty(); output = core.takeOutput()) {
+            appendRecords(output);
+            output.transmissions().forEach(this::sendMessages);
+            executeInputs(output.executorInputs());
+            for (Snapshot snapshot : output.snapshots()) {
+                savedSnapshot = snapshot;
+                core.onSnapshotSaved(snapshot);
+            }
+        }
+    }
+
+    LogStatus.State getState() {
+        return core.getStatus().state();
+    }
+
+    long getMetric(Metric metric) {
+        return core.getStatus().metrics().get(metric);
+    }
+
+    boolean isSuspecting(int peer) {
+        return core.getStatus().suspectedReplicas().contains(peer);
+    }
+
+    Set<RecoveryBranch> getRecoveryBranches() {
+        return core.getRecoveryBranchCounts().keySet();
+    }
+
+    <T extends Message> List<T> listRecords(Class<T> type) {
+        return log.stream()
+                .flatMap(record -> record.envelope().messages().stream())
+                .filter(type::isInstance)
+                .map(type::cast)
+                .toList();
+    }
+
+    private void appendRecords(Output output) {
+        for (Output.LogRecord record : output.records()) {
+            Envelope envelope = decoder.decode(encoder.encode(record.envelope()));
+            envelope.messages().forEach(message -> checker.recordMessage(config.self(), message));
+            log.add(new Output.LogRecord(envelope, record.retainUntil()));
+        }
+        while (!log.isEmpty() && log.getFirst().retainUntil() <= output.truncateLogThrough()) {
+            log.removeFirst();
+        }
+    }
+
+    private void sendMessages(Output.Transmission transmission) {
+        Envelope envelope = decoder.decode(encoder.encode(transmission.envelope()));
+        for (Message message : envelope.messages()) {
+            checker.recordMessage(config.self(), message);
+            cluster.sendPacket(new Packet(
+                    config.self(), transmission.peer(), envelope.incarnation(), envelope.position(), message));
+        }
+    }
+
+    private void executeInputs(List<ExecutorInput> inputs) {
+        for (ExecutorInput input : inputs) {
+            checker.recordExecutorInput(input);
+            if (input instanceof ExecutorInput.RestoreSnapshot) {
+                checker.recordHistories(stateMachine);
+            }
+            executor.addInput(input);
+        }
+        if (!inputs.isEmpty()) {
+            executor.executeReadyInstances();
+        }
+    }
+}

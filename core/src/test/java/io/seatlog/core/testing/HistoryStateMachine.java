@@ -1,0 +1,70 @@
+package io.seatlog.core.testing;
+
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import io.seatlog.command.StateMachine;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Keeps the executions on each key. The result of a {@link Request} is its index in the history of its last key. */
+public final class HistoryStateMachine implements StateMachine {
+    public record Execution(String name, long timestamp) {}
+
+    private final Map<Long, List<Execution>> histories = new TreeMap<>();
+
+    public Map<Long, List<Execution>> getHistories() {
+        return histories;
+    }
+
+    public List<String> listNames(long key) {
+        return histories.getOrDefault(key, List.of()).stream()
+                .map(Execution::name)
+                .toList();
+    }
+
+    @Override
+    public void execute(Command command, long timestampMicros, ByteWriter result) {
+        var execution = new Execution(Request.readName(command.readPayload()), timestampMicros);
+        int historyIndex = 0;
+        for (int index = 0; index < command.getKeyCount(); index++) {
+            List<Execution> history = histories.computeIfAbsent(command.getKey(index), _ -> new ArrayList<>());
+            historyIndex = history.size();
+            history.add(execution);
+        }
+        result.writeVarint(historyIndex);
+    }
+
+    @Override
+    public List<byte[]> captureSnapshot() {
+        List<byte[]> parts = new ArrayList<>();
+        histories.forEach((key, history) -> {
+            var part = new ByteWriter(64);
+            part.writeVarint(key);
+            for (Execution execution : history) {
+                byte[] name = execution.name.getBytes(StandardCharsets.UTF_8);
+                part.writeVarint(name.length);
+                part.writeBytes(name, 0, name.length);
+                part.writeVarint(execution.timestamp);
+            }
+            parts.add(part.toByteArray());
+        });
+        return parts;
+    }
+
+    @Override
+    public void restoreSnapshot(List<byte[]> parts) {
+        histories.clear();
+        for (byte[] part : parts) {
+            var input = ByteReader.wrap(part);
+            List<Execution> history = new ArrayList<>();
+            histories.put(input.readVarint(), history);
+            while (input.getRemaining() > 0) {
+                history.add(new Execution(Request.readName(input), input.readVarint()));
+            }
+        }
+    }
+}

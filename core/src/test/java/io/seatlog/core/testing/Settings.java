@@ -1,0 +1,69 @@
+package io.seatlog.core.testing;
+
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.model.Thresholds;
+import java.util.List;
+
+/** Builds the {@link CoreConfig} of each replica. By default: five replicas, no lookahead and no compaction. */
+public final class Settings {
+    private int replicaCount = 5;
+    private List<Lookahead> lookaheads = List.of(Lookahead.OFF);
+    private long retryWindowMicros = 60_000_000;
+    private int maxBatchCommands = 10_000;
+    private long snapshotIntervalMicros = 3_600_000_000L;
+    private long retentionBytes = 1L << 30;
+    private int filterBits = 10;
+
+    public Settings setReplicaCount(int count) {
+        replicaCount = count;
+        return this;
+    }
+
+    /** Sets the lookahead by replica index. The last value also applies to the remaining replicas. */
+    public Settings setLookahead(Lookahead... values) {
+        lookaheads = List.of(values);
+        return this;
+    }
+
+    public Settings setRetryWindowMicros(long micros) {
+        retryWindowMicros = micros;
+        return this;
+    }
+
+    public Settings setMaxBatchCommands(int count) {
+        maxBatchCommands = count;
+        return this;
+    }
+
+    public Settings setFilterBits(int bitCount) {
+        filterBits = bitCount;
+        return this;
+    }
+
+    /** Takes a snapshot every 100 ms, and drops executed instances as soon as the protocol allows. */
+    public Settings enableEagerCompaction() {
+        snapshotIntervalMicros = 100_000;
+        retentionBytes = 0;
+        return this;
+    }
+
+    public int getReplicaCount() {
+        return replicaCount;
+    }
+
+    public CoreConfig createConfig(int self) {
+        return new CoreConfig(
+                Thresholds.createDefault(replicaCount),
+                self,
+                1000 + self,
+                retryWindowMicros,
+                maxBatchCommands,
+                lookaheads.get(Math.min(self, lookaheads.size() - 1)),
+                snapshotIntervalMicros,
+                retentionBytes,
+                100_000,
+                1L << 30,
+                filterBits);
+    }
+}
