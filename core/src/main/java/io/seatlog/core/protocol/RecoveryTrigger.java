@@ -45,7 +45,10 @@ final class RecoveryTrigger {
             }
             long lag = clock.getClusterMicros() - through;
             boolean hasStopped = now - advancedAt[coordinator] > Timeouts.STUCK_LAG / 2;
-            if (lag > (hasStopped ? 1 : 2) * Timeouts.STUCK_LAG && !isPeerAhead(coordinator, through)) {
+            // A peer may report a longer prefix and never deliver it. The own range is left to the others in that case.
+            boolean hasPullFailed = coordinator != config.self() && now - advancedAt[coordinator] > Timeouts.STUCK_LAG;
+            if (lag > (hasStopped ? 1 : 2) * Timeouts.STUCK_LAG
+                    && (hasPullFailed || !isPeerAhead(coordinator, through))) {
                 stuckMask |= 1 << coordinator;
             }
         }

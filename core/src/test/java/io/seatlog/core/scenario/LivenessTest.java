@@ -135,6 +135,20 @@ class LivenessTest extends Scenario {
         requireProgress(ALL);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"OFF", "ON"})
+    void progressesPastReplicaThatSendsOnlyHeartbeats(Lookahead lookahead) {
+        startWideAreaCluster(new Settings().setLookahead(lookahead).enableEagerCompaction());
+        cluster.addDropRule(packet -> packet.sender() == R4 && !packet.isLivenessTraffic());
+        submitRequest(R4, createRequest("stuck", KEY));
+
+        runLoad(SECOND, 4, R0, R4);
+        requireProgress(R0, R1, R2, R3);
+        runLoad(3 * SECOND, 4, R0, R4);
+        requireProgress(R0, R1, R2, R3);
+        runUntil(() -> getReplica(R0).getMetric(Metric.RETAINED_BYTES) == 0);
+    }
+
     @Test
     void recoversOwnInstanceThatOnlyQuorumRejects() {
         startWideAreaCluster(new Settings());
