@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class DependencyGraph {
     private final List<Timeline<Node>> timelines = new ArrayList<>();
     private final List<ConflictIndex<Node>> indexes = new ArrayList<>();
+    private final List<Long2ObjectHashMap<DecidedPrefix>> prefixes = new ArrayList<>();
 
     /** Per coordinator, the nodes that wait until its proposals are known through a timestamp. */
     private final List<NavigableMap<Long, List<Node>>> knownWaiters = new ArrayList<>();
@@ -43,6 +45,7 @@ final class DependencyGraph {
         for (int coordinator = 0; coordinator < replicaCount; coordinator++) {
             timelines.add(new Timeline<>());
             indexes.add(new ConflictIndex<>());
+            prefixes.add(new Long2ObjectHashMap<>());
             knownWaiters.add(new TreeMap<>());
         }
     }
@@ -59,7 +62,7 @@ final class DependencyGraph {
         Node node = getTimeline(id.coordinator()).get(id.timestamp());
         if (node != null) {
             node.deps = deps;
-            resumeDecisionWaiters(node);
+            updatePrefixes(node);
             if (!node.isWide()) {
                 activateNode(node);
             }
@@ -71,7 +74,6 @@ final class DependencyGraph {
         Node node = getTimeline(id.coordinator()).get(id.timestamp());
         if (node != null) {
             removeNode(node);
-            resumeDecisionWaiters(node);
         }
     }
 
@@ -145,9 +147,13 @@ final class DependencyGraph {
         }
     }
 
-    private void resumeDecisionWaiters(Node node) {
-        nodesToSearch.addAll(node.decisionWaiters);
-        node.decisionWaiters.clear();
+    private void updatePrefixes(Node node) {
+        for (DecidedPrefix prefix : node.prefixes) {
+            prefix.update(nodesToSearch);
+            if (prefix.isEmpty()) {
+                prefixes.get(node.id.coordinator()).remove(prefix.key);
+            }
+        }
     }
 
     private void searchEdges(Node node) {
@@ -155,10 +161,8 @@ final class DependencyGraph {
         if (search == null) {
             return;
         }
-        Node undecided = search.resume(indexes);
-        if (undecided != null) {
+        if (!search.resume(indexes, prefixes)) {
             node.edgeSearch = search;
-            undecided.decisionWaiters.add(node);
             return;
         }
         node.edgeSearch = null;
@@ -223,5 +227,6 @@ final class DependencyGraph {
         node.isRemoved = true;
         getTimeline(node.id.coordinator()).remove(node);
         indexes.get(node.id.coordinator()).remove(node);
+        updatePrefixes(node);
     }
 }

@@ -1,11 +1,10 @@
 package io.seatlog.core.execution;
 
 import io.seatlog.core.model.ConflictIndex;
-import io.seatlog.core.model.TimestampVector;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * Finds the edges of one committed node, and pauses at undecided instances.
@@ -20,7 +19,6 @@ final class EdgeSearch {
     private final Set<Node> targets = new LinkedHashSet<>();
     private int coordinator;
     private int keyIndex;
-    private long cursor = Long.MAX_VALUE;
 
     /** @param bounds per coordinator the latest timestamp to search, or 0 */
     EdgeSearch(Node source, long[] keys, long[] bounds) {
@@ -29,36 +27,38 @@ final class EdgeSearch {
         this.bounds = bounds;
     }
 
-    /** Returns the instance whose decision the search needs, or null once it is complete. */
-    @Nullable
-    Node resume(List<ConflictIndex<Node>> indexes) {
+    /** Returns false if the search has to wait. A {@link DecidedPrefix} then resumes the source node. */
+    boolean resume(List<ConflictIndex<Node>> indexes, List<Long2ObjectHashMap<DecidedPrefix>> prefixes) {
         for (; coordinator < bounds.length; coordinator++, keyIndex = 0) {
-            for (; bounds[coordinator] > 0 && keyIndex < keys.length; keyIndex++, cursor = Long.MAX_VALUE) {
-                Node undecided = searchKey(indexes.get(coordinator));
-                if (undecided != null) {
-                    return undecided;
+            for (; bounds[coordinator] > 0 && keyIndex < keys.length; keyIndex++) {
+                if (!searchKey(keys[keyIndex], indexes.get(coordinator), prefixes.get(coordinator))) {
+                    return false;
                 }
             }
         }
-        return null;
+        return true;
     }
 
-    private @Nullable Node searchKey(ConflictIndex<Node> index) {
-        while (true) {
-            Node candidate = index.findLatest(keys[keyIndex], Math.min(cursor, bounds[coordinator]));
-            if (candidate == null) {
-                return null;
+    private boolean searchKey(long key, ConflictIndex<Node> index, Long2ObjectHashMap<DecidedPrefix> prefixes) {
+        Node target = index.findLatest(key, bounds[coordinator]);
+        if (target != null
+                && (target.deps == null || (target.id.isAfter(source.id) && target.deps.covers(source.id)))) {
+            // Waiting for the earlier nodes on this key costs nothing: the source has a path to each, or must prune it.
+            DecidedPrefix prefix =
+                    prefixes.computeIfAbsent(key, (long _) -> new DecidedPrefix(key, index, bounds.length));
+            if (!prefix.extendOrWait(target.timestamp, source)) {
+                return false;
             }
-            TimestampVector deps = candidate.deps;
-            if (deps == null) {
-                return candidate;
+            // By Visibility, the source covers every conflicting node that does not cover it.
+            target = prefix.findLatestNotCovering(source.id);
+            if (target == null || !target.id.isAfter(source.id)) {
+                target = index.findLatest(key, source.getLastEarlierTimestamp(coordinator));
             }
-            if (!candidate.id.isAfter(source.id) || !deps.covers(source.id)) {
-                targets.add(candidate);
-                return null;
-            }
-            cursor = candidate.timestamp - 1;
         }
+        if (target != null) {
+            targets.add(target);
+        }
+        return true;
     }
 
     Set<Node> getTargets() {

@@ -22,8 +22,8 @@ final class Node extends Timeline.Entry {
     @Nullable
     EdgeSearch edgeSearch;
 
-    /** The nodes whose edge search waits for the decision of this one. */
-    final List<Node> decisionWaiters = new ArrayList<>(0);
+    /** The prefixes that contain this node, or wait for its decision. */
+    final List<DecidedPrefix> prefixes = new ArrayList<>(0);
 
     final Component component = new Component(this);
 
@@ -41,9 +41,14 @@ final class Node extends Timeline.Entry {
         return false;
     }
 
+    /** Returns the latest timestamp of {@code coordinator} that sorts before this node. */
+    long getLastEarlierTimestamp(int coordinator) {
+        return coordinator < id.coordinator() ? timestamp : timestamp - 1;
+    }
+
     /** Returns the latest timestamp in {@code instances} to which this node can have an edge. */
     long findEdgeBound(int coordinator, Timeline<Node> instances, TimestampVector committedDeps) {
-        long lastEarlier = coordinator < id.coordinator() ? timestamp : timestamp - 1;
+        long lastEarlier = getLastEarlierTimestamp(coordinator);
         return Math.min(committedDeps.get(coordinator), Math.max(lastEarlier, instances.findLastNotCovering(id)));
     }
 }

@@ -55,6 +55,12 @@ public final class ConflictIndex<T extends Timeline.Entry> {
         }
     }
 
+    /** Returns the earliest indexed instance that touches {@code key} and has a timestamp above {@code after}. */
+    public @Nullable T findNext(long key, long after) {
+        Timeline<T> entries = entriesByKey.get(key);
+        return entries == null ? null : entries.getHigher(after);
+    }
+
     /** Returns the latest indexed instance that touches {@code key} and has a timestamp of at most {@code through}. */
     public @Nullable T findLatest(long key, long through) {
         Timeline<T> entries = entriesByKey.get(key);

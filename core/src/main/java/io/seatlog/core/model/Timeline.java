@@ -50,6 +50,11 @@ public final class Timeline<T extends Timeline.Entry> {
         return getAt(findIndexAfter(timestamp) - 1);
     }
 
+    /** Returns the earliest entry after {@code timestamp}. */
+    public @Nullable T getHigher(long timestamp) {
+        return getAt(findIndexAfter(timestamp));
+    }
+
     /**
      * Returns the timestamp of the latest entry whose initial dependencies do not cover {@code id}, or 0. Initial
      * dependencies never decrease, so all later entries cover it and no earlier entry does.

@@ -1,0 +1,237 @@
+package io.seatlog.core.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Results;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.testing.HistoryStateMachine;
+import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+class ExecutorPropertyTest {
+    private static final int LAST_TIMESTAMP = 40;
+
+    /** Feeds one replica's executor in a random order that respects the contract of {@link ExecutorInput}. */
+    private static final class Feeder {
+        final List<DecidedInstance> instances;
+        final SplittableRandom random;
+        final HistoryStateMachine stateMachine = new HistoryStateMachine();
+        final List<ExecutorOutput> outputs = new ArrayList<>();
+        final List<DecidedInstance> undecided = new ArrayList<>();
+        final long[] knownThrough;
+        final Executor executor;
+
+        Feeder(CoreConfig config, List<DecidedInstance> instances, SplittableRandom random) {
+            this.instances = instances;
+            this.random = random;
+            knownThrough = new long[config.getReplicaCount()];
+            executor = new Executor(config, stateMachine, new ExecutionListener() {}, outputs::add);
+        }
+
+        boolean isFinished() {
+            return undecided.isEmpty() && Arrays.stream(knownThrough).allMatch(through -> through >= LAST_TIMESTAMP);
+        }
+
+        void feedInput(int decisionPercent) {
+            int coordinator = random.nextInt(knownThrough.length);
+            if (!undecided.isEmpty() && random.nextInt(100) < decisionPercent) {
+                executor.addInput(
+                        undecided.remove(random.nextInt(undecided.size())).getDecision());
+                return;
+            }
+            long after = knownThrough[coordinator];
+            knownThrough[coordinator] = Math.min(LAST_TIMESTAMP, after + 1 + random.nextInt(6));
+            for (DecidedInstance instance : instances) {
+                InstanceId id = instance.getId();
+                // A replica may learn of a Nop without ever receiving its proposal.
+                if (id.coordinator() == coordinator
+                        && id.timestamp() > after
+                        && id.timestamp() <= knownThrough[coordinator]
+                        && (instance.deps() != null || random.nextInt(4) > 0)) {
+                    executor.addInput(new ExecutorInput.Proposed(instance.proposal()));
+                    undecided.add(instance);
+                }
+            }
+            executor.addInput(new ExecutorInput.Known(DecidedInstance.createVector(knownThrough)));
+        }
+
+        Snapshot captureSnapshot() {
+            executor.addInput(new ExecutorInput.CaptureSnapshot());
+            return Snapshot.decodeParts(((ExecutorOutput.SnapshotCaptured) outputs.getLast())
+                    .snapshot()
+                    .encodeParts());
+        }
+
+        void restoreSnapshot(Snapshot snapshot) {
+            executor.addInput(new ExecutorInput.RestoreSnapshot(snapshot));
+            undecided.clear();
+            Arrays.fill(knownThrough, snapshot.watermark());
+        }
+
+        /** Checks that each key has a prefix of its history, which includes everything up to the watermark. */
+        long executeAndCheck(Map<Long, List<String>> expected) {
+            executor.executeReadyInstances();
+            Set<String> executedNames = new HashSet<>();
+            for (long key : stateMachine.getHistories().keySet()) {
+                List<String> names = stateMachine.listNames(key);
+                assertThat(expected.get(key).subList(0, names.size())).isEqualTo(names);
+                executedNames.addAll(names);
+            }
+            long watermark = ((ExecutorOutput.Progress) outputs.getLast()).watermark();
+            assertThat(instances.stream()
+                            .filter(instance ->
+                                    instance.deps() != null && instance.getId().timestamp() <= watermark)
+                            .flatMap(instance -> instance.requests().stream())
+                            .allMatch(request -> executedNames.contains(request.name())))
+                    .as("everything through the watermark %s has executed", watermark)
+                    .isTrue();
+            return watermark;
+        }
+    }
+
+    @Property(tries = 600, seed = "1", shrinking = ShrinkingMode.OFF)
+    void executesReferenceOrderAtEveryReplicaAndAnswersOwnCommandsOnce(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        List<Feeder> feeders = runFeeders(random, 0);
+
+        for (int self = 0; self < feeders.size(); self++) {
+            List<String> expected = new ArrayList<>();
+            for (DecidedInstance instance : feeders.get(self).instances) {
+                for (int index = 0;
+                        instance.getId().coordinator() == self
+                                && instance.deps() != null
+                                && index < instance.requests().size();
+                        index++) {
+                    expected.add(instance.getId().timestamp() + "/" + index);
+                }
+            }
+            List<String> answered = new ArrayList<>();
+            for (ExecutorOutput output : feeders.get(self).outputs) {
+                if (output instanceof ExecutorOutput.Executed(long timestamp, Results results)) {
+                    IntStream.range(0, results.getCount())
+                            .forEach(entry -> answered.add(timestamp + "/" + results.getCommandIndex(entry)));
+                }
+            }
+            assertThat(answered).containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    @Property(tries = 400, seed = "2", shrinking = ShrinkingMode.OFF)
+    void executesReferenceOrderAcrossSnapshotsOfAnyReplica(@ForAll long seed) {
+        runFeeders(new SplittableRandom(seed), 8);
+    }
+
+    private static List<Feeder> runFeeders(SplittableRandom random, int maxRestoreCount) {
+        int replicaCount = random.nextInt(2, 6);
+        List<DecidedInstance> instances = createInstances(random, replicaCount);
+        Map<Long, List<String>> expected = ReferenceOrder.computeHistories(instances);
+        Settings settings = new Settings().setReplicaCount(replicaCount).setFilterBits(random.nextInt(2, 12));
+        List<Feeder> feeders = IntStream.range(0, replicaCount)
+                .mapToObj(self -> new Feeder(settings.createConfig(self), instances, random))
+                .toList();
+
+        int decisionPercent = random.nextInt(10, 95);
+        int restoreCount = 0;
+        List<Snapshot> snapshots = new ArrayList<>();
+        while (!feeders.stream().allMatch(Feeder::isFinished)) {
+            Feeder feeder = feeders.get(random.nextInt(replicaCount));
+            feeder.feedInput(decisionPercent);
+            if (random.nextInt(3) == 0) {
+                feeder.executeAndCheck(expected);
+            }
+            if (restoreCount < maxRestoreCount && random.nextInt(10 * replicaCount) == 0) {
+                snapshots.add(feeder.captureSnapshot());
+                feeders.get(random.nextInt(replicaCount))
+                        .restoreSnapshot(snapshots.get(random.nextInt(snapshots.size())));
+                restoreCount++;
+            }
+        }
+        for (Feeder feeder : feeders) {
+            assertThat(feeder.executeAndCheck(expected)).isEqualTo(LAST_TIMESTAMP);
+            expected.forEach((key, names) ->
+                    assertThat(feeder.stateMachine.listNames(key)).isEqualTo(names));
+        }
+        return feeders;
+    }
+
+    /** Returns instances in ID order that satisfy Visibility, and whose initial dependencies never decrease. */
+    private static List<DecidedInstance> createInstances(SplittableRandom random, int replicaCount) {
+        int keyCount = 1 << random.nextInt(8);
+        int maxLag = random.nextInt(1, LAST_TIMESTAMP);
+        int maxLead = random.nextInt(1, 5);
+        long[][] latestDeps = new long[replicaCount][replicaCount];
+        List<InstanceId> ids = new ArrayList<>();
+        List<long[]> initialDeps = new ArrayList<>();
+        List<long[]> finalDeps = new ArrayList<>();
+        List<List<Request>> batches = new ArrayList<>();
+        for (int slot = 0; slot < LAST_TIMESTAMP * replicaCount; slot += random.nextInt(1, 2 * replicaCount)) {
+            var id = new InstanceId(slot % replicaCount, 1 + slot / replicaCount);
+            long[] deps = latestDeps[id.coordinator()];
+            Arrays.setAll(
+                    deps,
+                    index -> index == id.coordinator()
+                            ? id.timestamp()
+                            : Math.clamp(
+                                    id.timestamp() + random.nextInt(-maxLag - maxLead, maxLead - 1) - (maxLag / 2),
+                                    deps[index],
+                                    LAST_TIMESTAMP));
+            ids.add(id);
+            initialDeps.add(deps.clone());
+            finalDeps.add(random.nextInt(7) == 0 ? null : deps.clone());
+            batches.add(createRequests(random, keyCount, slot));
+        }
+
+        int backwardPercent = random.nextInt(0, 40);
+        int widenedPercent = random.nextInt(0, 100);
+        for (int later = 0; later < ids.size(); later++) {
+            long[] laterDeps = finalDeps.get(later);
+            long timestamp = ids.get(later).timestamp();
+            if (laterDeps != null && random.nextInt(100) < widenedPercent) {
+                Arrays.setAll(laterDeps, index -> Math.max(laterDeps[index], timestamp));
+            }
+            for (int earlier = 0; laterDeps != null && earlier < later; earlier++) {
+                long[] earlierDeps = finalDeps.get(earlier);
+                if (earlierDeps != null
+                        && ids.get(earlier).coordinator() != ids.get(later).coordinator()
+                        && ReferenceOrder.hasConflict(batches.get(earlier), batches.get(later))) {
+                    boolean isBackward = random.nextInt(100) < backwardPercent;
+                    raiseDeps(isBackward ? earlierDeps : laterDeps, ids.get(isBackward ? later : earlier));
+                }
+            }
+        }
+        return IntStream.range(0, ids.size())
+                .mapToObj(index -> DecidedInstance.create(
+                        ids.get(index), initialDeps.get(index), finalDeps.get(index), batches.get(index)))
+                .toList();
+    }
+
+    private static void raiseDeps(long[] deps, InstanceId id) {
+        deps[id.coordinator()] = Math.max(deps[id.coordinator()], id.timestamp());
+    }
+
+    /** Some requests reuse a request ID, with the same keys or with others. */
+    private static List<Request> createRequests(SplittableRandom random, int keyCount, int slot) {
+        return IntStream.range(0, random.nextInt(1, 4))
+                .mapToObj(index -> new Request(
+                        random.nextInt(10) == 0 ? "reused" + random.nextInt(4) : slot + "/" + index,
+                        0,
+                        0,
+                        random.longs(random.nextInt(1, 3), 0, keyCount)
+                                .distinct()
+                                .toArray()))
+                .toList();
+    }
+}

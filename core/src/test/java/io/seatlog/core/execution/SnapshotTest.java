@@ -1,0 +1,55 @@
+package io.seatlog.core.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.seatlog.core.model.InstanceId;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class SnapshotTest {
+    /** Version 1, watermark 300, and commands 0 and 9 of coordinator 2's instance at 305. */
+    private static final String HEADER_HEX = "01" + "ac02" + "01" + "02" + "05" + "02" + "0102";
+
+    private static final byte[] APPLIER_PART = {7, 8};
+
+    @Test
+    void writesAndReadsVersionOne() {
+        var executed = new TreeMap<>(Map.of(new InstanceId(2, 305), BitSet.valueOf(new long[] {1 | 1 << 9})));
+        var snapshot = new Snapshot(300, executed, List.of(APPLIER_PART));
+
+        assertThat(snapshot.encodeParts()).containsExactly(HexFormat.of().parseHex(HEADER_HEX), APPLIER_PART);
+        assertThat(decodeHeader(HEADER_HEX)).isEqualTo(snapshot);
+    }
+
+    @Test
+    void rejectsUnknownVersion() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> decodeHeader("02" + HEADER_HEX.substring(2)))
+                .withMessage("snapshot has format version 2; this release reads version 1");
+    }
+
+    @Test
+    void rejectsMissingOrTruncatedHeader() {
+        assertThatIllegalArgumentException().isThrownBy(() -> Snapshot.decodeParts(List.of()));
+        for (int length = 0; length < HEADER_HEX.length(); length += 2) {
+            String truncated = HEADER_HEX.substring(0, length);
+            assertThatIllegalArgumentException().isThrownBy(() -> decodeHeader(truncated));
+        }
+    }
+
+    @Test
+    void rejectsLengthBeyondHeader() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> decodeHeader("01ac02010205" + "ffffffff07"))
+                .withMessageContaining("count 2147483647");
+    }
+
+    private static Snapshot decodeHeader(String hex) {
+        return Snapshot.decodeParts(List.of(HexFormat.of().parseHex(hex), APPLIER_PART));
+    }
+}
