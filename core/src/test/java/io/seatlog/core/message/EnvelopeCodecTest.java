@@ -1,0 +1,236 @@
+package io.seatlog.core.message;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.Resources;
+import com.google.common.primitives.Bytes;
+import com.sun.management.ThreadMXBean;
+import io.seatlog.command.Batch;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.core.message.Message.Abstain;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.AcceptedNop;
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ClockSample;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.InstanceReport;
+import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Probe;
+import io.seatlog.core.message.Message.ProbeReply;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.ProposerState;
+import io.seatlog.core.message.Message.Pull;
+import io.seatlog.core.message.Message.PullDone;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.message.Message.SnapshotSaved;
+import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Validate;
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.message.Message.Waiting;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.testing.Request;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class EnvelopeCodecTest {
+    private static final long TIME = 1_800_000_000_000_000L;
+    private static final InstanceId ID = new InstanceId(2, TIME);
+    private static final TimestampVector DEPS = createVector(TIME - 1_000_000, TIME + 5, TIME);
+    private static final TimestampVector OTHER_DEPS = createVector(0, TIME + 70, TIME);
+    private static final Interval INTERVAL = new Interval(TIME, TIME + 400);
+    private static final List<Interval> INTERVALS = List.of(new Interval(0, 9), INTERVAL);
+    private static final Proposal PROPOSAL =
+            new Proposal(ID, TIME - 1_000, DEPS, Request.createBatch(List.of(new Request("x", TIME, 0, 7, 8))));
+    private static final ClockSample CLOCK = new ClockSample(TIME, 11, 12, 13);
+
+    /** Every type and both forms of each optional field. Neighbouring fields differ, so that a swap is detected. */
+    private static final List<Message> MESSAGES = List.of(
+            new PreAccept(PROPOSAL),
+            new Vote(ID, DEPS),
+            new Accept(ID, 7, OTHER_DEPS, PROPOSAL),
+            new Accept(ID, 0, DEPS, null),
+            new AcceptOk(ID, 7, DEPS),
+            new Commit(ID, DEPS),
+            new Payload(PROPOSAL),
+            new Abstain(1, INTERVAL),
+            new Recover(1, 7, INTERVALS),
+            new RecoverOk(
+                    1,
+                    7,
+                    TIME,
+                    List.of(
+                            new InstanceReport(PROPOSAL, true, 4, DEPS, OTHER_DEPS),
+                            new InstanceReport(PROPOSAL, false, 0, null, null)),
+                    INTERVALS,
+                    List.of(new AcceptedNop(INTERVAL, 5))),
+            new Promise(1, 7, TIME),
+            new Validate(PROPOSAL, 7),
+            new ValidateOk(ID, 7, true, List.of(new InstanceId(0, TIME + 1))),
+            new Waiting(ID, 3),
+            new AcceptNop(1, 7, INTERVALS),
+            new AcceptNopOk(1, 7, INTERVALS),
+            new CommitNop(1, INTERVALS),
+            new Pull(1, List.of(INTERVAL), INTERVALS),
+            new PullDone(1),
+            new Truncated(TIME),
+            new SnapshotRequest(-5, 3),
+            new SnapshotPart(-5, 3, 4, new byte[] {1, 2}),
+            new Heartbeat(
+                    CLOCK,
+                    new Announcement(INTERVAL, 14, TIME),
+                    true,
+                    5,
+                    15,
+                    DEPS,
+                    OTHER_DEPS,
+                    16,
+                    17,
+                    createVector(1, 2, 3)),
+            new Heartbeat(CLOCK, null, false, 0, 15, DEPS, OTHER_DEPS, 16, 17, createVector(1, 2, 3)),
+            new Probe(Long.MIN_VALUE),
+            new ProbeReply(-1, true, false, 18, TIME, createVector(1, 2, 3)),
+            new MembershipState(
+                    -2, true, TIME, createVector(1, 2, 3), DEPS, createVector(4, 5, 6), createVector(7, 8, 9)),
+            new ProposerState(TIME, DEPS, 19),
+            new SnapshotSaved(TIME));
+
+    private final EnvelopeEncoder encoder = new EnvelopeEncoder();
+    private final EnvelopeDecoder decoder = new EnvelopeDecoder(3);
+
+    @Test
+    void hasExampleOfEveryType() {
+        assertThat(MESSAGES.stream().<Class<?>>map(Object::getClass).distinct())
+                .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
+    }
+
+    @Test
+    void decodesWhatItEncodes() {
+        var envelope = new Envelope(3, 1L << 40, MESSAGES);
+        Envelope decoded = decoder.decode(encoder.encode(envelope));
+
+        assertThat(decoded).usingRecursiveComparison().isEqualTo(envelope);
+        assertThat(Lists.transform(decoded.messages(), Object::getClass))
+                .isEqualTo(Lists.transform(MESSAGES, Object::getClass));
+    }
+
+    /** Logs and peers of earlier releases hold these bytes. A change to them needs a new format version. */
+    @Test
+    void keepsBytesOfVersionOne() throws IOException {
+        List<String> expected =
+                Resources.readLines(Resources.getResource(getClass(), "envelope-v1.txt"), StandardCharsets.UTF_8);
+
+        assertThat(MESSAGES.stream()
+                        .map(message -> message.getClass().getSimpleName() + " "
+                                + HexFormat.of().formatHex(encodeMessage(message))))
+                .containsExactlyElementsOf(expected);
+    }
+
+    @Test
+    void rejectsUnknownVersion() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> decoder.decode(new byte[] {2, 0, 0, 0}))
+                .withMessage("envelope has format version 2; this release reads version 1");
+    }
+
+    @Test
+    void rejectsEveryTruncationAndTrailingByte() {
+        byte[] data = encoder.encode(new Envelope(3, 4, MESSAGES));
+        IntStream.rangeClosed(0, data.length + 1)
+                .filter(length -> length != data.length)
+                .forEach(length -> assertThatIllegalArgumentException()
+                        .isThrownBy(() -> decoder.decode(Arrays.copyOf(data, length))));
+    }
+
+    static Stream<Message> listInvalidMessages() {
+        return Stream.of(
+                new PullDone(3),
+                new Truncated(-1),
+                new Promise(0, EnvelopeDecoder.MAX_VALUE + 1, 0),
+                new Abstain(0, new Interval(5, 4)),
+                new Commit(ID, createVector(0, -1, 0)),
+                new Payload(new Proposal(ID, TIME, DEPS, PROPOSAL.batch())),
+                new Payload(new Proposal(ID, 0, DEPS, new Batch(PROPOSAL.batch().data(), 2))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listInvalidMessages")
+    void rejectsValueOutsideItsRange(Message message) {
+        byte[] data = encodeMessage(message);
+        assertThatIllegalArgumentException().isThrownBy(() -> decoder.decode(data));
+    }
+
+    @Test
+    void survivesDamagedInputWithoutLargeAllocation() {
+        var random = new SplittableRandom(1);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        int rejectedCount = 0;
+        for (int round = 0; round < 40_000; round++) {
+            byte[] data = damageBytes(encodeMessage(MESSAGES.get(round % MESSAGES.size())), random);
+            long allocatedBefore = threads.getCurrentThreadAllocatedBytes();
+            Envelope envelope = null;
+            try {
+                envelope = decoder.decode(data);
+            } catch (IllegalArgumentException expected) {
+                rejectedCount++;
+            }
+            // The limit leaves room for class loading and stack traces.
+            assertThat(threads.getCurrentThreadAllocatedBytes() - allocatedBefore)
+                    .isLessThan(4 << 20);
+            if (envelope != null) {
+                byte[] canonical = encoder.encode(envelope);
+                assertThat(encoder.encode(decoder.decode(canonical))).isEqualTo(canonical);
+            }
+        }
+        assertThat(rejectedCount).isBetween(10_000, 39_000);
+    }
+
+    /** Overwrites random bytes, or inserts a varint of any magnitude, as a damaged count would be. */
+    private static byte[] damageBytes(byte[] data, SplittableRandom random) {
+        if (random.nextBoolean()) {
+            random.ints(random.nextInt(1, 4), 1, data.length)
+                    .boxed()
+                    .toList()
+                    .forEach(offset -> data[offset] = (byte) random.nextInt(256));
+            return data;
+        }
+        int offset = random.nextInt(1, data.length);
+        var output = new ByteWriter(data.length);
+        output.writeBytes(data, 0, offset);
+        output.writeVarint(random.nextLong() >>> random.nextInt(Long.SIZE));
+        return Bytes.concat(output.toByteArray(), Arrays.copyOfRange(data, offset + 1, data.length));
+    }
+
+    private byte[] encodeMessage(Message message) {
+        return encoder.encode(new Envelope(3, 4, List.of(message)));
+    }
+
+    private static TimestampVector createVector(long... timestamps) {
+        return TimestampVector.create(timestamps.length, index -> timestamps[index]);
+    }
+}
