@@ -5,23 +5,31 @@ import java.net.ProtocolException;
 import java.util.BitSet;
 
 /**
- * What a stream's receiver transmits after the stream ID, in reply to one datagram.
+ * What a stream's receiver transmits after the stream ID.
  *
- * @param sendNanos copied from that datagram
- * @param sentBytes copied from that datagram
- * @param receiveNanos the receiver's clock at its arrival
+ * @param sendNanos copied from the newest datagram that has arrived
+ * @param sentBytes copied from the same datagram
+ * @param receiveNanos the receiver's clock
+ * @param leastDelayNanos the least difference between the two clocks for any datagram since the last acknowledgment
  * @param receivedBytes the size of all datagrams that have arrived
  * @param nextSequence the first source symbol that the receiver lacks
  * @param received bit i is set if it has symbol {@code nextSequence + i}
  */
 record Acknowledgment(
-        long sendNanos, long sentBytes, long receiveNanos, long receivedBytes, long nextSequence, BitSet received) {
-    private static final int HEADER_BYTES = 5 * Long.BYTES;
+        long sendNanos,
+        long sentBytes,
+        long receiveNanos,
+        long leastDelayNanos,
+        long receivedBytes,
+        long nextSequence,
+        BitSet received) {
+    private static final int HEADER_BYTES = 6 * Long.BYTES;
 
     ByteBuf encode(ByteBuf output) {
         return output.writeLong(sendNanos)
                 .writeLong(sentBytes)
                 .writeLong(receiveNanos)
+                .writeLong(leastDelayNanos)
                 .writeLong(receivedBytes)
                 .writeLong(nextSequence)
                 .writeBytes(received.toByteArray());
@@ -33,6 +41,7 @@ record Acknowledgment(
                     "acknowledgment has " + input.readableBytes() + " bytes, expected at least " + HEADER_BYTES);
         }
         return new Acknowledgment(
+                input.readLong(),
                 input.readLong(),
                 input.readLong(),
                 input.readLong(),

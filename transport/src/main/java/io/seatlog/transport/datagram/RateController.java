@@ -18,7 +18,6 @@ final class RateController {
     /** Keeps a few random losses in a small sample from counting as heavy loss. */
     private static final int TOLERATED_LOST_BYTES = 8 * Datagram.MAX_BYTES;
 
-    private static final double DECREASE_FACTOR = 0.85;
     private static final double MIN_INCREASE = 0.02;
 
     private final RatePolicy policy;
@@ -39,8 +38,8 @@ final class RateController {
 
     RateController(RatePolicy policy, long nowNanos) {
         this.policy = policy;
-        bytesPerSecond = policy.initialBytesPerSecond;
-        increase = policy.maxIncrease;
+        bytesPerSecond = policy.initialBytesPerSecond();
+        increase = policy.maxIncrease();
         changeNanos = nowNanos;
         basePeriodStartNanos = nowNanos;
     }
@@ -55,7 +54,7 @@ final class RateController {
 
     /** Takes acknowledgments in the order of their {@code sentBytes}. */
     void addAcknowledgment(Acknowledgment latest, long nowNanos) {
-        long delayNanos = latest.receiveNanos() - latest.sendNanos();
+        long delayNanos = latest.leastDelayNanos();
         updateBaseDelay(delayNanos, nowNanos);
         if (latest.sendNanos() - changeNanos < 0) {
             return;
@@ -98,17 +97,17 @@ final class RateController {
         double deliveryRate = receivedBytes * 1e9 / Math.max(1, last.receiveNanos() - first.receiveNanos());
         lossRatio += (Math.clamp((double) lostBytes / sentBytes, 0, 1) - lossRatio) / 8;
 
-        boolean hasQueue = secondHalfDelayNanos - baseDelayNanos > policy.maxQueueNanos;
+        boolean hasQueue = secondHalfDelayNanos - baseDelayNanos > policy.maxQueueNanos();
         long delayChangeNanos = secondHalfDelayNanos - firstHalfDelayNanos;
-        boolean hasHeavyLoss = lostBytes > policy.maxLossRatio * sentBytes + TOLERATED_LOST_BYTES;
+        boolean hasHeavyLoss = lostBytes > policy.maxLossRatio() * sentBytes + TOLERATED_LOST_BYTES;
         boolean isGrowing = hasQueue && delayChangeNanos > MIN_DELAY_CHANGE_NANOS;
         boolean isDraining = hasQueue && delayChangeNanos < -MIN_DELAY_CHANGE_NANOS;
         long sampleNanos = Math.min(last.sendNanos() - first.sendNanos(), 2 * SAMPLE_NANOS);
         queuedNanos = hasQueue ? queuedNanos + sampleNanos : 0;
-        boolean isOwnQueue = hasQueue && queuedNanos < policy.graceNanos + FOREIGN_QUEUE_NANOS;
+        boolean isOwnQueue = hasQueue && queuedNanos < policy.graceNanos() + FOREIGN_QUEUE_NANOS;
         if (hasHeavyLoss || isGrowing || (isOwnQueue && !isDraining)) {
-            congestedNanos = Math.min(congestedNanos + sampleNanos, 2 * policy.graceNanos);
-            return congestedNanos >= policy.graceNanos && decreaseRate(deliveryRate);
+            congestedNanos = Math.min(congestedNanos + sampleNanos, 2 * policy.graceNanos());
+            return congestedNanos >= policy.graceNanos() && decreaseRate(deliveryRate);
         }
         congestedNanos = Math.max(0, congestedNanos - sampleNanos / 8);
         return !isDraining && increaseRate(sendRate);
@@ -116,19 +115,19 @@ final class RateController {
 
     /** At most to a third, so that one outage or a paused receiver does not reset the limit. */
     private boolean decreaseRate(double deliveryRate) {
-        double target = DECREASE_FACTOR * Math.min(deliveryRate, bytesPerSecond);
+        double target = policy.decreaseFactor() * Math.min(deliveryRate, bytesPerSecond);
         bytesPerSecond = Math.max(target, Math.max(bytesPerSecond / 3, MIN_BYTES_PER_SECOND));
         increase = MIN_INCREASE;
         return true;
     }
 
     private boolean increaseRate(double sendRate) {
-        double ceiling = Math.max(policy.initialBytesPerSecond, 3 * sendRate);
+        double ceiling = Math.max(policy.initialBytesPerSecond(), 3 * sendRate);
         if (bytesPerSecond >= ceiling) {
             return false;
         }
         bytesPerSecond = Math.min(bytesPerSecond * (1 + increase), ceiling);
-        increase = Math.min(policy.increaseGrowth * increase, policy.maxIncrease);
+        increase = Math.min(policy.increaseGrowth() * increase, policy.maxIncrease());
         return true;
     }
 }

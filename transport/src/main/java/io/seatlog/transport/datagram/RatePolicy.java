@@ -1,34 +1,21 @@
 package io.seatlog.transport.datagram;
 
-/** When a stream takes its path to be congested. On a shared bottleneck, BACKGROUND backs off first. */
-public enum RatePolicy {
-    URGENT(12e6, 1, 1.4, 100, 0.15, 800),
-    BACKGROUND(2e6, 0.25, 1.1, 15, 0.08, 0);
-
-    final double initialBytesPerSecond;
-    /** The largest step, as a fraction of the rate limit. */
-    final double maxIncrease;
-
-    /** After congestion, each step is this many times the one before. */
-    final double increaseGrowth;
-
-    final long maxQueueNanos;
-    final double maxLossRatio;
-    /** How long congestion must last before the stream backs off. */
-    final long graceNanos;
-
-    RatePolicy(
-            double initialBytesPerSecond,
-            double maxIncrease,
-            double increaseGrowth,
-            int maxQueueMillis,
-            double maxLossRatio,
-            int graceMillis) {
-        this.initialBytesPerSecond = initialBytesPerSecond;
-        this.maxIncrease = maxIncrease;
-        this.increaseGrowth = increaseGrowth;
-        this.maxQueueNanos = maxQueueMillis * 1_000_000L;
-        this.maxLossRatio = maxLossRatio;
-        this.graceNanos = graceMillis * 1_000_000L;
-    }
+/**
+ * How a stream reacts to congestion. On a shared bottleneck, BACKGROUND backs off sooner and further than URGENT.
+ *
+ * @param maxIncrease the largest step, as a fraction of the rate limit
+ * @param increaseGrowth after congestion, each step is this many times the one before
+ * @param decreaseFactor the limit after congestion, as a fraction of the delivered rate
+ * @param graceNanos how long congestion must last before the stream backs off
+ */
+public record RatePolicy(
+        double initialBytesPerSecond,
+        double maxIncrease,
+        double increaseGrowth,
+        double decreaseFactor,
+        long maxQueueNanos,
+        double maxLossRatio,
+        long graceNanos) {
+    public static final RatePolicy URGENT = new RatePolicy(12e6, 1, 1.4, 0.85, 100_000_000, 0.15, 800_000_000);
+    public static final RatePolicy BACKGROUND = new RatePolicy(2e6, 0.25, 1.05, 0.6, 15_000_000, 0.08, 0);
 }

@@ -20,7 +20,10 @@ final class StreamReceiver {
     private long nextSequence;
     private long endSequence;
     private long receivedBytes;
+    private long newestSendNanos;
+    private long newestSentBytes;
     private long acknowledgedNanos;
+    private long leastDelayNanos = Long.MAX_VALUE;
 
     StreamReceiver(long nowNanos) {
         acknowledgedNanos = nowNanos - ACKNOWLEDGMENT_INTERVAL_NANOS;
@@ -35,6 +38,12 @@ final class StreamReceiver {
             throw new ProtocolException("datagram sequence is " + sequence + ", expected 0 to " + maxSequence);
         }
         receivedBytes += datagram.getWireBytes();
+        // Reporting a reordered datagram instead of the newest would look like loss to the sender.
+        if (datagram.sentBytes() > newestSentBytes) {
+            newestSentBytes = datagram.sentBytes();
+            newestSendNanos = datagram.sendNanos();
+        }
+        leastDelayNanos = Math.min(leastDelayNanos, nowNanos - datagram.sendNanos());
         if (datagram.coveredCount() > 0) {
             receiveRepair(datagram);
         } else if (datagram.symbol().length > 0 && sequence >= nextSequence && getSymbol(sequence) == null) {
@@ -52,8 +61,10 @@ final class StreamReceiver {
         for (int offset = 0; offset < endSequence - nextSequence; offset++) {
             received.set(offset, getSymbol(nextSequence + offset) != null);
         }
-        return new Acknowledgment(
-                datagram.sendNanos(), datagram.sentBytes(), nowNanos, receivedBytes, nextSequence, received);
+        Acknowledgment reply = new Acknowledgment(
+                newestSendNanos, newestSentBytes, nowNanos, leastDelayNanos, receivedBytes, nextSequence, received);
+        leastDelayNanos = Long.MAX_VALUE;
+        return reply;
     }
 
     private void receiveRepair(Datagram repair) {

@@ -12,7 +12,6 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are virtual, so the limits on delay do not depend on the machine. */
@@ -69,8 +68,9 @@ class StreamTest {
     }
 
     @ParameterizedTest
-    @EnumSource
-    void fillsBottleneckWithoutFloodingIt(RatePolicy policy) throws ProtocolException {
+    @ValueSource(booleans = {false, true})
+    void fillsBottleneckWithoutFloodingIt(boolean isUrgent) throws ProtocolException {
+        RatePolicy policy = isUrgent ? RatePolicy.URGENT : RatePolicy.BACKGROUND;
         for (long bufferMillis : new long[] {20, 250}) {
             SimulatedPath path = new SimulatedPath(3);
             path.bottleneckBytesPerSecond = 1e6;
@@ -94,6 +94,16 @@ class StreamTest {
         background.writeMessage(1L << 40);
         assertThat(runConsensusTraffic(path).getExtraDelayMillis(0.5)).isLessThan(30);
         assertThat(background.deliveredBytes).isGreaterThan(5_000_000);
+    }
+
+    @Test
+    void backgroundStreamDoesNotTakeJitterForCongestion() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(6);
+        path.jitterNanos = 30 * MILLISECOND;
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.BACKGROUND);
+        stream.writeMessage(1L << 40);
+        path.runMillis(5_000);
+        assertThat(stream.deliveredBytes).isGreaterThan(20_000_000);
     }
 
     @Test
