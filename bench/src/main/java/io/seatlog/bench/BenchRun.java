@@ -193,8 +193,8 @@ final class BenchRun {
                     clock.sleepUntil(Math.min(endMicros, clock.getOffsetMicros() + POLL_INTERVAL_MICROS));
                     isDone = areTasksDone(tasks);
                 }
-                listener.onSecond(
-                        measurement.recordSecond(checker.countViolations(), faultInjector.takeAppliedFaults()));
+                listener.onSecond(measurement.recordSecond(
+                        checker.countCheckedCommands(), checker.countViolations(), faultInjector.takeAppliedFaults()));
             }
             measurement.finishMeasurement();
             listener.onPhase("Checking the final state and the replies");

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Counts violations and keeps the first few of each kind. Thread-safe. */
 final class Findings {
@@ -16,9 +17,10 @@ final class Findings {
     private final List<String> unchecked = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
 
-    synchronized void addViolation(ViolationKind kind, String description) {
+    /** Only examples are formatted, so that millions of violations do not stall the check. */
+    synchronized void addViolation(ViolationKind kind, Supplier<String> description) {
         if (violationCounts.merge(kind, 1L, Long::sum) <= MAX_EXAMPLES_PER_KIND) {
-            examples.add(kind + ": " + description);
+            examples.add(kind + ": " + description.get());
         }
     }
 

@@ -108,7 +108,7 @@ final class HistoryChecker {
         long reply = ledger.getReply(index);
         findings.addViolation(
                 kind,
-                "submission %d (%s) got %s at %d us, but %s"
+                () -> "submission %d (%s) got %s at %d us, but %s"
                         .formatted(
                                 index,
                                 request,

@@ -55,6 +55,10 @@ public final class OnlineChecker implements AutoCloseable {
         checker.replay.setStartUnixMillis(unixMillis);
     }
 
+    public long countCheckedCommands() {
+        return checker.replay.getCommandCount();
+    }
+
     public long countViolations() {
         return checker.findings.countViolations();
     }

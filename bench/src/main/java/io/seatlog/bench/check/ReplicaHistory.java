@@ -264,7 +264,7 @@ final class ReplicaHistory {
     }
 
     private void reportViolation(ViolationKind kind, int entry, String reason) {
-        findings.addViolation(kind, "on " + name + ", " + instance.describeEntry(entry) + " " + reason);
+        findings.addViolation(kind, () -> "on " + name + ", " + instance.describeEntry(entry) + " " + reason);
     }
 
     private boolean compareState(StatePage page) {
@@ -299,7 +299,7 @@ final class ReplicaHistory {
                             count < expected.getValue()
                                     ? ViolationKind.MISSING_COMMAND
                                     : ViolationKind.DUPLICATE_EXECUTION,
-                            "%s executed %d commands with timestamps from %d to %d; expected %d"
+                            () -> "%s executed %d commands with timestamps from %d to %d; expected %d"
                                     .formatted(name, count, startMicros, endMicros, expected.getValue()));
                 }
             }

@@ -182,7 +182,7 @@ final class SequentialReplay {
             if (RequestLedger.isAcknowledged(reply) && replyMicros < predecessorMillis * 1000) {
                 findings.addViolation(
                         ViolationKind.REAL_TIME_ORDER,
-                        "%s was acknowledged at %d us, but executed after a command submitted at %d ms"
+                        () -> "%s was acknowledged at %d us, but executed after a command submitted at %d ms"
                                 .formatted(instance.describeEntry(entry), replyMicros, predecessorMillis));
             }
         }
@@ -192,7 +192,8 @@ final class SequentialReplay {
     }
 
     private void reportUnsubmitted(DecodedInstance instance, int entry, String reason) {
-        findings.addViolation(ViolationKind.UNSUBMITTED_COMMAND_EXECUTED, instance.describeEntry(entry) + " " + reason);
+        findings.addViolation(
+                ViolationKind.UNSUBMITTED_COMMAND_EXECUTED, () -> instance.describeEntry(entry) + " " + reason);
     }
 
     /** Returns the result code of the request's one execution, which may be that of a repeat with other content. */
@@ -213,7 +214,8 @@ final class SequentialReplay {
                 - RequestIds.getUnixMillis(instance.getCommand(entry).getRequestIdHigh());
         if (ageMillis >= 0 && ageMillis < run.retryWindow().toMillis()) {
             findings.addViolation(
-                    ViolationKind.WRONG_RESULT, instance.describeEntry(entry) + " expired at age " + ageMillis + " ms");
+                    ViolationKind.WRONG_RESULT,
+                    () -> instance.describeEntry(entry) + " expired at age " + ageMillis + " ms");
         }
         for (; index != Workload.NO_INDEX; index = run.workload().getNextRepeat(index)) {
             ledger.recordExpiry(index);
@@ -225,18 +227,19 @@ final class SequentialReplay {
         int skippedCount = 0;
         for (int index = 0; index < page.getOwnersCount(); index++) {
             int seat = page.getFirstSeat() + index;
+            long owner = page.getOwners(index);
+            long expiryMillis = page.getExpiriesMs(index);
             if (model.getLatestTimestampMicros(seat) > page.getWatermarkMicros()) {
                 skippedCount++;
-            } else if (model.getOwner(seat) != page.getOwners(index)
-                    || model.getExpiryMillis(seat) != page.getExpiriesMs(index)) {
+            } else if (model.getOwner(seat) != owner || model.getExpiryMillis(seat) != expiryMillis) {
                 findings.addViolation(
                         ViolationKind.DIVERGENT_STATE,
-                        "seat %d on %s has owner %d and expiry %d; expected %d and %d"
+                        () -> "seat %d on %s has owner %d and expiry %d; expected %d and %d"
                                 .formatted(
                                         seat,
                                         replicaName,
-                                        page.getOwners(index),
-                                        page.getExpiriesMs(index),
+                                        owner,
+                                        expiryMillis,
                                         model.getOwner(seat),
                                         model.getExpiryMillis(seat)));
             }

@@ -46,7 +46,7 @@ public final class Measurement implements AutoCloseable {
     }
 
     /** Ends the current second of the timeline, and returns it. */
-    public TimelineSecond recordSecond(long violationCount, List<String> faults) {
+    public TimelineSecond recordSecond(long checkedCount, long violationCount, List<String> faults) {
         Histogram latencies = RegionCounters.createHistogram();
         Map<String, Double> regionMaximums = new LinkedHashMap<>();
         for (int region = 0; region < loads.size(); region++) {
@@ -71,6 +71,7 @@ public final class Measurement implements AutoCloseable {
                 findMaximum(monitor -> monitor.takeMaximum(Metric.GRAPH_INSTANCES)),
                 findMaximum(monitor -> cluster.getRssMib(monitor.name)),
                 findMaximum(monitor -> cluster.getDiskBytes(monitor.name)) >> 20,
+                checkedCount,
                 violationCount,
                 faults));
         previousRefusedCount = refusedCount;

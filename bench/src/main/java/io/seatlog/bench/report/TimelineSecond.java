@@ -7,6 +7,7 @@ import java.util.Map;
  * The replies that arrived in one second. The four gauges are the largest of any replica in that second.
  *
  * @param second the end of the interval, from the end of the warm-up
+ * @param checkedCommands replayed so far, warm-up included
  * @param violations found so far, not only in this second
  * @param faults those applied in this second
  */
@@ -23,5 +24,6 @@ public record TimelineSecond(
         long graphInstances,
         long rssMib,
         long diskMib,
+        long checkedCommands,
         long violations,
         List<String> faults) {}
