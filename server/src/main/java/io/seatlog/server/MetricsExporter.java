@@ -27,6 +27,7 @@ import java.util.concurrent.Executor;
 final class MetricsExporter {
     static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
     private static final String COUNTER_SUFFIX = "_total";
+    private static final String MICROS_SUFFIX = "_micros";
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Executor executor;
@@ -83,22 +84,23 @@ final class MetricsExporter {
                 .build();
     }
 
-    private static MetricSnapshot createSnapshot(String name, String description, long value) {
+    private static MetricSnapshot createSnapshot(String name, String description, double value) {
+        // Prometheus uses base units.
+        if (name.endsWith(MICROS_SUFFIX)) {
+            return createSnapshot(name.replace(MICROS_SUFFIX, "_seconds"), description, value / 1e6);
+        }
         String prefixedName = "seatlog_" + name;
         if (name.endsWith(COUNTER_SUFFIX)) {
             return CounterSnapshot.builder()
                     .name(prefixedName.substring(0, prefixedName.length() - COUNTER_SUFFIX.length()))
                     .help(description)
-                    .dataPoint(CounterDataPointSnapshot.builder()
-                            .value((double) value)
-                            .build())
+                    .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
                     .build();
         }
         return GaugeSnapshot.builder()
                 .name(prefixedName)
                 .help(description)
-                .dataPoint(
-                        GaugeDataPointSnapshot.builder().value((double) value).build())
+                .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
                 .build();
     }
 }

@@ -215,12 +215,15 @@ class HttpApiTest extends FrontEndFixture {
         String text = client.sendRequest(formatGet("/metrics")).body();
         for (Metric metric : Metric.values()) {
             String type = metric.name().endsWith("_TOTAL") ? "counter" : "gauge";
-            assertThat(text).contains("# TYPE seatlog_" + metric.name().toLowerCase(Locale.ROOT) + " " + type);
+            assertThat(text)
+                    .contains("# TYPE seatlog_"
+                            + metric.name().toLowerCase(Locale.ROOT).replace("_micros", "_seconds") + " " + type);
         }
         assertThat(text)
                 .contains(
                         "seatlog_recoveries_total 7.0",
                         "seatlog_ready 0.0",
+                        "seatlog_execution_lag_seconds 0.2\n",
                         "seatlog_request_duration_seconds_count{outcome=\"executed\"} 1\n",
                         "seatlog_request_duration_seconds_count{outcome=\"refused\"} 0\n",
                         "jvm_memory_used_bytes");

@@ -1,0 +1,181 @@
+# Run with: promtool test rules alerts-test.yml
+# Each test has series that must fire the alert, and series or times that must not.
+rule_files:
+  - alerts.yml
+evaluation_interval: 5s
+
+tests:
+  - interval: 5s
+    input_series:
+      - {series: 'up{job="seatlog", instance="a"}', values: 0x60}
+      - {series: 'up{job="seatlog", instance="b"}', values: 1x58 0 0}
+    alert_rule_test:
+      - alertname: SeatlogReplicaDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: The replica does not answer scrapes.
+              runbook: docs/operations.md#crash
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_ready{job="seatlog", instance="a"}', values: 0x60}
+      - {series: 'seatlog_ready{job="seatlog", instance="b"}', values: 1x55 0x4}
+    alert_rule_test:
+      - alertname: SeatlogReplicaNotReady
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: The replica runs but accepts no commands.
+              runbook: docs/operations.md#states
+
+  - interval: 5s
+    input_series:
+      - {series: 'up{job="seatlog", instance="a"}', values: 1x60}
+      - {series: 'up{job="seatlog", instance="b"}', values: 1x60}
+      - {series: 'up{job="seatlog", instance="c"}', values: 1x60}
+      - {series: 'up{job="seatlog", instance="d"}', values: 1x60}
+      - {series: 'up{job="seatlog", instance="e"}', values: 1x60}
+      - {series: 'seatlog_ready{job="seatlog", instance="a"}', values: 1x60}
+      - {series: 'seatlog_ready{job="seatlog", instance="b"}', values: 1x60}
+      - {series: 'seatlog_ready{job="seatlog", instance="c"}', values: 1x60}
+      - {series: 'seatlog_ready{job="seatlog", instance="d"}', values: 1x30 0x29}
+      - {series: 'seatlog_ready{job="seatlog", instance="e"}', values: 0x60}
+    alert_rule_test:
+      - {alertname: SeatlogNoFailureMargin, eval_time: 2m, exp_alerts: []}
+      - alertname: SeatlogNoFailureMargin
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, severity: critical}
+            exp_annotations:
+              summary: The cluster has no quorum, or loses it with one more failure.
+              runbook: docs/operations.md#loss-of-three-replicas
+
+  - interval: 5s
+    input_series:
+      - {series: 'up{job="seatlog", instance="a"}', values: 0x60}
+      - {series: 'up{job="seatlog", instance="b"}', values: 1x60}
+      - {series: 'seatlog_ready{job="seatlog", instance="b"}', values: 1x30 0x29}
+    alert_rule_test:
+      - {alertname: SeatlogUnavailable, eval_time: 2m, exp_alerts: []}
+      - alertname: SeatlogUnavailable
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, severity: critical}
+            exp_annotations:
+              summary: No replica accepts commands.
+              runbook: docs/operations.md#loss-of-three-replicas
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_suspected_replicas{job="seatlog", instance="a"}', values: 1x60}
+      - {series: 'seatlog_suspected_replicas{job="seatlog", instance="b"}', values: 0x57 1 1 1}
+    alert_rule_test:
+      - alertname: SeatlogPeerSuspected
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: The replica does not hear from a peer.
+              runbook: docs/operations.md#partition
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_execution_lag_seconds{job="seatlog", instance="a"}', values: 2x60}
+      - {series: 'seatlog_execution_lag_seconds{job="seatlog", instance="b"}', values: 0.3x60}
+    alert_rule_test:
+      - alertname: SeatlogExecutionLag
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: Execution is more than 1 s behind.
+              runbook: docs/operations.md#overload
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_request_duration_seconds_bucket{job="seatlog", instance="a", outcome="executed", le="0.25"}', values: 0+90x60}
+      - {series: 'seatlog_request_duration_seconds_bucket{job="seatlog", instance="a", outcome="executed", le="1.0"}', values: 0+100x60}
+      - {series: 'seatlog_request_duration_seconds_bucket{job="seatlog", instance="a", outcome="executed", le="+Inf"}', values: 0+100x60}
+      - {series: 'seatlog_request_duration_seconds_bucket{job="seatlog", instance="b", outcome="executed", le="0.25"}', values: 0+1000x60}
+      - {series: 'seatlog_request_duration_seconds_bucket{job="seatlog", instance="b", outcome="executed", le="1.0"}', values: 0+1001x60}
+      - {series: 'seatlog_request_duration_seconds_bucket{job="seatlog", instance="b", outcome="executed", le="+Inf"}', values: 0+1001x60}
+    alert_rule_test:
+      - alertname: SeatlogHighLatency
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, outcome: executed, severity: warning}
+            exp_annotations:
+              summary: The p99 latency is above 500 ms.
+              runbook: docs/operations.md#overload
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_refused_commands_total{job="seatlog", instance="a"}', values: 0+50x60}
+      - {series: 'seatlog_refused_commands_total{job="seatlog", instance="b"}', values: 0x55 900x4}
+    alert_rule_test:
+      - alertname: SeatlogRefusingCommands
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: The replica refuses commands.
+              runbook: docs/operations.md#overload
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_unknown_commands_total{job="seatlog", instance="a"}', values: 0x55 3x4}
+      - {series: 'seatlog_unknown_commands_total{job="seatlog", instance="b"}', values: 3x60}
+    alert_rule_test:
+      - alertname: SeatlogUnknownOutcomes
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: Commands have missed their deadline.
+              runbook: docs/operations.md#pause
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_executed_watermark_seconds{job="seatlog", instance="a"}', values: 20+5x60}
+      - {series: 'seatlog_execution_lag_seconds{job="seatlog", instance="a"}', values: 0.2x60}
+      - {series: 'seatlog_executed_watermark_seconds{job="seatlog", instance="b"}', values: 0x60}
+      - {series: 'seatlog_execution_lag_seconds{job="seatlog", instance="b"}', values: 0+5x60}
+    alert_rule_test:
+      - alertname: SeatlogClockOffset
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: Cluster time differs from the clock of Prometheus by more than 2 s.
+              runbook: docs/operations.md#wrong-clock
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_deduplication_bytes{job="seatlog", instance="a"}', values: 45x60}
+      - {series: 'jvm_memory_max_bytes{job="seatlog", instance="a", area="heap"}', values: 100x60}
+      - {series: 'seatlog_deduplication_bytes{job="seatlog", instance="b"}', values: 30x60}
+      - {series: 'jvm_memory_max_bytes{job="seatlog", instance="b", area="heap"}', values: 100x60}
+    alert_rule_test:
+      - alertname: SeatlogDeduplicationMemory
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: The deduplication table nears half the heap, where commands are refused.
+              runbook: docs/operations.md#overload
+
+  - interval: 5s
+    input_series:
+      - {series: 'process_start_time_seconds{job="seatlog", instance="a"}', values: 1x10 2x10 3x10 4x27}
+      - {series: 'process_start_time_seconds{job="seatlog", instance="b"}', values: 1x30 2x29}
+    alert_rule_test:
+      - alertname: SeatlogRestarting
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: critical}
+            exp_annotations:
+              summary: The replica has restarted three times in 15 minutes.
+              runbook: docs/operations.md#full-disk

@@ -1,0 +1,115 @@
+groups:
+  - name: seatlog
+    rules:
+      - alert: SeatlogReplicaDown
+        expr: up{job="seatlog"} == 0
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: The replica does not answer scrapes.
+          runbook: docs/operations.md#crash
+
+      - alert: SeatlogReplicaNotReady
+        expr: seatlog_ready{job="seatlog"} == 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: The replica runs but accepts no commands.
+          runbook: docs/operations.md#states
+
+      # Assumes the default f, with which a quorum is a majority.
+      - alert: SeatlogNoFailureMargin
+        expr: |
+          sum by (job) (seatlog_ready{job="seatlog"})
+            <= floor(count by (job) (up{job="seatlog"}) / 2) + 1
+            < count by (job) (up{job="seatlog"})
+        for: 30s
+        labels:
+          severity: critical
+        annotations:
+          summary: The cluster has no quorum, or loses it with one more failure.
+          runbook: docs/operations.md#loss-of-three-replicas
+
+      - alert: SeatlogUnavailable
+        expr: count by (job) (up{job="seatlog"}) unless on (job) seatlog_ready{job="seatlog"} == 1
+        for: 15s
+        labels:
+          severity: critical
+        annotations:
+          summary: No replica accepts commands.
+          runbook: docs/operations.md#loss-of-three-replicas
+
+      - alert: SeatlogPeerSuspected
+        expr: seatlog_suspected_replicas{job="seatlog"} > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: The replica does not hear from a peer.
+          runbook: docs/operations.md#partition
+
+      - alert: SeatlogExecutionLag
+        expr: seatlog_execution_lag_seconds{job="seatlog"} > 1
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: Execution is more than 1 s behind.
+          runbook: docs/operations.md#overload
+
+      - alert: SeatlogHighLatency
+        expr: histogram_quantile(0.99, rate(seatlog_request_duration_seconds_bucket{job="seatlog", outcome="executed"}[1m])) > 0.5
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: The p99 latency is above 500 ms.
+          runbook: docs/operations.md#overload
+
+      - alert: SeatlogRefusingCommands
+        expr: rate(seatlog_refused_commands_total{job="seatlog"}[1m]) > 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: The replica refuses commands.
+          runbook: docs/operations.md#overload
+
+      - alert: SeatlogUnknownOutcomes
+        expr: increase(seatlog_unknown_commands_total{job="seatlog"}[2m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: Commands have missed their deadline.
+          runbook: docs/operations.md#pause
+
+      - alert: SeatlogClockOffset
+        expr: |
+          abs(
+            seatlog_executed_watermark_seconds{job="seatlog"} + seatlog_execution_lag_seconds
+            - timestamp(seatlog_execution_lag_seconds)
+          ) > 2
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: Cluster time differs from the clock of Prometheus by more than 2 s.
+          runbook: docs/operations.md#wrong-clock
+
+      - alert: SeatlogDeduplicationMemory
+        expr: seatlog_deduplication_bytes{job="seatlog"} / ignoring (area) jvm_memory_max_bytes{area="heap"} > 0.4
+        labels:
+          severity: warning
+        annotations:
+          summary: The deduplication table nears half the heap, where commands are refused.
+          runbook: docs/operations.md#overload
+
+      - alert: SeatlogRestarting
+        expr: changes(process_start_time_seconds{job="seatlog"}[15m]) > 2
+        labels:
+          severity: critical
+        annotations:
+          summary: The replica has restarted three times in 15 minutes.
+          runbook: docs/operations.md#full-disk

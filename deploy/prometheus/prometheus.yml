@@ -1,0 +1,15 @@
+# Use one job per cluster. The alert rules select the job "seatlog".
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: seatlog
+    scrape_interval: 5s
+    scheme: https
+    tls_config:
+      ca_file: /etc/seatlog/security/ca.pem
+    authorization:
+      # One token only: Prometheus sends the whole file.
+      credentials_file: /etc/prometheus/seatlog-token
+    static_configs:
+      - targets: ["10.0.0.1:7000", "10.0.0.2:7000", "10.0.0.3:7000", "10.0.0.4:7000", "10.0.0.5:7000"]
