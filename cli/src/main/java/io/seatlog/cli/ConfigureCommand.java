@@ -8,12 +8,14 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.server.SecurityFiles;
+import io.seatlog.server.backup.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -45,25 +47,37 @@ final class ConfigureCommand implements Callable<Integer> {
                     + " Default: ${DEFAULT-VALUE}.")
     private int basePort;
 
+    @Option(names = "--backup", paramLabel = "FILE", description = "Start the new cluster from this backup.")
+    private @Nullable Path backupFile;
+
     @Override
     public Integer call() throws IOException {
         Path configFile = outputDirectory.resolve(LocalCluster.CONFIG_FILE_NAME);
         var security = new SecurityConfig(outputDirectory.resolve("security"));
         ClusterConfig config = ClusterConfig.create(parseMembers()).withSecurity(security);
+        if (backupFile != null) {
+            config = BackupFile.verifyFile(backupFile).applyTo(config);
+        }
         for (Path path : List.of(configFile, security.directory())) {
             checkArgument(Files.notExists(path), "%s exists: choose another --output-dir", path);
         }
         Files.createDirectories(outputDirectory);
         SecurityFiles.generateFiles(config);
         config.save(configFile);
-        spec.commandLine().getOut().printf("""
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        """
                 Wrote %s and %s/.
                 Every machine needs cluster.toml, security/ca.pem and security/client-token.
                 Replica NAME also needs security/NAME.pem and security/NAME-key.pem. None needs security/ca-key.pem.
                 On each replica's machine, run 'init' once and then 'server':
-                  seatlog init   --config cluster.toml --name NAME --data-dir DIRECTORY
+                  seatlog init   --config cluster.toml --name NAME --data-dir DIRECTORY%s
                   seatlog server --config cluster.toml --name NAME --data-dir DIRECTORY
-                """, configFile, configFile.resolveSibling("security"));
+                """,
+                        configFile,
+                        configFile.resolveSibling("security"),
+                        backupFile == null ? "" : " --backup " + backupFile.getFileName());
         return ExitCode.OK;
     }
 

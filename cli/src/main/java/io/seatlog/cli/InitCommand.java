@@ -3,9 +3,12 @@ package io.seatlog.cli;
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "init",
@@ -19,10 +22,17 @@ final class InitCommand implements Callable<Integer> {
     @Mixin
     private ReplicaOptions replica;
 
+    @Option(names = "--backup", paramLabel = "FILE", description = "The backup that was given to 'configure --backup'.")
+    private @Nullable Path backupFile;
+
     @Override
     public Integer call() throws IOException {
         ReplicaProgram.haltWhenOwnerExits();
-        SeatServer.initializeDataDirectory(replica.loadConfig(), replica.name, replica.dataDirectory);
+        if (backupFile == null) {
+            SeatServer.initializeDataDirectory(replica.loadConfig(), replica.name, replica.dataDirectory);
+        } else {
+            SeatServer.restoreDataDirectory(replica.loadConfig(), replica.name, replica.dataDirectory, backupFile);
+        }
         return ExitCode.OK;
     }
 }

@@ -1,6 +1,7 @@
 package io.seatlog.cli;
 
 import java.util.Objects;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -29,7 +30,9 @@ import picocli.CommandLine.ScopeType;
             SubmitCommand.Refund.class,
             GetCommand.class,
             StatusCommand.class,
+            BackupCommand.class,
             BenchCommand.class,
+            AutoComplete.GenerateCompletion.class,
             HelpCommand.class,
         })
 public final class SeatlogCommand {

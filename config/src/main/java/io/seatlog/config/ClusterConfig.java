@@ -23,6 +23,7 @@ import java.util.UUID;
  * @param settings omitted settings take their default values
  * @param emulation if present, enables WAN emulation and fault injection
  * @param security if present, enables TLS on all ports and token authentication of clients
+ * @param backupChecksum identifies the backup from which the cluster starts, if it does not start empty
  */
 public record ClusterConfig(
         UUID clusterId,
@@ -30,7 +31,8 @@ public record ClusterConfig(
         Thresholds thresholds,
         Map<Setting, Long> settings,
         Optional<EmulationConfig> emulation,
-        Optional<SecurityConfig> security) {
+        Optional<SecurityConfig> security,
+        Optional<String> backupChecksum) {
     public static final int MAX_REPLICA_COUNT = Thresholds.MAX_REPLICA_COUNT;
 
     public ClusterConfig {
@@ -49,6 +51,9 @@ public record ClusterConfig(
         if (emulation.isPresent()) {
             emulation.get().checkReplicas(replicas);
         }
+        if (backupChecksum.isPresent() && !backupChecksum.get().matches("[0-9a-f]{64}")) {
+            throw Checks.createError("backup_checksum", backupChecksum.get(), "64 lower-case hexadecimal digits");
+        }
         if (security.isPresent()) {
             checkCertificateNames(replicas);
         }
@@ -57,7 +62,14 @@ public record ClusterConfig(
     /** Returns a new cluster with a random ID, default settings and no emulation. */
     public static ClusterConfig create(List<ReplicaConfig> replicas) {
         var thresholds = Thresholds.createDefault(replicas.size());
-        return new ClusterConfig(UUID.randomUUID(), replicas, thresholds, Map.of(), Optional.empty(), Optional.empty());
+        return new ClusterConfig(
+                UUID.randomUUID(),
+                replicas,
+                thresholds,
+                Map.of(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     /** @throws IllegalArgumentException if the content is invalid; the message names the file, the key and the value */
@@ -72,23 +84,29 @@ public record ClusterConfig(
     public ClusterConfig withSetting(Setting setting, long value) {
         var newSettings = new EnumMap<>(settings);
         newSettings.put(setting, value);
-        return new ClusterConfig(clusterId, replicas, thresholds, newSettings, emulation, security);
+        return new ClusterConfig(clusterId, replicas, thresholds, newSettings, emulation, security, backupChecksum);
     }
 
     public ClusterConfig withThresholds(Thresholds newThresholds) {
-        return new ClusterConfig(clusterId, replicas, newThresholds, settings, emulation, security);
+        return new ClusterConfig(clusterId, replicas, newThresholds, settings, emulation, security, backupChecksum);
     }
 
     public ClusterConfig withEmulation(EmulationConfig newEmulation) {
-        return new ClusterConfig(clusterId, replicas, thresholds, settings, Optional.of(newEmulation), security);
+        return new ClusterConfig(
+                clusterId, replicas, thresholds, settings, Optional.of(newEmulation), security, backupChecksum);
     }
 
     public ClusterConfig withSecurity(SecurityConfig newSecurity) {
-        return new ClusterConfig(clusterId, replicas, thresholds, settings, emulation, Optional.of(newSecurity));
+        return new ClusterConfig(
+                clusterId, replicas, thresholds, settings, emulation, Optional.of(newSecurity), backupChecksum);
+    }
+
+    public ClusterConfig withBackupChecksum(String checksum) {
+        return new ClusterConfig(clusterId, replicas, thresholds, settings, emulation, security, Optional.of(checksum));
     }
 
     public ClusterConfig withReplicas(List<ReplicaConfig> newReplicas) {
-        return new ClusterConfig(clusterId, newReplicas, thresholds, settings, emulation, security);
+        return new ClusterConfig(clusterId, newReplicas, thresholds, settings, emulation, security, backupChecksum);
     }
 
     /** @throws IllegalArgumentException if traffic would leave this machine without TLS and authentication */
@@ -153,6 +171,7 @@ public record ClusterConfig(
                 text.append(' ').append(setting.getKey()).append('=').append(value);
             }
         });
+        backupChecksum.ifPresent(checksum -> text.append(" backup_checksum=").append(checksum));
         return UUID.nameUUIDFromBytes(text.toString().getBytes(StandardCharsets.UTF_8))
                 .getMostSignificantBits();
     }

@@ -16,6 +16,7 @@ final class ConfigFormatter {
     static String formatConfig(ClusterConfig config, Path file) {
         var lines = new StringJoiner("\n", "", "\n");
         lines.add("cluster_id = \"" + config.clusterId() + "\"");
+        config.backupChecksum().ifPresent(checksum -> lines.add("backup_checksum = \"" + checksum + "\""));
         lines.add("# The cluster survives f crashes, and keeps its fast path with up to e.");
         lines.add("f = " + config.thresholds().maxFailures());
         lines.add("e = " + config.thresholds().maxFastPathFailures());

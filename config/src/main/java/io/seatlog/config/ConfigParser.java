@@ -45,6 +45,7 @@ final class ConfigParser {
 
     private static ClusterConfig parseCluster(TomlTable table, Path file) {
         Optional<String> clusterId = table.findString("cluster_id");
+        Optional<String> backupChecksum = table.findString("backup_checksum");
         Optional<Integer> f = table.findInt("f");
         Optional<Integer> e = table.findInt("e");
         var settings = new EnumMap<Setting, Long>(Setting.class);
@@ -64,7 +65,8 @@ final class ConfigParser {
                 resolveThresholds(replicaTables.size(), f, e),
                 settings,
                 Optional.empty(),
-                securityTable.map(security -> parseSecurity(security, file)));
+                securityTable.map(security -> parseSecurity(security, file)),
+                backupChecksum);
         return emulationTable
                 .map(emulation -> config.withEmulation(parseEmulation(emulation, config.getReplicaNames())))
                 .orElse(config);

@@ -10,11 +10,13 @@ import java.util.function.Consumer;
 /** Runs the executor on its own thread. */
 final class ExecutorRunner {
     private final Executor executor;
+    private final BackupCapture backupCapture;
     private final AtomicLong backlogBytes = new AtomicLong();
     private final Worker<List<ExecutorInput>> worker;
 
-    ExecutorRunner(Executor executor, Consumer<Throwable> onFailure) {
+    ExecutorRunner(Executor executor, BackupCapture backupCapture, Consumer<Throwable> onFailure) {
         this.executor = executor;
+        this.backupCapture = backupCapture;
         worker = new Worker<>("executor", this::executeInputs, onFailure);
     }
 
@@ -39,6 +41,7 @@ final class ExecutorRunner {
             backlogBytes.addAndGet(-countBytes(inputs));
         }
         executor.executeReadyInstances();
+        backupCapture.captureDueBackup(executor);
         return Worker.NO_TIMEOUT;
     }
 

@@ -1,5 +1,7 @@
 package io.seatlog.replica;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
@@ -18,18 +20,26 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.Output;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.storage.FileDisk;
+import io.seatlog.transport.PeerCredentials;
 import io.seatlog.transport.Transport;
+import io.seatlog.transport.TransportOptions;
+import io.seatlog.transport.Transports;
+import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +72,7 @@ public final class Replica implements CommandLog, AutoCloseable {
     private final Worker<Snapshot> snapshotWorker;
     private final LogWriter logWriter;
     private final ExecutorRunner executorRunner;
+    private final BackupCapture backupCapture = new BackupCapture();
     private final AtomicLong inputBacklogBytes = new AtomicLong();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -83,7 +94,9 @@ public final class Replica implements CommandLog, AutoCloseable {
         protocolWorker = new Worker<>("protocol", this::runProtocolTurn, this::stopAfterFailure);
         snapshotWorker = new Worker<>("snapshot", this::saveSnapshots, this::stopAfterFailure);
         executorRunner = new ExecutorRunner(
-                new Executor(config, stateMachine, listener, this::onExecutorOutput), this::stopAfterFailure);
+                new Executor(config, stateMachine, listener, this::onExecutorOutput),
+                backupCapture,
+                this::stopAfterFailure);
         logWriter = new LogWriter(storage.log(), transport, faults, this::onOutputDurable, this::stopAfterFailure);
     }
 
@@ -93,8 +106,41 @@ public final class Replica implements CommandLog, AutoCloseable {
      */
     public static void initializeDataDirectory(ReplicaOptions options) {
         try (var disk = new FileDisk(options.dataDirectory())) {
+            ReplicaStorage.requireNoSnapshot(disk);
             ReplicaStorage.initializeDisk(disk, options.createCoreConfig(), SEGMENT_BYTES);
         }
+    }
+
+    /**
+     * Like {@link #initializeDataDirectory}, with {@code backup} as the initial state. The cluster must have a new ID
+     * and the backup's retry window, and all its replicas must start from the same backup.
+     */
+    public static void restoreDataDirectory(ReplicaOptions options, Backup backup) {
+        try (var disk = new FileDisk(options.dataDirectory())) {
+            ReplicaStorage.requireNoSnapshot(disk);
+            ReplicaStorage.restoreDisk(disk, options.createCoreConfig(), SEGMENT_BYTES, backup);
+        }
+    }
+
+    /**
+     * Starts with the standard transport and no execution listener.
+     *
+     * @param peerAddresses the address of every replica, by index
+     * @param credentials null for plaintext, which requires loopback addresses
+     */
+    public static Replica start(
+            ReplicaOptions options,
+            StateMachine stateMachine,
+            List<InetSocketAddress> peerAddresses,
+            @Nullable PeerCredentials credentials) {
+        checkArgument(
+                peerAddresses.size() == options.thresholds().replicaCount(),
+                "peerAddresses has %s entries, expected %s",
+                peerAddresses.size(),
+                options.thresholds().replicaCount());
+        var transportOptions = new TransportOptions(
+                options.clusterId(), options.computeFingerprint(), options.self(), peerAddresses, credentials);
+        return start(options, stateMachine, Transports.create(transportOptions), new ExecutionListener() {});
     }
 
     /** Replays the data directory and starts. Takes ownership of {@code transport} and of an empty state machine. */
@@ -122,6 +168,34 @@ public final class Replica implements CommandLog, AutoCloseable {
         } else if (!offerInput(commands.getByteCount(), () -> core.submit(commands, listener))) {
             refuseCommands(commands, listener, Outcome.OVERLOADED);
         }
+    }
+
+    /**
+     * Submits one request, and retries it here after a refusal or an unknown outcome until {@code timeout} has passed.
+     * The future completes on the common pool.
+     *
+     * @throws IllegalArgumentException if the request is larger than {@link Batch#MAX_COMMAND_BYTES}
+     */
+    public CompletableFuture<Reply> execute(Request request, Duration timeout) {
+        return RetryingCall.startCall(this, request, timeout);
+    }
+
+    /**
+     * Returns, after about a second, a backup with every command that any replica acknowledged before this call. It
+     * needs a quorum, and fails after {@code timeout}.
+     */
+    public CompletableFuture<Backup> captureBackup(Duration timeout) {
+        var future = new CompletableFuture<Backup>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        // A request ID from 1970 passes through the log, but never reaches the state machine.
+        var barrier = new Request(new UUID(0, UUID.randomUUID().getLeastSignificantBits()), new long[0], new byte[0]);
+        var _ = execute(barrier, timeout.dividedBy(2)).thenAccept(reply -> {
+            if (reply.outcome() == Outcome.REQUEST_EXPIRED) {
+                backupCapture.requestBackup(future);
+            } else {
+                future.completeExceptionally(new TimeoutException("the barrier command ended with " + reply.outcome()));
+            }
+        });
+        return future;
     }
 
     @Override
@@ -230,6 +304,9 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     private void onExecutorOutput(ExecutorOutput output) {
+        if (backupCapture.interceptOutput(output)) {
+            return;
+        }
         if (output instanceof ExecutorOutput.Progress) {
             protocolWorker.addWithoutWakeup(() -> core.onExecutorOutput(output));
         } else {

@@ -5,6 +5,7 @@ import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
@@ -38,6 +39,16 @@ public record ReplicaOptions(
                 Duration.ofSeconds(60),
                 8192,
                 Lookahead.AUTO);
+    }
+
+    /** Returns a hash of the settings on which peers must agree, besides the cluster ID. */
+    long computeFingerprint() {
+        return Arrays.hashCode(new long[] {
+            thresholds.replicaCount(),
+            thresholds.maxFailures(),
+            thresholds.maxFastPathFailures(),
+            retryWindow.toMillis()
+        });
     }
 
     CoreConfig createCoreConfig() {

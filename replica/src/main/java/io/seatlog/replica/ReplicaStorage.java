@@ -1,9 +1,13 @@
 package io.seatlog.replica;
 
 import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.Output;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.storage.CorruptedStorageException;
@@ -12,6 +16,8 @@ import io.seatlog.storage.Quarantine;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.storage.WriteAheadLog;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,13 +27,53 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
 
     /** Makes {@code disk} that of a founding member of a cluster. */
     public static void initializeDisk(Disk disk, CoreConfig config, int segmentBytes) {
-        try (var log = WriteAheadLog.open(disk, segmentBytes, _ -> {
-            throw new IllegalStateException("cannot create a replica in " + disk + ": it already holds a log");
-        })) {
-            Output.LogRecord record = ReplicaCore.createInitialRecord(config);
-            log.append(new EnvelopeEncoder().encode(record.envelope()), record.retainUntil());
-            log.sync();
+        try (var log = openEmptyLog(disk, segmentBytes)) {
+            writeInitialRecord(log, config, List.of());
         }
+    }
+
+    /** Makes {@code disk} look like that of a founding member whose commands so far are all in a snapshot. */
+    static void restoreDisk(Disk disk, CoreConfig config, int segmentBytes, Backup backup) {
+        long watermark = backup.watermarkMicros();
+        // Without a previous instance, the replica would announce that it has never used a timestamp. A peer with an
+        // empty disk would then see nothing to fetch, and serve an empty state.
+        var proposerState = new Message.ProposerState(
+                watermark - Proposal.STALENESS_BOUND_MICROS,
+                TimestampVector.createZero(config.getReplicaCount()),
+                watermark);
+        try (var log = openEmptyLog(disk, segmentBytes)) {
+            new SnapshotStore(disk).save(new Snapshot(watermark, new TreeMap<>(), backup.parts()).encodeParts());
+            writeInitialRecord(log, config, List.of(proposerState, new Message.SnapshotSaved(watermark)));
+        }
+    }
+
+    /** An interrupted restore leaves a snapshot and an empty log. */
+    static void requireNoSnapshot(Disk disk) {
+        if (new SnapshotStore(disk).load() != null) {
+            throw createNotEmptyError(disk);
+        }
+    }
+
+    private static WriteAheadLog openEmptyLog(Disk disk, int segmentBytes) {
+        return WriteAheadLog.open(disk, segmentBytes, _ -> {
+            throw createNotEmptyError(disk);
+        });
+    }
+
+    private static IllegalStateException createNotEmptyError(Disk disk) {
+        return new IllegalStateException(
+                "cannot create a replica in " + disk + ": it already holds a log or a snapshot");
+    }
+
+    private static void writeInitialRecord(WriteAheadLog log, CoreConfig config, List<Message> extraMessages) {
+        Output.LogRecord record = ReplicaCore.createInitialRecord(config);
+        Envelope initial = record.envelope();
+        List<Message> messages = Stream.concat(initial.messages().stream(), extraMessages.stream())
+                .toList();
+        log.append(
+                new EnvelopeEncoder().encode(new Envelope(initial.incarnation(), initial.position(), messages)),
+                record.retainUntil());
+        log.sync();
     }
 
     /** Replays the files. Damaged files are moved aside, and the replica then rejoins as if its disk were empty. */

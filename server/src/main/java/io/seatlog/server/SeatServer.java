@@ -8,6 +8,8 @@ import io.seatlog.core.model.Lookahead;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
 import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.backup.BackupFile;
+import io.seatlog.server.backup.BackupService;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
 import io.seatlog.transport.NetworkEmulation;
@@ -38,7 +40,19 @@ public final class SeatServer implements AutoCloseable {
      * starts on an empty directory rejoins from its peers, and this one would vote as if it had never voted.
      */
     public static void initializeDataDirectory(ClusterConfig config, String name, Path dataDirectory) {
+        if (config.backupChecksum().isPresent()) {
+            throw new IllegalArgumentException(
+                    "backup_checksum = \"" + config.backupChecksum().get()
+                            + "\": the cluster starts from a backup, so pass it to 'init --backup'");
+        }
         Replica.initializeDataDirectory(createReplicaOptions(config, name, dataDirectory));
+    }
+
+    /** Like {@link #initializeDataDirectory}, for a new cluster that starts from {@code backupFile}. */
+    public static void restoreDataDirectory(ClusterConfig config, String name, Path dataDirectory, Path backupFile)
+            throws IOException {
+        Replica.restoreDataDirectory(
+                createReplicaOptions(config, name, dataDirectory), BackupFile.loadBackup(backupFile, config));
     }
 
     /**
@@ -67,6 +81,7 @@ public final class SeatServer implements AutoCloseable {
                             emulation.lossRatio(),
                             network.orElseThrow(),
                             replica.getFaults())));
+            services.add(new BackupService(config, replica));
             ReplicaConfig self = config.getReplica(name);
             var options = new FrontEndOptions(
                     name,

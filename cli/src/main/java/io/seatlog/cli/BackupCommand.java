@@ -1,0 +1,97 @@
+package io.seatlog.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import io.seatlog.api.backup.BackupsGrpc;
+import io.seatlog.api.backup.DownloadRequest;
+import io.seatlog.client.ClientCredentials;
+import io.seatlog.cluster.AdminConnection;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.server.backup.BackupFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "backup",
+        description = {
+            "Save the state of a running cluster, with every command acknowledged so far.",
+            "--timeout limits the wait for each replica, not the download. Restore with 'configure --backup'."
+        })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class BackupCommand implements Callable<Integer> {
+    /** With gRPC's keep-alive timeout of 20 s, this ends a download from a replica that has stalled. */
+    private static final int KEEP_ALIVE_SECONDS = 10;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "FILE", description = "The file to create.")
+    private Path file;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Mixin
+    private OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException {
+        checkArgument(Files.notExists(file), "%s exists: choose another file", file);
+        Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+        checkArgument(Files.isDirectory(directory), "%s is not a directory", directory);
+        ClientCredentials credentials = connection.loadCredentials();
+        for (ReplicaConfig replica : connection.loadReplicas()) {
+            try {
+                printSummary(downloadBackup(replica, credentials), replica);
+                return ExitCode.OK;
+            } catch (StatusRuntimeException exception) {
+                spec.commandLine()
+                        .getErr()
+                        .printf("seatlog: no backup from %s: %s%n", replica.name(), exception.getMessage());
+            }
+        }
+        return ExitCode.REFUSED;
+    }
+
+    private BackupFile downloadBackup(ReplicaConfig replica, ClientCredentials credentials) throws IOException {
+        try (var admin = new AdminConnection(replica, credentials)) {
+            admin.requireStatus(connection.getTimeout());
+        }
+        ManagedChannel channel = credentials
+                .createChannelBuilder(replica.host(), replica.grpcPort())
+                .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
+                .build();
+        try {
+            return BackupFile.writeFile(
+                    file, BackupsGrpc.newBlockingStub(channel).download(DownloadRequest.getDefaultInstance()));
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+
+    private void printSummary(BackupFile backup, ReplicaConfig replica) throws IOException {
+        Instant watermark = Instant.EPOCH.plus(backup.header().getWatermarkMicros(), ChronoUnit.MICROS);
+        long byteCount = Files.size(file);
+        output.printResult(
+                "Wrote %s (%,d bytes) from %s, with every command up to %s"
+                        .formatted(file, byteCount, replica.name(), watermark),
+                OutputOptions.createJsonObject()
+                        .put("file", file.toString())
+                        .put("bytes", byteCount)
+                        .put("replica", replica.name())
+                        .put("watermarkMs", watermark.toEpochMilli())
+                        .put("checksum", backup.checksum()));
+    }
+}

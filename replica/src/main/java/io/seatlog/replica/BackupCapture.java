@@ -1,0 +1,57 @@
+package io.seatlog.replica;
+
+import io.seatlog.core.execution.Executor;
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.ExecutorOutput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.model.Proposal;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes backups on the executor thread, unseen by the protocol.
+ *
+ * <p>An instance executes only when all instances more than the staleness bound before it are known. So a command that
+ * was acknowledged before a barrier command existed has a timestamp of at most the barrier's plus that bound, whatever
+ * the clocks say. A snapshot at such a watermark contains it.
+ */
+final class BackupCapture {
+    private record PendingBackup(long minWatermarkMicros, CompletableFuture<Backup> future) {}
+
+    private final Queue<PendingBackup> pendingBackups = new ConcurrentLinkedQueue<>();
+    private volatile long highestOwnTimestampMicros;
+    private long watermarkMicros;
+    private @Nullable CompletableFuture<Backup> capturingFuture;
+
+    /** Call this, from any thread, once the barrier command has executed. Completing {@code future} cancels it. */
+    void requestBackup(CompletableFuture<Backup> future) {
+        pendingBackups.add(new PendingBackup(highestOwnTimestampMicros + Proposal.STALENESS_BOUND_MICROS, future));
+    }
+
+    /** Returns true if {@code output} is a backup's snapshot, which the protocol must not receive. */
+    boolean interceptOutput(ExecutorOutput output) {
+        if (output instanceof ExecutorOutput.Executed executed) {
+            highestOwnTimestampMicros = Math.max(highestOwnTimestampMicros, executed.timestamp());
+        } else if (output instanceof ExecutorOutput.Progress progress) {
+            watermarkMicros = progress.watermark();
+        } else if (output instanceof ExecutorOutput.SnapshotCaptured(Snapshot snapshot) && capturingFuture != null) {
+            var _ = capturingFuture.completeAsync(() -> new Backup(snapshot.watermark(), snapshot.applierParts()));
+            capturingFuture = null;
+            return true;
+        }
+        return false;
+    }
+
+    void captureDueBackup(Executor executor) {
+        PendingBackup next = pendingBackups.peek();
+        if (next != null && (next.future().isDone() || watermarkMicros >= next.minWatermarkMicros())) {
+            pendingBackups.remove();
+            if (!next.future().isDone()) {
+                capturingFuture = next.future();
+                executor.addInput(new ExecutorInput.CaptureSnapshot());
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.seatlog.server.backup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
+import com.google.common.hash.HashingOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.seatlog.api.backup.BackupChunk;
+import io.seatlog.api.backup.BackupHeader;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.Setting;
+import io.seatlog.replica.Backup;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A verified backup on disk: a line with the format version, the length-delimited {@link BackupChunk}s, and the SHA-256
+ * of all that.
+ *
+ * @param checksum the SHA-256 in hexadecimal
+ */
+public record BackupFile(Path path, BackupHeader header, String checksum) {
+    private static final String MAGIC = "seatlog backup 1";
+    private static final byte[] FIRST_LINE = (MAGIC + "\n").getBytes(US_ASCII);
+
+    /** Creates {@code path} with mode 0600. It appears only when it is complete, verified and durable. */
+    public static BackupFile writeFile(Path path, Iterator<BackupChunk> chunks) throws IOException {
+        Path directory = path.toAbsolutePath().resolveSibling(".");
+        Path temporaryFile = Files.createTempFile(directory, path.getFileName() + ".", ".partial");
+        try {
+            try (var channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+                var output = new BufferedOutputStream(Channels.newOutputStream(channel));
+                var hashedOutput = new HashingOutputStream(Hashing.sha256(), output);
+                hashedOutput.write(FIRST_LINE);
+                while (chunks.hasNext()) {
+                    chunks.next().writeDelimitedTo(hashedOutput);
+                }
+                output.write(hashedOutput.hash().asBytes());
+                output.flush();
+                channel.force(true);
+            }
+            BackupFile written = verifyFile(temporaryFile);
+            Files.move(temporaryFile, path);
+            try (var channel = FileChannel.open(directory)) {
+                channel.force(true);
+            }
+            return new BackupFile(path, written.header, written.checksum);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    /** @throws IllegalArgumentException if the file is not a backup, or is damaged or truncated */
+    public static BackupFile verifyFile(Path path) throws IOException {
+        return readFile(path, _ -> {});
+    }
+
+    /** Returns {@code config} as the configuration of a cluster that starts from this backup. */
+    public ClusterConfig applyTo(ClusterConfig config) {
+        return config.withSetting(Setting.SEAT_COUNT, header.getSeatCount())
+                .withSetting(Setting.RETRY_WINDOW_MS, header.getRetryWindowMs())
+                .withBackupChecksum(checksum);
+    }
+
+    /** @throws IllegalArgumentException unless {@code config} is that of a new cluster that starts from this file */
+    public static Backup loadBackup(Path path, ClusterConfig config) throws IOException {
+        List<byte[]> parts = new ArrayList<>();
+        BackupFile file = readFile(path, chunk -> parts.add(chunk.getPart().toByteArray()));
+        checkArgument(
+                !file.header.getClusterId().equals(config.clusterId().toString()),
+                "cluster_id = \"%s\" is that of the backup: expected a new cluster from 'seatlog configure --backup'",
+                config.clusterId());
+        checkArgument(
+                file.applyTo(config).equals(config),
+                "%s requires backup_checksum = \"%s\", seat_count = %s and retry_window_ms = %s, as 'seatlog configure --backup' writes them",
+                path,
+                file.checksum,
+                file.header.getSeatCount(),
+                file.header.getRetryWindowMs());
+        return new Backup(file.header.getWatermarkMicros(), parts);
+    }
+
+    private static BackupFile readFile(Path path, Consumer<BackupChunk> partConsumer) throws IOException {
+        try (var input = new BufferedInputStream(Files.newInputStream(path))) {
+            var hashedInput = new HashingInputStream(Hashing.sha256(), input);
+            checkArgument(
+                    Arrays.equals(hashedInput.readNBytes(FIRST_LINE.length), FIRST_LINE),
+                    "%s does not start with '%s'",
+                    path,
+                    MAGIC);
+            BackupHeader header = readChunk(path, hashedInput).getHeader();
+            for (int index = 0; index < header.getPartCount(); index++) {
+                partConsumer.accept(readChunk(path, hashedInput));
+            }
+            HashCode checksum = hashedInput.hash();
+            checkArgument(
+                    Arrays.equals(input.readNBytes(checksum.bits() / Byte.SIZE + 1), checksum.asBytes()),
+                    "%s is damaged: its checksum is wrong",
+                    path);
+            return new BackupFile(path, header, checksum.toString());
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalArgumentException(path + " is damaged or truncated", exception);
+        }
+    }
+
+    private static BackupChunk readChunk(Path path, InputStream input) throws IOException {
+        BackupChunk chunk = BackupChunk.parseDelimitedFrom(input);
+        checkArgument(chunk != null, "%s is damaged or truncated", path);
+        return chunk;
+    }
+}

@@ -1,0 +1,99 @@
+package io.seatlog.server.backup;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Iterators;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.seatlog.api.backup.BackupChunk;
+import io.seatlog.api.backup.BackupHeader;
+import io.seatlog.api.backup.BackupsGrpc;
+import io.seatlog.api.backup.DownloadRequest;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.replica.Backup;
+import io.seatlog.replica.Replica;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** The gRPC service {@code Backups}. It serves one download at a time, because each keeps a snapshot in memory. */
+public final class BackupService extends BackupsGrpc.BackupsImplBase {
+    private static final Duration CAPTURE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ClusterConfig config;
+    private final Replica replica;
+    private final Semaphore downloadPermit = new Semaphore(1);
+
+    public BackupService(ClusterConfig config, Replica replica) {
+        this.config = config;
+        this.replica = replica;
+    }
+
+    @Override
+    public void download(DownloadRequest request, StreamObserver<BackupChunk> responses) {
+        if (!downloadPermit.tryAcquire()) {
+            responses.onError(Status.RESOURCE_EXHAUSTED
+                    .withDescription("another backup is in progress")
+                    .asException());
+            return;
+        }
+        var call = (ServerCallStreamObserver<BackupChunk>) responses;
+        var download = new Download(call);
+        // gRPC calls exactly one of these two handlers.
+        call.setOnCloseHandler(downloadPermit::release);
+        call.setOnCancelHandler(downloadPermit::release);
+        call.setOnReadyHandler(download::sendChunks);
+        var _ = replica.captureBackup(CAPTURE_TIMEOUT).whenComplete((backup, failure) -> {
+            if (failure == null) {
+                download.startSending(createChunks(backup));
+            } else {
+                call.onError(Status.UNAVAILABLE
+                        .withDescription("cannot capture a backup: " + Throwables.getRootCause(failure))
+                        .asException());
+            }
+        });
+    }
+
+    private Iterator<BackupChunk> createChunks(Backup backup) {
+        var header = BackupHeader.newBuilder()
+                .setClusterId(config.clusterId().toString())
+                .setSeatCount(config.getSeatCount())
+                .setRetryWindowMs(config.getRetryWindow().toMillis())
+                .setWatermarkMicros(backup.watermarkMicros())
+                .setPartCount(backup.parts().size());
+        return Iterators.concat(
+                Iterators.singletonIterator(
+                        BackupChunk.newBuilder().setHeader(header).build()),
+                Iterators.transform(
+                        backup.parts().iterator(),
+                        part -> BackupChunk.newBuilder()
+                                .setPart(UnsafeByteOperations.unsafeWrap(part))
+                                .build()));
+    }
+
+    private static final class Download {
+        private final ServerCallStreamObserver<BackupChunk> call;
+        private @Nullable Iterator<BackupChunk> chunks;
+
+        Download(ServerCallStreamObserver<BackupChunk> call) {
+            this.call = call;
+        }
+
+        synchronized void startSending(Iterator<BackupChunk> newChunks) {
+            chunks = newChunks;
+            sendChunks();
+        }
+
+        synchronized void sendChunks() {
+            while (chunks != null && call.isReady()) {
+                call.onNext(chunks.next());
+                if (!chunks.hasNext()) {
+                    chunks = null;
+                    call.onCompleted();
+                }
+            }
+        }
+    }
+}
