@@ -1,5 +1,8 @@
 // Holds a seat, purchases it and reads it back. Usage: node purchase.js HOST:PORT [SEAT]
+// For a cluster with TLS, set SEATLOG_SECURITY_DIR to the directory with ca.pem and client-token.
 import { randomUUID } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -20,10 +23,18 @@ if (!/^.+:\d+$/.test(address) || !/^\d{1,9}$/.test(seatText)) {
 
 const definition = loadSync(fileURLToPath(PROTO_URL), { longs: String, enums: String, defaults: true });
 const { SeatLog } = grpc.loadPackageDefinition(definition).seatlog.v1;
-const client = new SeatLog(address, grpc.credentials.createInsecure());
+const metadata = new grpc.Metadata();
+let credentials = grpc.credentials.createInsecure();
+const securityDirectory = process.env.SEATLOG_SECURITY_DIR;
+if (securityDirectory) {
+  credentials = grpc.credentials.createSsl(readFileSync(join(securityDirectory, "ca.pem")));
+  const [token] = readFileSync(join(securityDirectory, "client-token"), "utf8").trim().split(/\s/);
+  metadata.set("authorization", `Bearer ${token}`);
+}
+const client = new SeatLog(address, credentials);
 
 function callMethod(name, request) {
-  return promisify(client[name]).call(client, request, { deadline: Date.now() + CALL_TIMEOUT_MS });
+  return promisify(client[name]).call(client, request, metadata, { deadline: Date.now() + CALL_TIMEOUT_MS });
 }
 
 // A UUIDv7 is 48 bits of Unix milliseconds, the version digit, then random bits as in a UUIDv4.
@@ -40,7 +51,7 @@ async function submitCommand(command) {
   for (let attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
     if (result) await sleep(result.retryAfterMs ?? 200);
     result = await callMethod("submit", { requestId, ...command }).catch((error) => {
-      if (error.code === grpc.status.INVALID_ARGUMENT) throw error;
+      if ([grpc.status.INVALID_ARGUMENT, grpc.status.UNAUTHENTICATED].includes(error.code)) throw error;
       console.error(`attempt ${attempt}: ${error.message}`);
       return { status: "OUTCOME_UNKNOWN" };
     });

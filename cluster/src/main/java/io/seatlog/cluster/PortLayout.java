@@ -36,7 +36,7 @@ public final class PortLayout {
                 .toList();
     }
 
-    static List<ReplicaConfig> assignFreePorts(List<String> names) throws IOException {
+    public static List<ReplicaConfig> assignFreePorts(List<String> names) throws IOException {
         for (int attempt = 1; ; attempt++) {
             List<ReplicaConfig> replicas =
                     assignPorts(names, ThreadLocalRandom.current().nextInt(MIN_AUTOMATIC_PORT, MAX_AUTOMATIC_PORT));

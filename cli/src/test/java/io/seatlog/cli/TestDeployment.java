@@ -1,0 +1,94 @@
+package io.seatlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
+import io.seatlog.client.SeatClient;
+import io.seatlog.cluster.ClusterCredentials;
+import io.seatlog.cluster.PortLayout;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.server.SeatServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Three replicas on loopback, set up with the commands of docs/deployment.md. They can run in this JVM. */
+final class TestDeployment implements AutoCloseable {
+    static final List<String> NAMES = List.of("sydney", "tokyo", "frankfurt");
+
+    final Path directory;
+    final Path configFile;
+    final ClusterConfig config;
+    private final List<SeatServer> servers = new ArrayList<>();
+
+    private TestDeployment(Path directory, ClusterConfig config) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.config = config;
+        configFile = directory.resolve("cluster.toml");
+        config.save(configFile);
+    }
+
+    static TestDeployment createWithTls(Path directory, Object... options) throws IOException {
+        Object[] arguments = {
+            "configure", "--output-dir", directory, "sydney=127.0.0.1", "tokyo=127.0.0.1", "frankfurt=127.0.0.1"
+        };
+        requireSuccess(CliResult.runCommand(ObjectArrays.concat(arguments, options, Object.class)));
+        return new TestDeployment(
+                directory,
+                ClusterConfig.load(directory.resolve("cluster.toml")).withReplicas(PortLayout.assignFreePorts(NAMES)));
+    }
+
+    static TestDeployment createPlaintext(Path directory) throws IOException {
+        return new TestDeployment(directory, ClusterConfig.create(PortLayout.assignFreePorts(NAMES)));
+    }
+
+    static void requireSuccess(CliResult result) {
+        assertThat(result.exitCode()).as(result.errors()).isEqualTo(ExitCode.OK);
+    }
+
+    CliResult runInit(String name, Object... options) {
+        Object[] arguments = {"init", "--config", configFile, "--name", name, "--data-dir", directory.resolve(name)};
+        return CliResult.runCommand(ObjectArrays.concat(arguments, options, Object.class));
+    }
+
+    void initializeReplicas(Object... options) {
+        NAMES.forEach(name -> requireSuccess(runInit(name, options)));
+    }
+
+    /** Returns when every replica accepts commands. The test's timeout interrupts the wait. */
+    void startReplicas() throws IOException, InterruptedException {
+        for (String name : NAMES) {
+            servers.add(SeatServer.start(config, name, directory.resolve(name)));
+        }
+        while (CliResult.runCommand("status", "--json", "--config", configFile)
+                        .parseJson()
+                        .path("readyCount")
+                        .asInt()
+                < NAMES.size()) {
+            Thread.sleep(100);
+        }
+    }
+
+    SeatClient openClient(List<String> names) throws IOException {
+        List<Endpoint> endpoints = names.stream()
+                .map(config::getReplica)
+                .map(replica -> new Endpoint(replica.host(), replica.grpcPort()))
+                .toList();
+        // The limits allow for a starved machine.
+        return new SeatClient(new ClientOptions(endpoints)
+                .withCredentials(ClusterCredentials.loadCredentials(config))
+                .withRequestTimeout(Duration.ofSeconds(50))
+                .withMaxAttempts(100));
+    }
+
+    @Override
+    public void close() {
+        servers.forEach(SeatServer::close);
+        servers.clear();
+    }
+}
