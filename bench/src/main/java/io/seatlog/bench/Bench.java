@@ -44,6 +44,7 @@ public final class Bench {
             throws IOException, InterruptedException {
         listener.onPhase("Starting the cluster in " + directory);
         try (LocalCluster cluster = LocalCluster.open(directory, clusterOptions)) {
+            listener.onClusterStarted(cluster.getConfig());
             return new BenchRun(options, cluster, listener).executeRun();
         }
     }

@@ -66,10 +66,13 @@ final class ConnectionOptions {
     }
 
     SeatClient openClient() throws IOException {
+        return new SeatClient(loadClientOptions());
+    }
+
+    ClientOptions loadClientOptions() throws IOException {
         List<Endpoint> endpoints = loadReplicas().stream()
                 .map(replica -> new Endpoint(replica.host(), replica.grpcPort()))
                 .toList();
-        return new SeatClient(
-                new ClientOptions(endpoints).withCredentials(loadCredentials()).withRequestTimeout(getTimeout()));
+        return new ClientOptions(endpoints).withCredentials(loadCredentials()).withRequestTimeout(getTimeout());
     }
 }

@@ -12,6 +12,8 @@ import io.seatlog.bench.report.TimelineSecond;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalClusterOptions;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
@@ -114,6 +116,12 @@ final class DemoCommand implements Callable<Integer> {
         @Override
         public void onPhase(String description) {
             output.println(description);
+        }
+
+        @Override
+        public void onClusterStarted(ClusterConfig config) {
+            ReplicaConfig replica = config.replicas().getFirst();
+            output.println("Watch it live at http://" + replica.host() + ":" + replica.httpPort() + "/");
         }
 
         @Override

@@ -8,6 +8,7 @@ final class ExitCode {
     static final int EXECUTED_WITH_FAILURE = 3;
     static final int REFUSED = 4;
     static final int OUTCOME_UNKNOWN = 5;
+    static final int CURSOR_EXPIRED = 6;
 
     private ExitCode() {}
 }

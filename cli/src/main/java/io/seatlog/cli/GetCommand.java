@@ -1,25 +1,18 @@
 package io.seatlog.cli;
 
-import io.grpc.StatusRuntimeException;
 import io.seatlog.api.Seat;
 import io.seatlog.client.SeatClient;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "get", description = "Read a seat, linearizably.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class GetCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
     @Parameters(paramLabel = "SEAT", description = "The seat number.")
     private int seatNumber;
 
@@ -32,16 +25,7 @@ final class GetCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (SeatClient client = connection.openClient()) {
-            printSeat(client.getSeat(seatNumber).join());
-            return ExitCode.OK;
-        } catch (CompletionException e) {
-            if (!(e.getCause() instanceof StatusRuntimeException failure)) {
-                throw e;
-            }
-            spec.commandLine()
-                    .getErr()
-                    .printf("seatlog: no replica answered the read (%s); see 'seatlog status'%n", failure.getMessage());
-            return ExitCode.REFUSED;
+            return output.printRead(client.getSeat(seatNumber), this::printSeat);
         }
     }
 

@@ -29,6 +29,8 @@ import picocli.CommandLine.ScopeType;
             SubmitCommand.Purchase.class,
             SubmitCommand.Refund.class,
             GetCommand.class,
+            MapCommand.class,
+            WatchCommand.class,
             StatusCommand.class,
             BackupCommand.class,
             BenchCommand.class,

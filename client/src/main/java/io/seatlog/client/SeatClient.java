@@ -1,14 +1,16 @@
 package io.seatlog.client;
 
+import io.grpc.MethodDescriptor;
+import io.seatlog.api.GetSeatMapRequest;
+import io.seatlog.api.GetSeatRequest;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Seat;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.SeatMapsGrpc;
 import io.seatlog.api.Status;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -119,10 +121,34 @@ public final class SeatClient implements AutoCloseable {
      * {@link io.grpc.StatusRuntimeException}. A retry is always safe.
      */
     public CompletableFuture<Seat> getSeat(int seat) {
+        return startRead(
+                SeatLogGrpc.getGetSeatMethod(),
+                GetSeatRequest.newBuilder().setSeat(seat).build());
+    }
+
+    /**
+     * Reads the states of up to 8,000,000 seats from the nearest replica's own state, which may be stale. The future
+     * fails like that of {@link #getSeat}.
+     */
+    public CompletableFuture<SeatMap> getSeatMap(int firstSeat, int seatCount) {
+        return readSeatMap(
+                GetSeatMapRequest.newBuilder().setFirstSeat(firstSeat).setSeatCount(seatCount));
+    }
+
+    /** Like {@link #getSeatMap(int, int)}, for all seats from {@code firstSeat} on. */
+    public CompletableFuture<SeatMap> getSeatMap(int firstSeat) {
+        return readSeatMap(GetSeatMapRequest.newBuilder().setFirstSeat(firstSeat));
+    }
+
+    private CompletableFuture<SeatMap> readSeatMap(GetSeatMapRequest.Builder request) {
+        return startRead(SeatMapsGrpc.getGetSeatMapMethod(), request.build()).thenApply(SeatMap::new);
+    }
+
+    private <Q, R> CompletableFuture<R> startRead(MethodDescriptor<Q, R> method, Q request) {
         synchronized (lock) {
             checkOpen();
             // Unlike thenApplyAsync, whenCompleteAsync also passes a failure on through the executor.
-            return reader.readSeat(seat).whenCompleteAsync((result, error) -> {}, COMPLETION_EXECUTOR);
+            return reader.startRead(method, request).whenCompleteAsync((result, error) -> {}, COMPLETION_EXECUTOR);
         }
     }
 
@@ -195,15 +221,7 @@ public final class SeatClient implements AutoCloseable {
         if (!Statuses.isExecuted(status)) {
             return new SeatResult.Unknown(call.requestId());
         }
-        boolean hasExpiry =
-                status == Status.OK && (call.operation() == Operation.HOLD || call.operation() == Operation.EXTEND);
-        boolean hasFailedSeat =
-                status == Status.SEAT_UNAVAILABLE || status == Status.NOT_HELD || status == Status.NOT_PURCHASED;
-        return new SeatResult.Executed(
-                call.requestId(),
-                status,
-                hasExpiry ? Optional.of(Instant.ofEpochMilli(detail)) : Optional.empty(),
-                hasFailedSeat ? OptionalInt.of((int) detail) : OptionalInt.empty());
+        return Statuses.createExecutedResult(call.requestId(), call.operation(), status, detail);
     }
 
     private final class FutureCompleter implements ResultHandler {

@@ -1,25 +1,23 @@
 package io.seatlog.client;
 
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
-import io.seatlog.api.GetSeatRequest;
-import io.seatlog.api.Seat;
-import io.seatlog.api.SeatLogGrpc;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** Runs GetSeat calls with failover. A read changes nothing, so any attempt can be repeated. */
+/** Runs unary reads with failover. A read changes nothing, so any attempt can be repeated. */
 final class SeatReader {
     private static final int MAX_CONCURRENT_READS = 10_000;
-    private static final Set<Status.Code> PERMANENT_FAILURES =
+    static final Set<Status.Code> PERMANENT_FAILURES =
             Set.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED, Status.Code.UNIMPLEMENTED);
 
     private final ClientOptions options;
     private final ReplicaSet replicas;
     private final EventLoop loop;
-    private final Set<Read> pendingReads = ConcurrentHashMap.newKeySet();
+    private final Set<Read<?, ?>> pendingReads = ConcurrentHashMap.newKeySet();
 
     SeatReader(ClientOptions options, ReplicaSet replicas, EventLoop loop) {
         this.options = options;
@@ -29,37 +27,39 @@ final class SeatReader {
 
     /** Starts a read, from one thread at a time. The future completes on the event loop. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    CompletableFuture<Seat> readSeat(int seat) {
+    <Q, R> CompletableFuture<R> startRead(MethodDescriptor<Q, R> method, Q request) {
         int maxReadCount = Math.min(MAX_CONCURRENT_READS, options.maxInFlight());
         if (pendingReads.size() >= maxReadCount) {
             return CompletableFuture.failedFuture(Status.RESOURCE_EXHAUSTED
                     .withDescription("the limit of " + maxReadCount + " concurrent reads is reached")
                     .asRuntimeException());
         }
-        Read read = new Read(seat);
+        Read<Q, R> read = new Read<>(method, request);
         pendingReads.add(read);
         loop.execute(read::sendAttempt);
         return read.future.whenComplete((result, error) -> pendingReads.remove(read));
     }
 
     void failAllReads() {
-        for (Read read : pendingReads) {
+        for (Read<?, ?> read : pendingReads) {
             read.future.completeExceptionally(
                     Status.CANCELLED.withDescription("the client is closed").asRuntimeException());
         }
     }
 
-    private final class Read {
-        private final CompletableFuture<Seat> future = new CompletableFuture<>();
+    private final class Read<Q, R> {
+        private final CompletableFuture<R> future = new CompletableFuture<>();
         private final long deadlineNanos =
                 System.nanoTime() + options.requestTimeout().toNanos();
-        private final GetSeatRequest request;
+        private final MethodDescriptor<Q, R> method;
+        private final Q request;
         private Status lastFailure = Status.UNAVAILABLE.withDescription("no replica is reachable");
         private long triedReplicas;
         private int attemptCount;
 
-        Read(int seat) {
-            request = GetSeatRequest.newBuilder().setSeat(seat).build();
+        Read(MethodDescriptor<Q, R> method, Q request) {
+            this.method = method;
+            this.request = request;
         }
 
         void sendAttempt() {
@@ -76,7 +76,7 @@ final class SeatReader {
                 attemptCount++;
                 triedReplicas |= replica.bit;
                 replica.callUnary(
-                        SeatLogGrpc.getGetSeatMethod(),
+                        method,
                         request,
                         Math.min(remainingNanos, options.attemptTimeout().toNanos()),
                         future::complete,

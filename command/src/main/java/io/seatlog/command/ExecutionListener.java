@@ -14,6 +14,31 @@ public interface ExecutionListener {
     /**
      * Reports that a snapshot replaced the state. It reflects every instance through {@code watermarkMicros} and some
      * later commands, which are not reported. Commands that it does not reflect are reported, even if they were before.
+     *
+     * @param horizonMicros at least {@code watermarkMicros}; the snapshot reflects no command with a later timestamp
      */
-    default void onSnapshotRestored(long watermarkMicros) {}
+    default void onSnapshotRestored(long watermarkMicros, long horizonMicros) {}
+
+    /** Returns a listener that reports each event to {@code first} and then to {@code second}. */
+    static ExecutionListener combineListeners(ExecutionListener first, ExecutionListener second) {
+        return new ExecutionListener() {
+            @Override
+            public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
+                first.onExecuted(coordinator, timestampMicros, batch, results);
+                second.onExecuted(coordinator, timestampMicros, batch, results);
+            }
+
+            @Override
+            public void onWatermarkAdvanced(long watermarkMicros) {
+                first.onWatermarkAdvanced(watermarkMicros);
+                second.onWatermarkAdvanced(watermarkMicros);
+            }
+
+            @Override
+            public void onSnapshotRestored(long watermarkMicros, long horizonMicros) {
+                first.onSnapshotRestored(watermarkMicros, horizonMicros);
+                second.onSnapshotRestored(watermarkMicros, horizonMicros);
+            }
+        };
+    }
 }

@@ -11,6 +11,7 @@ public enum Setting {
     SEAT_COUNT(3_000_000, 1, 100_000_000, true, "Seats are numbered from 0 to seat_count - 1."),
     RETRY_WINDOW_MS(60_000, 1_000, 3_600_000, true, "How long a request ID is deduplicated."),
     MAX_BATCH_COMMANDS(8192, 1, 65_536, false, "The most commands that a replica proposes as one batch."),
+    FEED_RETENTION_MIB(256, 1, 16_384, false, "The memory in which a replica retains the change feed."),
     LOOKAHEAD(List.of("auto", "on", "off"), "Lookahead keeps contention on the fast path; off is plain EPaxos*.");
 
     private final long defaultValue;

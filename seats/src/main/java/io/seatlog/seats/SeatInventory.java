@@ -43,6 +43,17 @@ public final class SeatInventory implements StateMachine {
         return new StoredSeat(getState(ownership), ownership & ~SOLD_FLAG, pages.getExpiry(seat));
     }
 
+    /**
+     * Returns the ordinal of each seat's {@link SeatState} in 2 bits, the first seat in the lowest bits. A hold that
+     * has expired by {@code nowMillis} is free.
+     *
+     * <p>Any thread may call this while commands execute. Each seat then has a state that it had during the call, and a
+     * command may show on only some of its seats.
+     */
+    public byte[] packSeatStates(int firstSeat, int count, long nowMillis) {
+        return pages.packStates(Objects.checkFromIndexSize(firstSeat, count, seatCount), count, nowMillis);
+    }
+
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
         int keyCount = command.getKeyCount();

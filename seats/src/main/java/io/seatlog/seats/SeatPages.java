@@ -19,6 +19,7 @@ final class SeatPages {
     private static final int FORMAT_VERSION = 1;
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle PAGE_VIEW = MethodHandles.arrayElementVarHandle(byte[][].class);
     private static final int SEAT_BYTES = 2 * Long.BYTES;
     // Small pages spread the copying after a snapshot over many commands; see journal/seat-pages.md.
     private static final int PAGE_SHIFT = 9;
@@ -49,13 +50,33 @@ final class SeatPages {
     void setSeat(int seat, long ownership, long expiry) {
         int pageIndex = seat >>> PAGE_SHIFT;
         if (!writable[pageIndex]) {
-            pages[pageIndex] = Arrays.copyOf(pages[pageIndex], getPageBytes(pageIndex));
+            PAGE_VIEW.setRelease(pages, pageIndex, Arrays.copyOf(pages[pageIndex], getPageBytes(pageIndex)));
             writable[pageIndex] = true;
             writtenPages.set(pageIndex);
         }
         byte[] page = pages[pageIndex];
         LONG_VIEW.set(page, getOffset(seat), ownership);
         LONG_VIEW.set(page, getOffset(seat) + Long.BYTES, expiry);
+    }
+
+    /** Implements {@link SeatInventory#packSeatStates}, on any thread. */
+    byte[] packStates(int firstSeat, int count, long nowMillis) {
+        byte[] states = new byte[Math.ceilDiv(count, 4)];
+        for (int index = 0; index < count; ) {
+            byte[] page = (byte[]) PAGE_VIEW.getAcquire(pages, (firstSeat + index) >>> PAGE_SHIFT);
+            int endIndex = Math.min(count, ((firstSeat + index) | (SEATS_PER_PAGE - 1)) + 1 - firstSeat);
+            for (; index < endIndex; index++) {
+                int offset = getOffset(firstSeat + index);
+                long ownership = (long) LONG_VIEW.get(page, offset);
+                long expiry = (long) LONG_VIEW.get(page, offset + Long.BYTES);
+                // Sign bits replace unpredictable branches. Amid setSeat, an owner without an expiry counts as held,
+                // which the seat either was or is about to be.
+                long heldFlag = (-ownership & ~ownership & ((expiry - 1) | (nowMillis - expiry))) >>> 63;
+                long soldFlag = ownership >>> 63;
+                states[index >>> 2] |= (byte) ((heldFlag | (soldFlag << 1)) << (2 * (index & 3)));
+            }
+        }
+        return states;
     }
 
     private static int getOffset(int seat) {

@@ -39,7 +39,7 @@ final class FaultInjectionService extends FaultInjectionGrpc.FaultInjectionImplB
             observer.onNext(SetFaultsResponse.getDefaultInstance());
             observer.onCompleted();
         } catch (InvalidInputException exception) {
-            observer.onError(GrpcSeatService.convertInvalidInput(exception));
+            observer.onError(exception.createGrpcError());
         }
     }
 

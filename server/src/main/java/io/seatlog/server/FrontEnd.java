@@ -20,6 +20,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -65,14 +67,16 @@ public final class FrontEnd implements AutoCloseable {
     private final ClientConnections grpcConnections = new ClientConnections();
     private final ClientConnections httpConnections = new ClientConnections();
     private final HealthStatusManager health = new HealthStatusManager();
+    private final LatencyHistogram latencies = new LatencyHistogram();
+    private final Map<String, HttpResource> httpResources;
     private final MetricsExporter metrics;
     private final GrpcSeatService seatService;
     private @Nullable Server grpcServer;
     private @Nullable Channel httpListener;
 
-    private FrontEnd(CommandLog log, FrontEndOptions options) {
+    private FrontEnd(CommandLog log, FrontEndOptions options, Map<String, HttpResource> httpResources) {
         this.log = log;
-        var latencies = new LatencyHistogram();
+        this.httpResources = Map.copyOf(httpResources);
         eventLoops.forEach(loop -> dispatchers.add(new Dispatcher(log, loop, options.seatCount(), latencies)));
         metrics = new MetricsExporter(log, latencies, maintenanceExecutor);
         seatService = new GrpcSeatService(log, options, this::getCurrentDispatcher, grpcConnections);
@@ -80,7 +84,13 @@ public final class FrontEnd implements AutoCloseable {
 
     /** @throws IOException if an address is unavailable */
     public static FrontEnd start(CommandLog log, FrontEndOptions options) throws IOException {
-        var frontEnd = new FrontEnd(log, options);
+        return start(log, options, Map.of());
+    }
+
+    /** @param httpResources served next to the HTTP API, by path */
+    static FrontEnd start(CommandLog log, FrontEndOptions options, Map<String, HttpResource> httpResources)
+            throws IOException {
+        var frontEnd = new FrontEnd(log, options, httpResources);
         try {
             frontEnd.updateHealth();
             frontEnd.startGrpcServer(options);
@@ -99,6 +109,10 @@ public final class FrontEnd implements AutoCloseable {
 
     public int getHttpPort() {
         return ((InetSocketAddress) Objects.requireNonNull(httpListener).localAddress()).getPort();
+    }
+
+    ClassicHistogramBuckets collectExecutedLatencies() {
+        return latencies.collectExecutedBuckets();
     }
 
     private void startGrpcServer(FrontEndOptions options) throws IOException {
@@ -137,7 +151,10 @@ public final class FrontEnd implements AutoCloseable {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         HttpConnection.installHandlers(
-                                channel, new HttpApi(log, getCurrentDispatcher(), metrics), httpConnections, security);
+                                channel,
+                                new HttpApi(log, getCurrentDispatcher(), metrics, httpResources),
+                                httpConnections,
+                                security);
                     }
                 })
                 .bind(address)

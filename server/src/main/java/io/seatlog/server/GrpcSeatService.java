@@ -64,7 +64,7 @@ final class GrpcSeatService {
         try {
             currentDispatcher.get().submitCommand(command, result -> sendResponse(observer, result));
         } catch (InvalidInputException exception) {
-            observer.onError(convertInvalidInput(exception));
+            observer.onError(exception.createGrpcError());
         }
     }
 
@@ -89,7 +89,7 @@ final class GrpcSeatService {
                             seat -> sendResponse(observer, seat),
                             failure -> observer.onError(convertReadFailure(failure)));
         } catch (InvalidInputException exception) {
-            observer.onError(convertInvalidInput(exception));
+            observer.onError(exception.createGrpcError());
         }
     }
 
@@ -113,12 +113,6 @@ final class GrpcSeatService {
             observer.onNext(response);
             observer.onCompleted();
         }
-    }
-
-    static StatusRuntimeException convertInvalidInput(InvalidInputException exception) {
-        return Status.INVALID_ARGUMENT
-                .withDescription(exception.getProtoMessage())
-                .asRuntimeException();
     }
 
     private static StatusRuntimeException convertReadFailure(Result failure) {

@@ -2,6 +2,8 @@ package io.seatlog.server;
 
 import static io.seatlog.server.InvalidInputException.quoteText;
 
+import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -15,7 +17,11 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.seatlog.api.Result;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
+import io.seatlog.server.map.SeatMapResource;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** The routes of the HTTP/JSON API. Confined to the event loop of its dispatcher. */
@@ -24,16 +30,19 @@ final class HttpApi {
     private static final String SEATS_PATH = "/v1/seats/";
     private static final String READY_PATH = "/health/ready";
     private static final String METRICS_PATH = "/metrics";
-    private static final List<String> PATHS = List.of(COMMANDS_PATH, SEATS_PATH + "N", READY_PATH, METRICS_PATH);
+    private static final List<String> PATHS =
+            List.of("/", COMMANDS_PATH, SEATS_PATH + "N", SeatMapResource.PATH, READY_PATH, METRICS_PATH);
 
     private final CommandLog log;
     private final Dispatcher dispatcher;
     private final MetricsExporter metrics;
+    private final Map<String, HttpResource> resources;
 
-    HttpApi(CommandLog log, Dispatcher dispatcher, MetricsExporter metrics) {
+    HttpApi(CommandLog log, Dispatcher dispatcher, MetricsExporter metrics, Map<String, HttpResource> resources) {
         this.log = log;
         this.dispatcher = dispatcher;
         this.metrics = metrics;
+        this.resources = resources;
     }
 
     /** Calls {@code responder} exactly once, on the event loop. */
@@ -56,6 +65,10 @@ final class HttpApi {
             } else if (path.equals(METRICS_PATH)) {
                 if (checkMethod(request, HttpMethod.GET, responder)) {
                     scrapeMetrics(responder);
+                }
+            } else if (resources.containsKey(path)) {
+                if (checkMethod(request, HttpMethod.GET, responder)) {
+                    readResource(resources.get(path), request, responder);
                 }
             } else {
                 responder.accept(createError(
@@ -81,14 +94,8 @@ final class HttpApi {
     }
 
     private void readSeat(String seatText, Consumer<FullHttpResponse> responder) throws InvalidInputException {
-        int seatNumber;
-        try {
-            seatNumber = Integer.parseInt(seatText);
-        } catch (NumberFormatException exception) {
-            throw new InvalidInputException("seat", quoteText(seatText), "a 32-bit integer");
-        }
         dispatcher.readSeat(
-                seatNumber,
+                InvalidInputException.parseInteger("seat", seatText),
                 seat -> responder.accept(createJsonResponse(HttpResponseStatus.OK, JsonCodec.formatSeat(seat))),
                 failure -> responder.accept(convertResult(failure)));
     }
@@ -105,6 +112,41 @@ final class HttpApi {
                 .thenApply(text -> createResponse(HttpResponseStatus.OK, MetricsExporter.CONTENT_TYPE, text))
                 .exceptionally(cause -> createError(HttpResponseStatus.INTERNAL_SERVER_ERROR, cause.toString()))
                 .thenAcceptAsync(responder, dispatcher.getEventLoop());
+    }
+
+    private void readResource(HttpResource resource, HttpRequest request, Consumer<FullHttpResponse> responder)
+            throws InvalidInputException {
+        Map<String, List<String>> parameters;
+        try {
+            parameters = new QueryStringDecoder(request.uri()).parameters();
+        } catch (IllegalArgumentException _) {
+            throw new InvalidInputException("URI", quoteText(request.uri()), "valid percent-encoding");
+        }
+        var _ = resource.readContent(parameters)
+                .thenApply(HttpApi::convertContent)
+                .exceptionally(HttpApi::convertFailure)
+                .thenAcceptAsync(responder, dispatcher.getEventLoop());
+    }
+
+    private static FullHttpResponse convertContent(HttpResource.Content content) {
+        // Wrapping copies nothing, so pipelined responses share their memory.
+        ByteBuffer[] parts = content.body().asReadOnlyByteBufferList().toArray(ByteBuffer[]::new);
+        FullHttpResponse response =
+                createResponse(HttpResponseStatus.OK, content.contentType(), Unpooled.wrappedBuffer(parts));
+        response.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+        content.headers().forEach(response.headers()::set);
+        return response;
+    }
+
+    private static FullHttpResponse convertFailure(Throwable failure) {
+        Status status = Status.fromThrowable(failure);
+        return createError(
+                switch (status.getCode()) {
+                    case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+                    case RESOURCE_EXHAUSTED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+                    default -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+                },
+                Objects.requireNonNullElse(status.getDescription(), failure.toString()));
     }
 
     private static FullHttpResponse convertResult(Result result) {
@@ -130,10 +172,14 @@ final class HttpApi {
     }
 
     private static FullHttpResponse createResponse(HttpResponseStatus status, CharSequence contentType, byte[] body) {
-        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        return createResponse(status, contentType, Unpooled.wrappedBuffer(body));
+    }
+
+    private static FullHttpResponse createResponse(HttpResponseStatus status, CharSequence contentType, ByteBuf body) {
+        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
         return response;
     }
 }

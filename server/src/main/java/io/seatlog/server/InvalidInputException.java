@@ -1,7 +1,10 @@
 package io.seatlog.server;
 
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+
 /** A request that is invalid and changed nothing. It has no stack trace, because a client can cause one per command. */
-final class InvalidInputException extends Exception {
+public final class InvalidInputException extends Exception {
     private static final int MAX_QUOTED_CHARACTERS = 64;
 
     private final String field;
@@ -13,15 +16,27 @@ final class InvalidInputException extends Exception {
         this.problem = problem;
     }
 
-    InvalidInputException(String field, Object value, String expected) {
+    public InvalidInputException(String field, Object value, String expected) {
         this(field, "is " + value + "; expected " + expected);
     }
 
     /** Returns client-supplied text in quotes, truncated to bound the message length. */
-    static String quoteText(String text) {
+    public static String quoteText(String text) {
         return text.length() <= MAX_QUOTED_CHARACTERS
                 ? "\"" + text + "\""
                 : "\"" + text.substring(0, MAX_QUOTED_CHARACTERS) + "...\"";
+    }
+
+    public static int parseInteger(String field, String text) throws InvalidInputException {
+        try {
+            return Integer.parseInt(text);
+        } catch (NumberFormatException exception) {
+            throw new InvalidInputException(field, quoteText(text), "a 32-bit integer");
+        }
+    }
+
+    public StatusRuntimeException createGrpcError() {
+        return Status.INVALID_ARGUMENT.withDescription(getProtoMessage()).asRuntimeException();
     }
 
     /** Returns the message with the field name of the protocol buffer. */
@@ -31,6 +46,10 @@ final class InvalidInputException extends Exception {
 
     /** Returns the message with the field name of the JSON API. */
     String getJsonMessage() {
-        return field.replace("request_id", "requestId").replace("ttl_ms", "ttlMs") + " " + problem;
+        return field.replace("request_id", "requestId")
+                        .replace("ttl_ms", "ttlMs")
+                        .replace("first_seat", "firstSeat")
+                        .replace("seat_count", "seatCount")
+                + " " + problem;
     }
 }

@@ -65,6 +65,10 @@ final class LatencyHistogram implements Collector {
         }
     }
 
+    synchronized ClassicHistogramBuckets collectExecutedBuckets() {
+        return ClassicHistogramBuckets.of(UPPER_BOUNDS_SECONDS, bucketCounts[OUTCOME_LABELS.indexOf("executed")]);
+    }
+
     @Override
     public MetricSnapshot collect() {
         var snapshot = HistogramSnapshot.builder()

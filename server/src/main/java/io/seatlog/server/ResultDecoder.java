@@ -9,7 +9,7 @@ import io.seatlog.command.Results;
 import io.seatlog.seats.SeatResult;
 
 /** Maps the log's results to those of the API, one entry at a time. Reusable, and not thread-safe. */
-final class ResultDecoder {
+public final class ResultDecoder {
     // Admission capacity returns as commands execute; a quorum takes several round trips to return.
     private static final int OVERLOADED_RETRY_MILLIS = 100;
     private static final int NO_QUORUM_RETRY_MILLIS = 500;
@@ -18,7 +18,7 @@ final class ResultDecoder {
     private final SeatResult seatResult = new SeatResult();
     private Status status = Status.STATUS_UNSPECIFIED;
 
-    ResultDecoder decodeEntry(Results results, int entry) {
+    public ResultDecoder decodeEntry(Results results, int entry) {
         status = switch (results.getOutcome(entry)) {
             case EXECUTED, DUPLICATE -> decodeStatus(results.readResult(entry, reader));
             case REQUEST_ID_CONFLICT -> Status.REQUEST_ID_CONFLICT;
@@ -41,12 +41,12 @@ final class ResultDecoder {
         };
     }
 
-    Status getStatus() {
+    public Status getStatus() {
         return status;
     }
 
     /** Returns the expiry, the failed seat or the retry delay, whichever the status has, or 0. */
-    long getDetail() {
+    public long getDetail() {
         return switch (status) {
             case OK -> seatResult.getExpiresAtMillis();
             case SEAT_UNAVAILABLE, NOT_HELD, NOT_PURCHASED -> seatResult.getFailedSeat();

@@ -1,6 +1,7 @@
 package io.seatlog.server;
 
 import io.grpc.BindableService;
+import io.seatlog.command.ExecutionListener;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
@@ -29,10 +30,13 @@ import java.util.concurrent.ExecutionException;
 public final class SeatServer implements AutoCloseable {
     private final Replica replica;
     private final FrontEnd frontEnd;
+    private final ReadSide readSide;
 
-    private SeatServer(Replica replica, FrontEnd frontEnd) {
+    private SeatServer(Replica replica, FrontEnd frontEnd, ReadSide readSide) {
         this.replica = replica;
         this.frontEnd = frontEnd;
+        this.readSide = readSide;
+        readSide.startSampling(replica, frontEnd);
     }
 
     /**
@@ -69,11 +73,13 @@ public final class SeatServer implements AutoCloseable {
         var inventory = new SeatInventory(config.getSeatCount());
         var history = new HistoryRecorder(inventory, config.emulation().isPresent());
         List<BindableService> services = new ArrayList<>(List.of(new HistoryService(history)));
+        var readSide = new ReadSide(config, name, inventory);
+        services.addAll(readSide.listServices());
         Replica replica = Replica.start(
                 createReplicaOptions(config, name, dataDirectory),
                 inventory,
                 createTransport(config, name, network),
-                history);
+                ExecutionListener.combineListeners(history, readSide.getListener()));
         try {
             config.emulation()
                     .ifPresent(emulation -> services.add(new FaultInjectionService(
@@ -91,7 +97,7 @@ public final class SeatServer implements AutoCloseable {
                     self.getHttpAddress(),
                     services,
                     security);
-            return new SeatServer(replica, FrontEnd.start(replica, options));
+            return new SeatServer(replica, FrontEnd.start(replica, options, readSide.createHttpResources()), readSide);
         } catch (IOException | RuntimeException exception) {
             replica.close();
             throw exception;
@@ -148,6 +154,7 @@ public final class SeatServer implements AutoCloseable {
         try {
             replica.close();
         } finally {
+            readSide.close();
             frontEnd.close();
         }
     }

@@ -134,7 +134,11 @@ public final class Executor {
         earlyCandidates.clear();
         graph = new DependencyGraph(config.getReplicaCount(), watermark);
         filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
-        listener.onSnapshotRestored(watermark);
+        listener.onSnapshotRestored(
+                watermark,
+                executedCommands.isEmpty()
+                        ? watermark
+                        : executedCommands.lastKey().timestamp());
     }
 
     private boolean isOwn(InstanceId id) {

@@ -92,7 +92,7 @@ public final class HistoryRecorder implements ExecutionListener {
     }
 
     @Override
-    public void onSnapshotRestored(long newWatermarkMicros) {
+    public void onSnapshotRestored(long newWatermarkMicros, long snapshotHorizonMicros) {
         watermarkMicros = newWatermarkMicros;
         horizonMicros = Math.max(newWatermarkMicros, System.currentTimeMillis() * 1000) + MAX_TIMESTAMP_LEAD_MICROS;
         buffers.forEach(HistoryBuffer::markGap);

@@ -13,16 +13,15 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Results;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.seats.StoredSeat;
+import io.seatlog.server.stream.StreamSender;
 
 /** Encodes the events of one subscriber and writes them to its call, on a thread of its own. */
 final class HistorySender {
-    // Polling spares the executor thread a system call per event.
-    private static final long POLL_INTERVAL_MILLIS = 10;
     private static final int CHUNK_BYTES = 1 << 20;
     private static final int SEATS_PER_PAGE = 1 << 16;
 
     private final HistoryBuffer buffer;
-    private final ServerCallStreamObserver<HistoryChunk> call;
+    private final StreamSender<HistoryChunk> stream;
     private final HistoryChunk.Builder chunk = HistoryChunk.newBuilder();
     private final ByteWriter resultsWriter = new ByteWriter(1024);
     private final ByteReader resultReader = new ByteReader();
@@ -30,18 +29,20 @@ final class HistorySender {
 
     HistorySender(HistoryBuffer buffer, ServerCallStreamObserver<HistoryChunk> call) {
         this.buffer = buffer;
-        this.call = call;
-        // Allowed only before the service method returns.
-        call.setOnReadyThreshold(8 * CHUNK_BYTES);
+        stream = new StreamSender<>(call, 8 * CHUNK_BYTES);
     }
 
-    void sendEvents() throws InterruptedException {
-        while (!call.isCancelled()) {
+    void startThread(Runnable onExit) {
+        stream.startThread("history-sender", this::sendEvents, onExit);
+    }
+
+    private void sendEvents() throws InterruptedException {
+        while (!stream.isCancelled()) {
             HistoryEvent.Builder event = HistoryEvent.newBuilder();
             switch (buffer.pollEvent()) {
                 case null -> {
                     flushChunk();
-                    Thread.sleep(POLL_INTERVAL_MILLIS);
+                    Thread.sleep(StreamSender.POLL_INTERVAL_MILLIS);
                 }
                 case RecordedEvent.Executed executed -> addEvent(event.setInstance(encodeInstance(executed)));
                 case RecordedEvent.Watermark(long micros) -> addEvent(event.setWatermarkMicros(micros));
@@ -103,10 +104,7 @@ final class HistorySender {
 
     private void flushChunk() throws InterruptedException {
         if (chunk.getEventsCount() > 0) {
-            while (!call.isReady()) {
-                Thread.sleep(POLL_INTERVAL_MILLIS);
-            }
-            call.onNext(chunk.build());
+            stream.sendMessage(chunk.build());
             chunk.clear();
             chunkBytes = 0;
         }

@@ -25,18 +25,7 @@ public final class HistoryService extends HistoryGrpc.HistoryImplBase {
                     .asException());
         } else {
             var call = (ServerCallStreamObserver<HistoryChunk>) responses;
-            var sender = new HistorySender(buffer, call);
-            Thread thread = Thread.ofPlatform().daemon().name("history-sender").unstarted(() -> {
-                try {
-                    sender.sendEvents();
-                } catch (InterruptedException _) {
-                    // The call was cancelled.
-                } finally {
-                    recorder.removeSubscriber(buffer);
-                }
-            });
-            call.setOnCancelHandler(thread::interrupt);
-            thread.start();
+            new HistorySender(buffer, call).startThread(() -> recorder.removeSubscriber(buffer));
         }
         return new StreamObserver<>() {
             @Override

@@ -5,7 +5,7 @@ import io.seatlog.command.Results;
 import java.util.List;
 
 /** An event as the executor thread hands it over: references to immutable data, not encoded yet. */
-sealed interface RecordedEvent {
+public sealed interface RecordedEvent {
     int OVERHEAD_BYTES = 256;
 
     /** Estimates the memory that the event keeps alive. */

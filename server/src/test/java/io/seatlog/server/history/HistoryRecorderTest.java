@@ -63,7 +63,7 @@ class HistoryRecorderTest {
         HistoryBuffer buffer = recorder.addSubscriber();
         recorder.onWatermarkAdvanced(1);
         long nowMicros = System.currentTimeMillis() * 1000;
-        recorder.onSnapshotRestored(50);
+        recorder.onSnapshotRestored(50, 50);
         recorder.onWatermarkAdvanced(51);
 
         assertThat(drainEvents(buffer).get(2)).isInstanceOfSatisfying(Gap.class, gap -> {

@@ -1,0 +1,152 @@
+package io.seatlog.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.seatlog.client.Change;
+import io.seatlog.client.Changes;
+import io.seatlog.client.CursorExpiredException;
+import io.seatlog.client.FeedSubscription;
+import io.seatlog.client.SeatCommand;
+import io.seatlog.client.SeatResult;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+@Command(name = "watch", description = "Print executed commands with their results, in per-seat order.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class WatchCommand implements Callable<Integer> {
+    private static final JsonFactory JSON_FACTORY =
+            JsonFactory.builder().rootValueSeparator("").build();
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(
+            names = "--cursor",
+            paramLabel = "C",
+            description = "Resume after this cursor, from 'watch' or 'map' on any replica. Default: start now.")
+    private @Nullable String cursor;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "Stop after this time. Default: run until interrupted.")
+    private @Nullable Duration duration;
+
+    @Option(names = "--json", description = "Print one JSON object per line.")
+    private boolean isJson;
+
+    @Mixin
+    private ConnectionOptions connection;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        // A script whose saved cursor is missing must not skip changes silently.
+        checkArgument(cursor == null || !cursor.isBlank(), "--cursor is empty; omit it to start now");
+        try (var subscription = new FeedSubscription(connection.loadClientOptions(), cursor == null ? "" : cursor)) {
+            return printFeed(subscription);
+        } catch (CursorExpiredException e) {
+            printError(e.getMessage() + "; continue from the cursor of 'seatlog map'");
+            return ExitCode.CURSOR_EXPIRED;
+        }
+    }
+
+    private int printFeed(FeedSubscription subscription) throws CursorExpiredException, InterruptedException {
+        PrintWriter output = spec.commandLine().getOut();
+        long startNanos = System.nanoTime();
+        boolean isFirst = true;
+        boolean isLast = false;
+        // checkError flushes, and ends the loop once the reader of a pipe has exited.
+        while (!output.checkError() && !isLast) {
+            Optional<Changes> changes = subscription.pollChanges(connection.getTimeout());
+            if (changes.isEmpty()) {
+                printError("no replica serves the feed (" + subscription.getLastFailure() + "); see 'seatlog status'");
+                return ExitCode.REFUSED;
+            }
+            isLast = duration != null && System.nanoTime() - startNanos >= duration.toNanos();
+            if (isFirst || isLast || changes.get().getCommandCount() > 0) {
+                output.print(isJson ? formatJson(changes.get()) : formatText(changes.get()));
+            }
+            isFirst = false;
+        }
+        return ExitCode.OK;
+    }
+
+    private void printError(String message) {
+        spec.commandLine().getErr().println("seatlog: " + message);
+    }
+
+    private static String formatText(Changes changes) {
+        var text = new StringBuilder();
+        for (Change change : changes.listChanges()) {
+            SeatCommand command = change.command();
+            SeatResult.Executed result = change.result();
+            text.append(change.timestamp())
+                    .append(' ')
+                    .append(formatOperation(command))
+                    .append(' ')
+                    .append(command.seats())
+                    .append(", owner ")
+                    .append(command.owner())
+                    .append(": ")
+                    .append(result.status());
+            result.expiresAt().ifPresent(expiry -> text.append(", until ").append(expiry));
+            result.failedSeat().ifPresent(seat -> text.append(", seat ").append(seat));
+            text.append('\n');
+        }
+        return text.append("cursor ").append(changes.cursor()).append('\n').toString();
+    }
+
+    private static String formatJson(Changes changes) {
+        var text = new StringWriter();
+        try (JsonGenerator json = JSON_FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
+            for (Change change : changes.listChanges()) {
+                writeChange(json, change);
+            }
+            json.writeStartObject()
+                    .writeStringProperty("cursor", changes.cursor())
+                    .writeEndObject()
+                    .writeRaw('\n');
+        }
+        return text.toString();
+    }
+
+    private static void writeChange(JsonGenerator json, Change change) {
+        SeatCommand command = change.command();
+        SeatResult.Executed result = change.result();
+        json.writeStartObject()
+                .writeNumberProperty("timestampMs", change.timestamp().toEpochMilli())
+                .writeStringProperty("requestId", result.requestId().toString())
+                .writeStringProperty("operation", formatOperation(command))
+                .writeArrayPropertyStart("seats");
+        for (int seat : command.seats()) {
+            json.writeNumber(seat);
+        }
+        json.writeEndArray().writeNumberProperty("owner", command.owner());
+        if (!command.ttl().isZero()) {
+            json.writeNumberProperty("ttlMs", command.ttl().toMillis());
+        }
+        json.writeStringProperty("status", result.status().name());
+        result.expiresAt().ifPresent(expiry -> json.writeNumberProperty("expiresAtMs", expiry.toEpochMilli()));
+        result.failedSeat().ifPresent(seat -> json.writeNumberProperty("failedSeat", seat));
+        json.writeEndObject().writeRaw('\n');
+    }
+
+    private static String formatOperation(SeatCommand command) {
+        return command.operation().name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,120 @@
+package io.seatlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.awt.image.BufferedImage;
+import java.io.File;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import javax.imageio.ImageIO;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Loads the live page of a real replica in headless Chromium. Skipped if {@code chromium} is not on the PATH. */
+@Timeout(240)
+class LivePageTest {
+    private static final int MAX_LOAD_COUNT = 10;
+    private static final int SOLD_COLOR = 0xFFFF4F8B;
+    private static final int HELD_COLOR = 0xFFFFC24B;
+
+    private static final Optional<Path> CHROMIUM = Arrays.stream(
+                    System.getenv("PATH").split(File.pathSeparator))
+            .map(entry -> Path.of(entry, "chromium"))
+            .filter(Files::isExecutable)
+            .findFirst();
+
+    @TempDir
+    Path directory;
+
+    /** Returns the document after its scripts have run, and saves a screenshot. */
+    private String loadPage(URI uri) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                CHROMIUM.orElseThrow().toString(),
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--no-first-run",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE " + uri.getHost(),
+                "--user-data-dir=" + directory.resolve("profile"),
+                "--window-size=1280,800",
+                // Virtual time stands still while a request is pending, so a slow machine changes nothing.
+                "--virtual-time-budget=1500",
+                "--screenshot=" + directory.resolve("page.png"),
+                "--dump-dom",
+                uri.toString()));
+        if (System.getProperty("user.name").equals("root")) {
+            command.add("--no-sandbox");
+        }
+        Path documentFile = directory.resolve("page.html");
+        Path logFile = directory.resolve("chromium.log");
+        Process browser = new ProcessBuilder(command)
+                .redirectOutput(documentFile.toFile())
+                .redirectError(logFile.toFile())
+                .start();
+        try {
+            assertThat(browser.waitFor()).as(Files.readString(logFile)).isZero();
+        } finally {
+            browser.destroyForcibly();
+        }
+        return Files.readString(documentFile);
+    }
+
+    /** Reloads, because the page shows a state that is up to a second old. */
+    private String waitForPage(URI uri, String... expectedTexts) throws Exception {
+        Predicate<String> isComplete = document -> Arrays.stream(expectedTexts).allMatch(document::contains);
+        String document = loadPage(uri);
+        for (int loadCount = 1; loadCount < MAX_LOAD_COUNT && !isComplete.test(document); loadCount++) {
+            document = loadPage(uri);
+        }
+        assertThat(document).contains(expectedTexts);
+        return document;
+    }
+
+    private long countPixels(int color) throws Exception {
+        BufferedImage image = ImageIO.read(directory.resolve("page.png").toFile());
+        return Arrays.stream(image.getRGB(0, 0, image.getWidth(), image.getHeight(), null, 0, image.getWidth()))
+                .filter(pixel -> pixel == color)
+                .count();
+    }
+
+    @Test
+    void showsTheRegionsAndTheSeats() throws Exception {
+        assumeTrue(CHROMIUM.isPresent(), "chromium is not on the PATH");
+        try (var cluster = new InProcessCluster(directory, 100, 1, "sydney", "tokyo", "frankfurt")) {
+            cluster.client
+                    .hold(1, Duration.ofHours(1), IntStream.range(0, 60).toArray())
+                    .join();
+            cluster.client.purchase(1, IntStream.range(0, 40).toArray()).join();
+            cluster.stopReplica(2);
+
+            String document = waitForPage(
+                    cluster.createUri("/"),
+                    "id=\"sold-count\">40<",
+                    "id=\"held-count\">20<",
+                    "id=\"free-count\">40<",
+                    ">Live<",
+                    ">Serving<",
+                    ">Reachable<",
+                    ">Unreachable<");
+            assertThat(document)
+                    .containsSubsequence(">sydney</h2>", ">Serving<", ">tokyo<", ">Reachable<", ">frankfurt<", ">Unr")
+                    .containsPattern("id=\"throughput\">\\d");
+            assertThat(countPixels(HELD_COLOR)).isGreaterThan(2000);
+            assertThat((double) countPixels(SOLD_COLOR) / countPixels(HELD_COLOR))
+                    .isBetween(1.8, 2.2);
+        }
+    }
+}

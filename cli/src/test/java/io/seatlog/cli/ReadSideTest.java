@@ -1,0 +1,223 @@
+package io.seatlog.cli;
+
+import static io.seatlog.cli.InProcessCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seatlog.api.SeatState;
+import io.seatlog.client.Change;
+import io.seatlog.client.CursorExpiredException;
+import io.seatlog.client.FeedSubscription;
+import io.seatlog.client.SeatCommand;
+import io.seatlog.client.SeatMap;
+import io.seatlog.client.SeatResult;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The seat map and the change feed, from the client library, HTTP and the command line to real replicas. */
+@Timeout(180)
+class ReadSideTest {
+    private static final Duration TTL = Duration.ofHours(1);
+
+    @TempDir
+    Path directory;
+
+    private static HttpResponse<byte[]> sendGet(InProcessCluster cluster, String path) throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(
+                    HttpRequest.newBuilder(cluster.createUri(path)).build(), HttpResponse.BodyHandlers.ofByteArray());
+        }
+    }
+
+    private static SeatMap waitForCurrentSeatMap(InProcessCluster cluster, int firstSeat) throws InterruptedException {
+        long nowMillis = System.currentTimeMillis();
+        while (true) {
+            SeatMap seatMap = cluster.client.getSeatMap(firstSeat).join();
+            if (seatMap.getAsOf().toEpochMilli() > nowMillis + 5) {
+                return seatMap;
+            }
+            Thread.sleep(20);
+        }
+    }
+
+    @Test
+    void servesTheSeatMapAndTheFeedToEveryKindOfClient() throws Exception {
+        try (var cluster = new InProcessCluster(directory, 3_000_000, 1, "sydney")) {
+            String cursor = waitForCurrentSeatMap(cluster, 0).getCursor();
+            cluster.client.hold(42, TTL, 1, 2, 2_999_999).join();
+            cluster.client.purchase(42, 2).join();
+            cluster.client.hold(7, TTL, 3, 2).join();
+            cluster.client.getSeat(1).join();
+            cluster.client.hold(8, Duration.ofMillis(1), 4).join();
+
+            SeatMap seatMap = waitForCurrentSeatMap(cluster, 0);
+            assertThat(IntStream.of(0, 1, 2, 4, 2_999_999).mapToObj(seatMap::getState))
+                    .containsExactly(SeatState.FREE, SeatState.HELD, SeatState.SOLD, SeatState.FREE, SeatState.HELD);
+            assertThat(seatMap.countSeats(SeatState.FREE)).isEqualTo(2_999_997);
+
+            HttpResponse<byte[]> response = sendGet(cluster, "/v1/seat-map");
+            assertThat(response.body())
+                    .isEqualTo(seatMap.getPacked().getStates().toByteArray());
+            assertThat(response.headers().firstValue("Seatlog-Staleness-Ms")).isPresent();
+            assertThat(sendGet(cluster, "/v1/seat-map?firstSeat=1&seatCount=2").body())
+                    .containsExactly(0b1001);
+            for (var invalid : Map.of(
+                            "seatCount=0", "seatCount is 0; expected 1 to 3000000",
+                            "firstSeat=x", "firstSeat is \\\"x\\\"",
+                            "first=1", "parameter is \\\"first\\\"")
+                    .entrySet()) {
+                response = sendGet(cluster, "/v1/seat-map?" + invalid.getKey());
+                assertThat(response.statusCode()).isEqualTo(400);
+                assertThat(response.body()).asString(StandardCharsets.UTF_8).contains(invalid.getValue());
+            }
+
+            assertThat(CliResult.runCommand("map", "--config", directory, "--seat-count", 6)
+                            .output())
+                    .contains("0 .h#...\n", "seats 0 to 5: 4 free (.), 1 held (h), 1 sold (#)");
+            assertThat(CliResult.runCommand("map", "--config", directory, "--json")
+                            .parseJson()
+                            .path("held")
+                            .asInt())
+                    .isEqualTo(2);
+            checkWatchCommand(cursor);
+        }
+    }
+
+    private void checkWatchCommand(String cursor) {
+        CliResult text = CliResult.runCommand("watch", "--config", directory, "--cursor", cursor, "--duration", "1s");
+        assertThat(text.output())
+                .containsSubsequence(
+                        "hold [1, 2, 2999999], owner 42: OK, until ",
+                        "purchase [2], owner 42: OK\n",
+                        "hold [3, 2], owner 7: SEAT_UNAVAILABLE, seat 2\n",
+                        "cursor ");
+        List<JsonNode> lines = CliResult.runCommand(
+                        "watch", "--config", directory, "--cursor", cursor, "--duration", "1s", "--json")
+                .output()
+                .lines()
+                .map(JsonMapper.shared()::readTree)
+                .toList();
+        assertThat(lines.stream()
+                        .filter(line -> line.has("owner"))
+                        .map(line -> line.path("owner").asInt()))
+                .containsExactly(42, 42, 7, 8);
+        assertThat(lines.getLast().has("cursor")).isTrue();
+
+        CliResult invalid = CliResult.runCommand("watch", "--config", directory, "--cursor", "abc");
+        assertThat(invalid.exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
+        assertThat(invalid.errors()).contains("cursor is \"abc\"");
+    }
+
+    @Test
+    void subscriberThatStopsReadingDelaysNoCommandAndIsToldOfItsExpiry() throws Exception {
+        try (var cluster = new InProcessCluster(directory, 100_000_000, 1, "sydney");
+                var subscription = new FeedSubscription(cluster.createClientOptions())) {
+            String cursor = subscription.pollChanges(TIMEOUT).orElseThrow().cursor();
+            // 30 MB of feed exceed the flow control window, the send buffer and the retention together.
+            int[] seats = IntStream.range(99_000_000, 99_000_064).toArray();
+            for (int round = 0; round < 100; round++) {
+                assertThat(IntStream.range(0, 1000)
+                                .mapToObj(_ -> cluster.client.release(1, seats))
+                                .toList())
+                        .allMatch(result -> result.join() instanceof SeatResult.Executed);
+            }
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            assertThat(subscription.pollChanges(TIMEOUT)).isPresent();
+                        }
+                    })
+                    .isInstanceOf(CursorExpiredException.class)
+                    .hasMessageContaining("has expired");
+            CliResult result = CliResult.runCommand("watch", "--config", directory, "--cursor", cursor);
+            assertThat(result.exitCode()).isEqualTo(ExitCode.CURSOR_EXPIRED);
+            assertThat(result.errors()).contains(cursor + " has expired");
+        }
+    }
+
+    @Test
+    void refusesTheSeventeenthSubscriberUntilOneLeaves() throws Exception {
+        List<FeedSubscription> subscriptions = new ArrayList<>();
+        try (var cluster = new InProcessCluster(directory, 10, 1, "sydney")) {
+            for (int index = 0; index < 16; index++) {
+                subscriptions.add(
+                        new FeedSubscription(cluster.createClientOptions().withAttemptTimeout(TIMEOUT)));
+                assertThat(subscriptions.getLast().pollChanges(TIMEOUT)).isPresent();
+            }
+            subscriptions.add(new FeedSubscription(cluster.createClientOptions()));
+            while (!subscriptions.getLast().getLastFailure().contains("limit of 16 subscribers")) {
+                assertThat(subscriptions.getLast().pollChanges(Duration.ofMillis(50)))
+                        .isEmpty();
+            }
+            subscriptions.removeFirst().close();
+            assertThat(subscriptions.getLast().pollChanges(TIMEOUT)).isPresent();
+        } finally {
+            subscriptions.forEach(FeedSubscription::close);
+        }
+    }
+
+    @Test
+    void feedHasEveryResultOnceAndInSeatOrderAcrossFailovers() throws Exception {
+        try (var cluster = new InProcessCluster(directory, 20, 16, "sydney", "tokyo", "frankfurt");
+                var subscription = new FeedSubscription(cluster.createClientOptions())) {
+            assertThat(subscription.pollChanges(TIMEOUT)).isPresent();
+            var random = new Random(1);
+            List<CompletableFuture<SeatResult>> results = new ArrayList<>();
+            List<Change> changes = new ArrayList<>();
+            for (int round = 0; round < 60; round++) {
+                for (int index = 0; index < 50; index++) {
+                    int seat = random.nextInt(19);
+                    long owner = 1L + random.nextInt(2);
+                    results.add(cluster.client.submit(
+                            random.nextBoolean()
+                                    ? SeatCommand.hold(owner, TTL, seat, seat + 1)
+                                    : SeatCommand.release(owner, seat)));
+                }
+                if (round == 20) {
+                    cluster.stopReplica(0);
+                    cluster.startReplica(0);
+                } else if (round == 40) {
+                    cluster.stopReplica(1);
+                }
+                changes.addAll(subscription.pollChanges(TIMEOUT).orElseThrow().listChanges());
+            }
+            while (changes.size() < results.size()) {
+                changes.addAll(subscription.pollChanges(TIMEOUT).orElseThrow().listChanges());
+            }
+
+            assertThat(changes.stream().<SeatResult>map(Change::result))
+                    .containsExactlyInAnyOrderElementsOf(
+                            results.stream().map(CompletableFuture::join).toList());
+            assertResultsFollowFromOrder(changes);
+        }
+    }
+
+    private static void assertResultsFollowFromOrder(List<Change> changes) {
+        Map<Integer, Long> ownersBySeat = new HashMap<>();
+        for (Change change : changes) {
+            SeatCommand command = change.command();
+            boolean isHold = !command.ttl().isZero();
+            boolean shouldSucceed = command.seats().stream()
+                    .allMatch(seat -> ownersBySeat.getOrDefault(seat, 0L) == (isHold ? 0 : command.owner()));
+            assertThat(change.result().isSuccessful()).as("%s", change).isEqualTo(shouldSucceed);
+            if (shouldSucceed) {
+                command.seats().forEach(seat -> ownersBySeat.put(seat, isHold ? command.owner() : 0));
+            }
+        }
+    }
+}

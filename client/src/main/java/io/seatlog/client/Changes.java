@@ -1,0 +1,52 @@
+package io.seatlog.client;
+
+import io.seatlog.api.ChangeBatch;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * The commands between two cursors of the change feed. Those that share a seat are in execution order.
+ *
+ * @param batches the commands in columns, for a consumer that avoids an object per command
+ * @param cursor resumes after these commands; save it in the same transaction as their effects
+ */
+public record Changes(List<ChangeBatch> batches, String cursor) {
+    public Changes {
+        batches = List.copyOf(batches);
+    }
+
+    public int getCommandCount() {
+        return batches.stream().mapToInt(ChangeBatch::getOperationsCount).sum();
+    }
+
+    public List<Change> listChanges() {
+        List<Change> changes = new ArrayList<>(getCommandCount());
+        for (ChangeBatch batch : batches) {
+            ByteBuffer requestIds = batch.getRequestIds().asReadOnlyByteBuffer();
+            int seatOffset = 0;
+            for (int index = 0; index < batch.getOperationsCount(); index++) {
+                int endOffset = seatOffset + batch.getSeatCounts(index);
+                SeatCommand command = new SeatCommand(
+                        batch.getOperations(index),
+                        batch.getSeatsList().subList(seatOffset, endOffset),
+                        batch.getOwners(index),
+                        Duration.ofMillis(batch.getTtlsMs(index)));
+                changes.add(new Change(
+                        Instant.EPOCH.plus(batch.getTimestampsMicros(index), ChronoUnit.MICROS),
+                        command,
+                        Statuses.createExecutedResult(
+                                new UUID(requestIds.getLong(), requestIds.getLong()),
+                                command.operation(),
+                                batch.getStatuses(index),
+                                batch.getDetails(index))));
+                seatOffset = endOffset;
+            }
+        }
+        return changes;
+    }
+}

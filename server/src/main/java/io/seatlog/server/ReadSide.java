@@ -1,0 +1,98 @@
+package io.seatlog.server;
+
+import io.grpc.BindableService;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Metric;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.Setting;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.feed.ChangeFeedService;
+import io.seatlog.server.feed.CursorCodec;
+import io.seatlog.server.feed.ExecutionLog;
+import io.seatlog.server.map.SeatMapReader;
+import io.seatlog.server.map.SeatMapResource;
+import io.seatlog.server.map.SeatMapService;
+import io.seatlog.server.page.Overview;
+import io.seatlog.server.page.PageFiles;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** What a replica serves from its own state, without the log: the seat map, the change feed and the live page. */
+final class ReadSide implements AutoCloseable {
+    private static final int MIN_HEAP_BYTES_PER_RETAINED_BYTE = 8;
+
+    private final int replicaCount;
+    private final ExecutionLog executionLog;
+    private final ChangeFeedService feedService;
+    private final SeatMapReader mapReader;
+    private final Overview overview;
+    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("overview-sampler").factory());
+    /** How far the cluster's time is ahead of this machine's clock, so that a slow clock hides no staleness. */
+    private volatile long clusterTimeLeadMicros;
+
+    ReadSide(ClusterConfig config, String name, SeatInventory inventory) {
+        replicaCount = config.replicas().size();
+        long retentionBytes = Math.min(
+                config.getSetting(Setting.FEED_RETENTION_MIB) << 20,
+                Runtime.getRuntime().maxMemory() / MIN_HEAP_BYTES_PER_RETAINED_BYTE);
+        executionLog = new ExecutionLog(replicaCount, retentionBytes);
+        var cursors = new CursorCodec(config.clusterId());
+        feedService = new ChangeFeedService(executionLog, cursors);
+        mapReader = new SeatMapReader(
+                inventory,
+                executionLog::getWatermarkMicros,
+                () -> System.currentTimeMillis() * 1000 + clusterTimeLeadMicros,
+                cursors);
+        overview = new Overview(name, config.getReplicaNames(), config.getSeatCount());
+    }
+
+    ExecutionListener getListener() {
+        return executionLog;
+    }
+
+    List<BindableService> listServices() {
+        return List.of(feedService, new SeatMapService(mapReader));
+    }
+
+    Map<String, HttpResource> createHttpResources() {
+        Map<String, HttpResource> resources = new HashMap<>(PageFiles.loadFiles());
+        resources.put(SeatMapResource.PATH, new SeatMapResource(mapReader));
+        resources.put(Overview.PATH, overview);
+        return resources;
+    }
+
+    void startSampling(CommandLog log, FrontEnd frontEnd) {
+        var _ = sampler.scheduleWithFixedDelay(
+                () -> takeSample(log, frontEnd), 0, Overview.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private void takeSample(CommandLog log, FrontEnd frontEnd) {
+        var reading = new Overview.Reading(
+                System.currentTimeMillis(),
+                System.nanoTime(),
+                log.getStatus(),
+                IntStream.range(0, replicaCount)
+                        .mapToObj(executionLog::getCommandCount)
+                        .toList(),
+                frontEnd.collectExecutedLatencies());
+        overview.addReading(reading);
+        Map<Metric, Long> metrics = reading.status().metrics();
+        long clusterTimeMicros = metrics.getOrDefault(Metric.EXECUTED_WATERMARK_MICROS, 0L)
+                + metrics.getOrDefault(Metric.EXECUTION_LAG_MICROS, 0L);
+        clusterTimeLeadMicros = Math.max(0, clusterTimeMicros - System.currentTimeMillis() * 1000);
+    }
+
+    @Override
+    public void close() {
+        sampler.shutdownNow();
+        feedService.close();
+        mapReader.close();
+    }
+}

@@ -1,0 +1,93 @@
+package io.seatlog.server.feed;
+
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.ChangeFeedGrpc;
+import io.seatlog.api.WatchRequest;
+import io.seatlog.server.InvalidInputException;
+import io.seatlog.server.stream.StreamSender;
+import java.util.concurrent.Semaphore;
+
+/** The gRPC service {@code ChangeFeed}. Each subscriber has a thread, which reads the log at the subscriber's pace. */
+public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase implements AutoCloseable {
+    static final int MAX_SUBSCRIBER_COUNT = 16;
+    private static final int MAX_UNSENT_BYTES = 1 << 20;
+
+    private final ExecutionLog log;
+    private final CursorCodec cursors;
+    private final Semaphore subscriberPermits = new Semaphore(MAX_SUBSCRIBER_COUNT);
+    private volatile boolean isClosed;
+
+    public ChangeFeedService(ExecutionLog log, CursorCodec cursors) {
+        this.log = log;
+        this.cursors = cursors;
+    }
+
+    @Override
+    public void watch(WatchRequest request, StreamObserver<ChangeBatch> responses) {
+        try {
+            boolean startsNow = request.getCursor().isEmpty();
+            long cursorMicros = startsNow ? getCurrentCursorMicros() : cursors.parseCursor(request.getCursor());
+            var reader = new FeedReader(log, cursors, cursorMicros);
+            if (!subscriberPermits.tryAcquire()) {
+                throw Status.RESOURCE_EXHAUSTED
+                        .withDescription("the change feed has its limit of " + MAX_SUBSCRIBER_COUNT + " subscribers")
+                        .asException();
+            }
+            var call = (ServerCallStreamObserver<ChangeBatch>) responses;
+            var sender = new StreamSender<>(call, MAX_UNSENT_BYTES);
+            sender.startThread(
+                    "feed-sender",
+                    () -> {
+                        if (startsNow) {
+                            sender.sendMessage(new ChangeColumns().buildBatch(cursors.formatCursor(cursorMicros)));
+                        }
+                        call.onError(sendBatches(reader, sender));
+                    },
+                    subscriberPermits::release);
+        } catch (InvalidInputException exception) {
+            responses.onError(exception.createGrpcError());
+        } catch (StatusException exception) {
+            responses.onError(exception);
+        }
+    }
+
+    private long getCurrentCursorMicros() throws StatusException {
+        long watermarkMicros = log.getWatermarkMicros();
+        if (watermarkMicros == 0 || watermarkMicros < log.getFloorMicros()) {
+            throw Status.UNAVAILABLE
+                    .withDescription("the replica is starting or catching up")
+                    .asException();
+        }
+        return watermarkMicros;
+    }
+
+    /** Returns the final status. */
+    private StatusException sendBatches(FeedReader reader, StreamSender<ChangeBatch> sender)
+            throws InterruptedException {
+        try {
+            while (!isClosed && !sender.isCancelled()) {
+                // A call that ends frees its permit, so it must not end with much unsent.
+                sender.waitUntilReady();
+                ChangeBatch batch = reader.pollBatch();
+                if (batch != null) {
+                    sender.sendMessage(batch);
+                } else {
+                    Thread.sleep(StreamSender.POLL_INTERVAL_MILLIS);
+                }
+            }
+            return Status.UNAVAILABLE.withDescription("the replica is stopping").asException();
+        } catch (StatusException expiry) {
+            return expiry;
+        }
+    }
+
+    /** Ends the streams with UNAVAILABLE. */
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+}

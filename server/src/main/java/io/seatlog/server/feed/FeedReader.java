@@ -1,0 +1,103 @@
+package io.seatlog.server.feed;
+
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.seatlog.api.ChangeBatch;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the change feed of one subscriber from the {@link ExecutionLog}. Never blocks, and is not thread-safe. */
+final class FeedReader {
+    /** Bounds what the sequencer holds while a subscriber catches up. */
+    private static final int MAX_COMMANDS_PER_STEP = 1 << 14;
+    /** A batch without commands is sent once it advances the cursor this far. */
+    private static final long HEARTBEAT_MICROS = 200_000;
+
+    private final ExecutionLog log;
+    private final CursorCodec cursors;
+    private ChangeSequencer sequencer;
+    private long nextSequence;
+    /** Every command through this rank has been returned. */
+    private long cursorMicros;
+    /** Every command through this rank has been added to the sequencer. */
+    private long completeMicros;
+    /** Whether the last batch had no cursor, because more commands of its last rank follow. */
+    private boolean isContinuing;
+
+    /** @throws StatusException with the code OUT_OF_RANGE if the cursor has expired */
+    FeedReader(ExecutionLog log, CursorCodec cursors, long cursorMicros) throws StatusException {
+        this.log = log;
+        this.cursors = cursors;
+        this.cursorMicros = cursorMicros;
+        seekToCursor();
+    }
+
+    /**
+     * Returns null if there is nothing new.
+     *
+     * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired
+     */
+    @Nullable
+    ChangeBatch pollBatch() throws StatusException {
+        var batch = new ChangeColumns();
+        boolean isAtEnd = false;
+        while (batch.getCommandCount() < ChangeSequencer.MAX_GROUP_COMMANDS) {
+            ChangeSequencer.Group group = sequencer.pollGroup(completeMicros);
+            if (group != null) {
+                batch.addCommands(group.commands());
+                isContinuing = !group.isLast();
+                cursorMicros = isContinuing ? cursorMicros : group.rankMicros();
+            } else if (batch.getCommandCount() > 0 || completeMicros - cursorMicros >= HEARTBEAT_MICROS) {
+                cursorMicros = Math.max(cursorMicros, completeMicros);
+                break;
+            } else if (isAtEnd) {
+                return null;
+            } else {
+                isAtEnd = readEntries();
+            }
+        }
+        return batch.buildBatch(isContinuing ? "" : cursors.formatCursor(cursorMicros));
+    }
+
+    /** Passes the next entries to the sequencer. Returns true if they reach the end of the log. */
+    private boolean readEntries() throws StatusException {
+        long watermarkMicros = log.getWatermarkMicros();
+        long endSequence = log.getEndSequence();
+        // This also bounds the sequencer by the retention, if the watermark stands still while commands execute.
+        if (cursorMicros < log.getFloorMicros()) {
+            throw createExpiryError();
+        }
+        for (int commandCount = 0; nextSequence < endSequence; nextSequence++) {
+            if (commandCount >= MAX_COMMANDS_PER_STEP) {
+                return false;
+            }
+            ExecutionLog.Entry entry = log.findEntry(nextSequence);
+            if (entry == null) {
+                seekToCursor();
+                return false;
+            }
+            completeMicros = Math.max(completeMicros, entry.watermarkMicros());
+            sequencer.addCommands(entry.executed());
+            commandCount += entry.executed().results().getCount();
+        }
+        completeMicros = Math.max(completeMicros, watermarkMicros);
+        return true;
+    }
+
+    private void seekToCursor() throws StatusException {
+        sequencer = new ChangeSequencer(cursorMicros);
+        completeMicros = cursorMicros;
+        nextSequence = log.findStartSequence(cursorMicros);
+        if (nextSequence < 0) {
+            throw createExpiryError();
+        }
+    }
+
+    private StatusException createExpiryError() {
+        return Status.OUT_OF_RANGE
+                .withDescription("cursor " + cursors.formatCursor(cursorMicros) + " has expired: it is at "
+                        + Instant.ofEpochMilli(cursorMicros / 1000) + ", and this replica retains the changes after "
+                        + Instant.ofEpochMilli(log.getFloorMicros() / 1000))
+                .asException();
+    }
+}

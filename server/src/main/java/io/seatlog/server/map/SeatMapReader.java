@@ -1,0 +1,106 @@
+package io.seatlog.server.map;
+
+import com.google.common.util.concurrent.RateLimiter;
+import io.grpc.Status;
+import io.seatlog.api.GetSeatMapRequest;
+import io.seatlog.api.PackedSeatMap;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.InvalidInputException;
+import io.seatlog.server.feed.CursorCodec;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** Validates seat map requests, and serves them on one thread at a bounded rate. Thread-safe. */
+public final class SeatMapReader implements AutoCloseable {
+    /** A response then has 2 MB, which is within gRPC's default message limit. */
+    static final int MAX_SEATS_PER_REQUEST = 8_000_000;
+
+    static final int MAX_QUEUED_REQUESTS = 256;
+    /** The responses leave on the event loops that also carry the commands. */
+    private static final int MAX_BYTES_PER_SECOND = 128 << 20;
+
+    private final int inventorySize;
+    private final LongSupplier getWatermarkMicros;
+    private final LongSupplier getTimeMicros;
+    private final CursorCodec cursors;
+    private final SeatMapCache cache;
+    private final RateLimiter byteLimiter = RateLimiter.create(MAX_BYTES_PER_SECOND);
+    private final ExecutorService executor = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
+            Thread.ofPlatform().daemon().name("seat-map").factory());
+
+    /**
+     * @param getWatermarkMicros the executed watermark of {@code inventory}, published by the executor thread
+     * @param getTimeMicros the Unix time from which staleness is measured
+     */
+    public SeatMapReader(
+            SeatInventory inventory, LongSupplier getWatermarkMicros, LongSupplier getTimeMicros, CursorCodec cursors) {
+        this.inventorySize = inventory.getSeatCount();
+        this.getWatermarkMicros = getWatermarkMicros;
+        this.getTimeMicros = getTimeMicros;
+        this.cursors = cursors;
+        cache = new SeatMapCache(inventory, getWatermarkMicros);
+    }
+
+    /** Returns the number of seats that {@code request} asks for. */
+    int checkRequest(GetSeatMapRequest request) throws InvalidInputException {
+        int firstSeat = request.getFirstSeat();
+        if (firstSeat < 0 || firstSeat >= inventorySize) {
+            throw new InvalidInputException("first_seat", firstSeat, "a seat from 0 to " + (inventorySize - 1));
+        }
+        int seatCount = request.hasSeatCount() ? request.getSeatCount() : inventorySize - firstSeat;
+        int maxSeatCount = Math.min(MAX_SEATS_PER_REQUEST, inventorySize - firstSeat);
+        if (seatCount < 1 || seatCount > maxSeatCount) {
+            throw new InvalidInputException("seat_count", seatCount, "1 to " + maxSeatCount);
+        }
+        return seatCount;
+    }
+
+    /** The future fails with the gRPC status UNAVAILABLE or RESOURCE_EXHAUSTED. */
+    CompletableFuture<PackedSeatMap> readSeatMap(GetSeatMapRequest request) throws InvalidInputException {
+        int seatCount = checkRequest(request);
+        if (getWatermarkMicros.getAsLong() == 0 || executor.isShutdown()) {
+            return createFailure(Status.UNAVAILABLE, "the replica is starting or stopping");
+        }
+        try {
+            return CompletableFuture.supplyAsync(() -> buildSeatMap(request.getFirstSeat(), seatCount), executor);
+        } catch (RejectedExecutionException _) {
+            return createFailure(
+                    Status.RESOURCE_EXHAUSTED, "the seat map has its limit of " + MAX_QUEUED_REQUESTS + " requests");
+        }
+    }
+
+    private static CompletableFuture<PackedSeatMap> createFailure(Status status, String description) {
+        return CompletableFuture.failedFuture(
+                status.withDescription(description).asException());
+    }
+
+    private PackedSeatMap buildSeatMap(int firstSeat, int seatCount) {
+        byteLimiter.acquire(Math.ceilDiv(seatCount, SeatMapCache.SEATS_PER_BYTE));
+        SeatMapCache.Range range = cache.readRange(firstSeat, seatCount, System.nanoTime());
+        long asOfMillis = range.watermarkMicros() / 1000;
+        return PackedSeatMap.newBuilder()
+                .setFirstSeat(firstSeat)
+                .setSeatCount(seatCount)
+                .setStates(range.states())
+                .setAsOfMs(asOfMillis)
+                .setStalenessMs(Math.max(0, getTimeMicros.getAsLong() / 1000 - asOfMillis))
+                .setCursor(cursors.formatCursor(range.watermarkMicros()))
+                .build();
+    }
+
+    /** Refuses new requests. The queued ones are still served. */
+    @Override
+    public void close() {
+        executor.shutdown();
+    }
+}

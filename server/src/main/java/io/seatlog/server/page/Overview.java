@@ -1,0 +1,138 @@
+package io.seatlog.server.page;
+
+import com.google.protobuf.ByteString;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.server.HttpResource;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The JSON document that the live page polls: this replica's view of the cluster, and its recent rates. */
+public final class Overview implements HttpResource {
+    public static final String PATH = "/v1/overview";
+    public static final long SAMPLE_INTERVAL_MILLIS = 1000;
+    static final int MAX_SAMPLE_COUNT = 120;
+
+    /**
+     * Totals since the start of the process.
+     *
+     * @param commandCounts executed commands, by coordinator
+     * @param latencies of the executed commands that clients sent to this replica
+     */
+    public record Reading(
+            long unixMillis,
+            long monotonicNanos,
+            LogStatus status,
+            List<Long> commandCounts,
+            ClassicHistogramBuckets latencies) {}
+
+    record Region(String name, boolean suspected) {}
+
+    /** The interval between two readings. A quantile or ratio is null if this replica executed no client's command. */
+    record Sample(
+            long timeMs,
+            List<Long> commandsPerSecond,
+            @Nullable Long p50Ms,
+            @Nullable Long p99Ms,
+            @Nullable Double fastPathRatio) {}
+
+    record Document(String name, LogStatus.State state, int seatCount, List<Region> regions, List<Sample> samples) {}
+
+    private final String name;
+    private final List<String> replicaNames;
+    private final int seatCount;
+    private final Queue<Sample> samples = new ArrayDeque<>();
+    private @Nullable Reading previous;
+    private volatile Document document;
+    private @Nullable Document renderedDocument;
+    private ByteString json = ByteString.EMPTY;
+
+    public Overview(String name, List<String> replicaNames, int seatCount) {
+        this.name = name;
+        this.replicaNames = replicaNames;
+        this.seatCount = seatCount;
+        document = createDocument(LogStatus.State.STARTING, List.of());
+    }
+
+    /** Call from one thread. */
+    public void addReading(Reading reading) {
+        if (previous != null) {
+            samples.add(computeSample(previous, reading));
+            if (samples.size() > MAX_SAMPLE_COUNT) {
+                samples.remove();
+            }
+        }
+        previous = reading;
+        document = createDocument(reading.status().state(), reading.status().suspectedReplicas());
+    }
+
+    private Document createDocument(LogStatus.State state, List<Integer> suspectedReplicas) {
+        List<Region> regions = IntStream.range(0, replicaNames.size())
+                .mapToObj(index -> new Region(replicaNames.get(index), suspectedReplicas.contains(index)))
+                .toList();
+        return new Document(name, state, seatCount, regions, List.copyOf(samples));
+    }
+
+    private static Sample computeSample(Reading start, Reading end) {
+        double seconds = (end.monotonicNanos() - start.monotonicNanos()) / 1e9;
+        List<Long> rates = IntStream.range(0, end.commandCounts().size())
+                .mapToObj(index ->
+                        end.commandCounts().get(index) - start.commandCounts().get(index))
+                .map(count -> Math.round(count / seconds))
+                .toList();
+        long fastCount = computeIncrease(start, end, Metric.FAST_PATH_COMMANDS_TOTAL);
+        long totalCount = fastCount + computeIncrease(start, end, Metric.SLOW_PATH_COMMANDS_TOTAL);
+        return new Sample(
+                end.unixMillis(),
+                rates,
+                estimateQuantileMillis(start.latencies(), end.latencies(), 0.5),
+                estimateQuantileMillis(start.latencies(), end.latencies(), 0.99),
+                totalCount == 0 ? null : Double.valueOf((double) fastCount / totalCount));
+    }
+
+    private static long computeIncrease(Reading start, Reading end, Metric metric) {
+        return end.status().metrics().getOrDefault(metric, 0L)
+                - start.status().metrics().getOrDefault(metric, 0L);
+    }
+
+    /** Interpolates within the bucket, as Prometheus does. */
+    private static @Nullable Long estimateQuantileMillis(
+            ClassicHistogramBuckets start, ClassicHistogramBuckets end, double quantile) {
+        long[] counts = IntStream.range(0, end.size())
+                .mapToLong(bucket -> end.getCount(bucket) - start.getCount(bucket))
+                .toArray();
+        double remainingCount = quantile * Arrays.stream(counts).sum();
+        for (int bucket = 0; bucket < counts.length && remainingCount > 0; bucket++) {
+            if (remainingCount <= counts[bucket]) {
+                double lowerSeconds = bucket == 0 ? 0 : end.getUpperBound(bucket - 1);
+                double widthSeconds = bucket == counts.length - 1 ? 0 : end.getUpperBound(bucket) - lowerSeconds;
+                return Math.round(1000 * (lowerSeconds + widthSeconds * remainingCount / counts[bucket]));
+            }
+            remainingCount -= counts[bucket];
+        }
+        return null;
+    }
+
+    @Override
+    public CompletableFuture<Content> readContent(Map<String, List<String>> parameters) {
+        // The first rendering loads the JSON mapper, which takes too long for an event loop.
+        return CompletableFuture.supplyAsync(() -> new Content("application/json", renderDocument(), Map.of()));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A document is rendered once, however many pages poll it.
+    private synchronized ByteString renderDocument() {
+        if (renderedDocument != document) {
+            renderedDocument = document;
+            json = ByteString.copyFrom(JsonMapper.shared().writeValueAsBytes(renderedDocument));
+        }
+        return json;
+    }
+}

@@ -1,0 +1,5 @@
+/** Sends gRPC streams from threads of their own. */
+@NullMarked
+package io.seatlog.server.stream;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,118 @@
+// Polls the replica that served the page, and renders its answers.
+
+import { drawChart } from "./chart.js";
+import { formatCompact, formatCount, formatMillis, formatPercent, getRegionColor, getThemeColor } from "./format.js";
+import { renderRegions } from "./regions.js";
+import { describeDots, drawStadium, summarizeSeats } from "./stadium.js";
+
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 10_000;
+const MAX_SEATS_PER_REQUEST = 8_000_000;
+const MAX_NORMAL_STALENESS_MS = 2000;
+
+const getElement = (id) => document.getElementById(id);
+let overview = null;
+let seats = null;
+
+function setText(id, value, format = String) {
+  getElement(id).textContent = value === null || value === undefined ? "–" : format(value);
+}
+
+function setConnection(label, healthClass) {
+  setText("connection", label);
+  getElement("connection").className = `badge ${healthClass}`;
+  document.body.classList.toggle("disconnected", healthClass === "bad");
+}
+
+async function fetchPath(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (!response.ok) {
+    throw Object.assign(new Error((await response.json()).error), { status: response.status });
+  }
+  return response;
+}
+
+async function fetchSeats(seatCount) {
+  const states = new Uint8Array(Math.ceil(seatCount / 4));
+  let stalenessMs = 0;
+  for (let firstSeat = 0; firstSeat < seatCount; firstSeat += MAX_SEATS_PER_REQUEST) {
+    const count = Math.min(MAX_SEATS_PER_REQUEST, seatCount - firstSeat);
+    const response = await fetchPath(`v1/seat-map?firstSeat=${firstSeat}&seatCount=${count}`);
+    states.set(new Uint8Array(await response.arrayBuffer()), firstSeat / 4);
+    stalenessMs = Math.max(stalenessMs, Number(response.headers.get("seatlog-staleness-ms")));
+  }
+  return { ...summarizeSeats(states, seatCount), stalenessMs };
+}
+
+function renderOverview() {
+  const { samples, regions } = overview;
+  const timesMs = samples.map((sample) => sample.timeMs);
+  const latest = samples.at(-1);
+  document.title = `seatlog · ${overview.name}`;
+  setText("replica-name", overview.name);
+  renderRegions(overview);
+
+  const sumRates = (sample, regionCount) => sample.commandsPerSecond.slice(0, regionCount).reduce((a, b) => a + b);
+  setText("throughput", latest && sumRates(latest, regions.length), formatCount);
+  drawChart(getElement("throughput-chart"), {
+    timesMs,
+    series: regions.map((_, index) => ({
+      color: getRegionColor(index),
+      values: samples.map((sample) => sumRates(sample, index + 1)),
+    })),
+    formatValue: formatCompact,
+    isStacked: true,
+  });
+
+  setText("p50", latest?.p50Ms, formatMillis);
+  setText("p99", latest?.p99Ms, formatMillis);
+  setText("fast-path", latest?.fastPathRatio, formatPercent);
+  drawChart(getElement("latency-chart"), {
+    timesMs,
+    series: ["p99", "p50"].map((name) => ({
+      color: getThemeColor(name),
+      values: samples.map((sample) => sample[`${name}Ms`]),
+    })),
+    formatValue: formatMillis,
+  });
+}
+
+function renderSeats() {
+  setText("sold-count", seats.soldCount, formatCount);
+  setText("held-count", seats.heldCount, formatCount);
+  setText("free-count", seats.seatCount - seats.soldCount - seats.heldCount, formatCount);
+  setText("staleness", `as of ${formatMillis(seats.stalenessMs)} ago`);
+  setText("stadium-caption", describeDots(seats));
+  drawStadium(getElement("stadium"), seats);
+}
+
+async function refreshPage() {
+  try {
+    overview = await (await fetchPath("v1/overview")).json();
+    renderOverview();
+    seats = await fetchSeats(overview.seatCount);
+    renderSeats();
+    const isStale = seats.stalenessMs > MAX_NORMAL_STALENESS_MS;
+    setConnection(isStale ? "This replica is behind" : "Live", isStale ? "warning" : "good");
+  } catch (error) {
+    if (error.status === undefined) {
+      console.error(error);
+      setConnection("This replica does not answer", "bad");
+    } else {
+      setConnection(error.message, "warning");
+    }
+  }
+}
+
+async function pollReplica() {
+  if (!document.hidden) {
+    await refreshPage();
+  }
+  setTimeout(pollReplica, POLL_INTERVAL_MS);
+}
+
+new ResizeObserver(() => {
+  if (overview) renderOverview();
+  if (seats) renderSeats();
+}).observe(document.querySelector("main"));
+pollReplica();

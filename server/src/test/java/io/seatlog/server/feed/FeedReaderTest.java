@@ -1,0 +1,243 @@
+package io.seatlog.server.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.StatusException;
+import io.seatlog.api.ChangeBatch;
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.seats.SeatCommands;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.seats.SeatOperation;
+import io.seatlog.server.InvalidInputException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+/** The owner of each command is unique, and identifies it. */
+class FeedReaderTest {
+    private static final CursorCodec CURSORS = new CursorCodec(new UUID(1, 2));
+    private static final long SECOND = 1_000_000;
+    private static final int SEAT_COUNT = 1_000_000;
+
+    private record TestCommand(long owner, long timestampMicros, List<Long> seats) {}
+
+    private static final class TestReplica {
+        private final ExecutionLog log;
+        private final CommandApplier applier = new CommandApplier(new SeatInventory(SEAT_COUNT), 3600 * SECOND);
+
+        TestReplica(long capacityBytes) {
+            log = new ExecutionLog(1, capacityBytes);
+        }
+
+        void executeBatch(long timestampMicros, Batch batch, BitSet selection) {
+            var results = applier.applyCommands(new BatchReader().load(batch), timestampMicros, selection);
+            log.onExecuted(0, timestampMicros, batch, results);
+        }
+
+        void executeHold(long timestampMicros, long owner, long... seats) {
+            executeBatch(
+                    timestampMicros,
+                    addCommand(new BatchBuilder(), SeatOperation.HOLD, owner, seats)
+                            .build(),
+                    null);
+        }
+
+        FeedReader openReader(long cursorMicros) throws StatusException {
+            return new FeedReader(log, CURSORS, cursorMicros);
+        }
+    }
+
+    private static BatchBuilder addCommand(BatchBuilder builder, SeatOperation operation, long owner, long... seats) {
+        var payload = new ByteWriter(16);
+        SeatCommands.writePayload(payload, operation, owner, 1000);
+        return builder.addCommand(0x7000, owner, seats, seats.length, payload);
+    }
+
+    private static List<ChangeBatch> readBatches(FeedReader reader) throws StatusException {
+        List<ChangeBatch> batches = new ArrayList<>();
+        for (ChangeBatch batch = reader.pollBatch(); batch != null; batch = reader.pollBatch()) {
+            batches.add(batch);
+        }
+        return batches;
+    }
+
+    private static List<Long> readOwners(FeedReader reader) throws StatusException {
+        return readBatches(reader).stream()
+                .flatMap(batch -> batch.getOwnersList().stream())
+                .toList();
+    }
+
+    /** Returns a random order in which commands that share a seat keep their order in {@code history}. */
+    private static List<TestCommand> reorderCommands(List<TestCommand> history, Random random) {
+        List<TestCommand> order = new ArrayList<>(history);
+        for (int step = 0; step < 50 * order.size(); step++) {
+            int index = random.nextInt(order.size() - 1);
+            if (Collections.disjoint(
+                    order.get(index).seats(), order.get(index + 1).seats())) {
+                Collections.swap(order, index, index + 1);
+            }
+        }
+        return order;
+    }
+
+    @Property(seed = "1", tries = 300)
+    void resumesOnAnyReplicaWithoutGapsOrDuplicates(@ForAll long seed) throws Exception {
+        var random = new Random(seed);
+        List<TestCommand> history = LongStream.rangeClosed(1, 80)
+                .mapToObj(owner -> new TestCommand(
+                        owner,
+                        (1 + owner / 2 + random.nextInt(6)) * SECOND,
+                        random.longs(1 + random.nextInt(3), 0, 12)
+                                .distinct()
+                                .boxed()
+                                .toList()))
+                .toList();
+        List<TestReplica> replicas = new ArrayList<>();
+        List<List<TestCommand>> unexecuted = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            replicas.add(new TestReplica(1 << 20));
+            unexecuted.add(reorderCommands(history, random));
+        }
+
+        List<Long> owners = new ArrayList<>();
+        long cursorMicros = 0;
+        FeedReader reader = replicas.getFirst().openReader(cursorMicros);
+        while (cursorMicros < 100 * SECOND) {
+            int index = random.nextInt(replicas.size());
+            TestReplica replica = replicas.get(index);
+            if (!unexecuted.get(index).isEmpty()) {
+                TestCommand command = unexecuted.get(index).removeFirst();
+                long[] seats = command.seats().stream().mapToLong(seat -> seat).toArray();
+                replica.executeHold(command.timestampMicros(), command.owner(), seats);
+            }
+            replica.log.onWatermarkAdvanced(unexecuted.get(index).stream()
+                    .map(command -> command.timestampMicros() - 1)
+                    .min(Comparator.naturalOrder())
+                    .orElse(100 * SECOND));
+            if (random.nextInt(5) == 0) {
+                reader = replica.openReader(cursorMicros);
+            }
+            ChangeBatch batch = random.nextBoolean() ? reader.pollBatch() : null;
+            if (batch != null) {
+                owners.addAll(batch.getOwnersList());
+                cursorMicros = CURSORS.parseCursor(batch.getCursor());
+            }
+        }
+
+        assertThat(owners).hasSameSizeAs(history).doesNotHaveDuplicates();
+        for (long seat = 0; seat < 12; seat++) {
+            Long key = seat;
+            assertThat(owners.stream()
+                            .filter(owner ->
+                                    history.get((int) (owner - 1)).seats().contains(key)))
+                    .isSorted();
+        }
+    }
+
+    @Example
+    void omitsReadsAndRetriesAndJoinsTheTwoPartsOfAnInstance() throws Exception {
+        var replica = new TestReplica(1 << 20);
+        var builder = new BatchBuilder();
+        addCommand(builder, SeatOperation.HOLD, 1, 7);
+        addCommand(builder, SeatOperation.READ, 2, 7);
+        addCommand(builder, SeatOperation.HOLD, 1, 7);
+        addCommand(builder, SeatOperation.HOLD, 3, 8);
+        Batch batch = builder.build();
+        FeedReader reader = replica.openReader(0);
+        replica.executeBatch(2 * SECOND, batch, BitSet.valueOf(new long[] {0b1000}));
+        replica.log.onWatermarkAdvanced(SECOND);
+        assertThat(readOwners(reader)).isEmpty();
+
+        replica.executeBatch(2 * SECOND, batch, BitSet.valueOf(new long[] {0b0111}));
+        replica.log.onWatermarkAdvanced(2 * SECOND);
+        assertThat(readOwners(reader)).containsExactly(3L, 1L);
+    }
+
+    @Example
+    void splitsALargeRankAndKeepsItsSeatsWhileTheTablesRotate() throws Exception {
+        var replica = new TestReplica(64 << 20);
+        FeedReader reader = replica.openReader(0);
+        var builder = new BatchBuilder();
+        int commandCount = 10_000;
+        IntStream.range(0, commandCount)
+                .forEach(index -> addCommand(
+                        builder,
+                        SeatOperation.HOLD,
+                        1 + index,
+                        LongStream.range(64L * index, 64L * index + 64).toArray()));
+        replica.executeBatch(5 * SECOND, builder.build(), null);
+        replica.log.onWatermarkAdvanced(SECOND);
+        assertThat(readOwners(reader)).isEmpty();
+        replica.executeHold(2 * SECOND, commandCount + 1, 0);
+        replica.log.onWatermarkAdvanced(4 * SECOND);
+        assertThat(readOwners(reader)).isEmpty();
+
+        replica.log.onWatermarkAdvanced(5 * SECOND);
+        List<ChangeBatch> batches = readBatches(reader);
+        assertThat(batches)
+                .extracting(ChangeBatch::getCursor)
+                .containsExactly("", "", CURSORS.formatCursor(5 * SECOND));
+        assertThat(batches.stream().flatMap(batch -> batch.getOwnersList().stream()))
+                .hasSize(commandCount + 1)
+                .isSorted();
+    }
+
+    @Example
+    void cursorExpiresWithItsFirstEvictedCommand() throws Exception {
+        var replica = new TestReplica(1000);
+        FeedReader slowReader = replica.openReader(0);
+        for (int second = 1; second <= 10; second++) {
+            replica.executeHold(second * SECOND, second, second);
+            replica.log.onWatermarkAdvanced(second * SECOND);
+        }
+        assertThatThrownBy(slowReader::pollBatch).hasMessageContainingAll("OUT_OF_RANGE", "has expired");
+        assertThatThrownBy(() -> replica.openReader(7 * SECOND - 1)).hasMessageContaining("OUT_OF_RANGE");
+        assertThat(readOwners(replica.openReader(7 * SECOND))).containsExactly(8L, 9L, 10L);
+    }
+
+    @Example
+    void snapshotExpiresOnlyTheCursorsBeforeItsHorizon() throws Exception {
+        var replica = new TestReplica(1 << 20);
+        FeedReader readerInGap = replica.openReader(3 * SECOND);
+        FeedReader readerAfterGap = replica.openReader(4 * SECOND);
+        var builder = new BatchBuilder();
+        Batch batch = addCommand(builder, SeatOperation.HOLD, 1, 1).build();
+        var results = replica.applier.applyCommands(new BatchReader().load(batch), 5 * SECOND, null);
+        replica.log.onExecuted(0, 5 * SECOND, batch, results);
+        assertThat(readOwners(readerAfterGap)).isEmpty();
+
+        // The snapshot does not reflect the command, so it executes again.
+        replica.log.onSnapshotRestored(2 * SECOND, 4 * SECOND);
+        replica.log.onExecuted(0, 5 * SECOND, batch, results);
+        replica.log.onWatermarkAdvanced(6 * SECOND);
+        assertThatThrownBy(readerInGap::pollBatch).hasMessageContaining("OUT_OF_RANGE");
+        assertThat(readOwners(readerAfterGap)).containsExactly(1L);
+    }
+
+    @Example
+    void rejectsDamagedAndForeignCursors() throws Exception {
+        String cursor = CURSORS.formatCursor(42);
+        assertThat(CURSORS.parseCursor(cursor + "\r\n")).isEqualTo(42);
+        for (String text : List.of("?", cursor.substring(1), cursor.substring(0, 10) + "z" + cursor.substring(11))) {
+            assertThatThrownBy(() -> CURSORS.parseCursor(text))
+                    .isInstanceOf(InvalidInputException.class)
+                    .hasMessageContainingAll("cursor is", text, "unmodified");
+        }
+        assertThatThrownBy(() -> new CursorCodec(new UUID(1, 3)).parseCursor(cursor))
+                .hasMessageContaining("a cursor of this cluster");
+    }
+}
