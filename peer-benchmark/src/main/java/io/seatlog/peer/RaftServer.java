@@ -1,0 +1,73 @@
+package io.seatlog.peer;
+
+import io.seatlog.cluster.ReplicaProgram;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.FrontEnd;
+import io.seatlog.server.FrontEndOptions;
+import io.seatlog.server.history.HistoryRecorder;
+import io.seatlog.server.history.HistoryService;
+import io.seatlog.transport.NetworkEmulation;
+import io.seatlog.transport.Transport;
+import io.seatlog.transport.TransportOptions;
+import io.seatlog.transport.Transports;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The process of one replica of a local cluster: seatlog's front end and inventory on a {@link RaftLog}. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+public final class RaftServer implements Callable<Integer> {
+    static final ReplicaProgram PROGRAM = new ReplicaProgram(RaftServer.class.getName(), List.of(), List.of());
+
+    @Option(names = "--config", required = true)
+    private Path configFile;
+
+    @Option(names = "--name", required = true)
+    private String name;
+
+    @Option(names = "--data-dir", required = true)
+    private Path dataDirectory;
+
+    public static void main(String[] arguments) {
+        ReplicaProgram.haltWhenOwnerExits();
+        Runtime.getRuntime().halt(new CommandLine(new RaftServer()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterConfig config = ClusterConfig.load(configFile);
+        int self = config.getReplicaIndex(name);
+        var inventory = new SeatInventory(config.getSeatCount());
+        var recorder = new HistoryRecorder(inventory, true);
+        var log = new RaftLog(config, self, dataDirectory, inventory, createTransport(config, self), recorder);
+        ReplicaConfig replica = config.getReplica(name);
+        var options = new FrontEndOptions(
+                name,
+                config.getReplicaNames(),
+                config.getSeatCount(),
+                replica.getGrpcAddress(),
+                replica.getHttpAddress(),
+                List.of(new HistoryService(recorder)));
+        try (var _ = FrontEnd.start(log, options)) {
+            LoggerFactory.getLogger(RaftServer.class).error("The replica has failed and stops", log.awaitFailure());
+        }
+        return 1;
+    }
+
+    private static Transport createTransport(ClusterConfig config, int self) {
+        var options = new TransportOptions(
+                config.clusterId(),
+                config.computeFingerprint(),
+                self,
+                config.replicas().stream().map(ReplicaConfig::getPeerAddress).toList());
+        return config.emulation()
+                .map(emulation -> Transports.createEmulated(options, new NetworkEmulation(emulation.rttMillis())))
+                .orElseGet(() -> Transports.create(options));
+    }
+}

@@ -1,0 +1,73 @@
+package io.seatlog.peer;
+
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
+import com.alipay.sofa.jraft.storage.log.RocksDBSegmentLogStorage;
+import com.alipay.sofa.jraft.util.StorageOptionsFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.rocksdb.CompressionType;
+import org.rocksdb.NativeLibraryLoader;
+
+/** Every JRaft setting that differs from its default. journal/raft-comparison.md has the measurements. */
+final class RaftTuning {
+    private RaftTuning() {}
+
+    static void configureNode(NodeOptions options, Path dataDirectory) throws IOException {
+        options.setLogUri(dataDirectory.resolve("log").toString());
+        options.setRaftMetaUri(dataDirectory.resolve("meta").toString());
+        options.setSnapshotUri(dataDirectory.resolve("snapshot").toString());
+        // The interval of seatlog.
+        options.setSnapshotIntervalSecs(10);
+        // Longer than any pause of a passing run, so that the leader never steps down in one.
+        options.setElectionTimeoutMs(2000);
+        options.setRpcDefaultTimeout(2000);
+
+        RaftOptions raft = options.getRaftOptions();
+        raft.setSync(true);
+        // 5,000 entries/s need 1,000 requests in flight on a round trip of 200 ms. The default is 256.
+        raft.setMaxReplicatorInflightMsgs(8192);
+        raft.setMaxBodySize(1 << 20);
+        // A backlog reaches the disk in few fsync calls.
+        raft.setMaxAppendBufferSize(16 << 20);
+        raft.setApplyBatch(256);
+        raft.setDisruptorBufferSize(32_768);
+        raft.setOpenStatistics(false);
+        raft.setMaxElectionDelayMs(100);
+
+        // By default the library is extracted to the temporary directory, where a killed process leaves it.
+        NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.toString());
+        String storage = System.getProperty("storage", "tuned");
+        if (storage.equals("tuned")) {
+            configureRocksDb();
+        } else if (storage.equals("segment")) {
+            options.setServiceFactory(new DefaultJRaftServiceFactory() {
+                @Override
+                public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+                    return RocksDBSegmentLogStorage.builder(uri, raftOptions)
+                            .setValueSizeThreshold(0)
+                            .setMaxSegmentFileSize(256 << 20)
+                            .build();
+                }
+            });
+        }
+    }
+
+    /** Entries are random request IDs with ascending keys and a short life, so compression and merging gain nothing. */
+    private static void configureRocksDb() {
+        StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
+                RocksDBLogStorage.class,
+                StorageOptionsFactory.getDefaultRocksDBColumnFamilyOptions()
+                        .setCompressionType(CompressionType.NO_COMPRESSION)
+                        .setCompressionPerLevel(java.util.List.of())
+                        .setMaxWriteBufferNumber(8));
+        StorageOptionsFactory.registerRocksDBOptions(
+                RocksDBLogStorage.class,
+                StorageOptionsFactory.getDefaultRocksDBOptions()
+                        .setMaxBackgroundJobs(4)
+                        .setBytesPerSync(1 << 20));
+    }
+}
