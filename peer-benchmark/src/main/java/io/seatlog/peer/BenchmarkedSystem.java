@@ -49,7 +49,7 @@ enum BenchmarkedSystem {
         double resultCount = load.rate()
                 * Math.min(RETRY_WINDOW_SECONDS, load.duration().plus(warmup).toSeconds());
         long heapMib = Math.min(
-                BASE_HEAP_MIB + ((long) resultCount * HEAP_BYTES_PER_RESULT >> 20),
+                BASE_HEAP_MIB + (Math.round(resultCount * HEAP_BYTES_PER_RESULT) >> 20),
                 Runtime.getRuntime().maxMemory() >> 20);
         return LocalClusterOptions.DEFAULTS
                 .withProgram(RaftServer.PROGRAM)

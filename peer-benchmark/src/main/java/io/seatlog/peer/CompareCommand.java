@@ -35,7 +35,7 @@ import picocli.CommandLine.Spec;
             "A run passes if its p99 is under 1 s, it has no refusal and no unknown outcome, and its check is clean.",
             "Exits with 1 if a run has a violation, or if a latency run does not pass."
         })
-@SuppressWarnings({"NullAway.Init", "FieldCanBeFinal"}) // picocli sets the fields
+@SuppressWarnings({"NullAway.Init", "UnusedVariable"}) // picocli sets the fields
 public final class CompareCommand implements Callable<Integer> {
     private static final double MAX_P99_MILLIS = 1000;
 

@@ -24,7 +24,6 @@ final class RaftTuning {
         options.setSnapshotIntervalSecs(10);
         // Longer than any pause of a passing run, so that the leader never steps down in one.
         options.setElectionTimeoutMs(2000);
-        options.setRpcDefaultTimeout(2000);
 
         RaftOptions raft = options.getRaftOptions();
         raft.setSync(true);

@@ -34,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransportRpc implements RpcClient {
     private static final int HEADER_BYTES = 1 + Long.BYTES;
+    /** Below the queue of the bulk lane. On a round trip of 200 ms it allows 320 MiB/s to each follower. */
+    private static final long WINDOW_BYTES = 64 << 20;
+
     private static final List<Message> PROTOTYPES = List.of(
             AppendEntriesRequest.getDefaultInstance(),
             AppendEntriesResponse.getDefaultInstance(),
@@ -49,14 +53,16 @@ final class TransportRpc implements RpcClient {
             RequestVoteResponse.getDefaultInstance(),
             ErrorResponse.getDefaultInstance());
 
-    private record Call(InvokeCallback callback, long deadlineNanos) {
+    private record Call(long id, RequestWindow window, InvokeCallback callback, long deadlineNanos) {
         void completeCall(@Nullable Message response, @Nullable Throwable failure) {
+            window.removeRequest(id);
             callback.executor().execute(() -> callback.complete(response, failure));
         }
     }
 
     private final Transport transport;
     private final List<Endpoint> endpoints;
+    private final List<RequestWindow> windows;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     // Starts at the time, so that a response to an earlier process matches no call.
     private final AtomicLong nextCallId = new AtomicLong(System.currentTimeMillis() * 1000);
@@ -70,6 +76,10 @@ final class TransportRpc implements RpcClient {
     TransportRpc(Transport transport, List<Endpoint> endpoints) {
         this.transport = transport;
         this.endpoints = endpoints;
+        windows = IntStream.range(0, endpoints.size())
+                .mapToObj(peer ->
+                        new RequestWindow(WINDOW_BYTES, data -> transport.send(peer, Transport.Lane.BULK, data)))
+                .toList();
     }
 
     @Override
@@ -80,8 +90,20 @@ final class TransportRpc implements RpcClient {
             throw createUnsupportedError(endpoint, request);
         }
         long callId = nextCallId.getAndIncrement();
-        calls.put(callId, new Call(callback, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis)));
-        sendMessage(endpoints.indexOf(endpoint), callId, (Message) request);
+        int peer = endpoints.indexOf(endpoint);
+        calls.put(
+                callId,
+                new Call(
+                        callId,
+                        windows.get(peer),
+                        callback,
+                        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis)));
+        byte[] data = encodeMessage(callId, (Message) request);
+        if (request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
+            windows.get(peer).addRequest(callId, data);
+        } else {
+            transport.send(peer, Transport.Lane.CONSENSUS, data);
+        }
     }
 
     @Override
@@ -122,7 +144,7 @@ final class TransportRpc implements RpcClient {
         });
     }
 
-    private void sendMessage(int peer, long callId, Message message) {
+    private static byte[] encodeMessage(long callId, Message message) {
         byte[] data = new byte[HEADER_BYTES + message.getSerializedSize()];
         int typeIndex = 0;
         while (PROTOTYPES.get(typeIndex).getClass() != message.getClass()) {
@@ -134,7 +156,7 @@ final class TransportRpc implements RpcClient {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        transport.send(peer, Transport.Lane.CONSENSUS, data);
+        return data;
     }
 
     private static Message decodeMessage(byte[] data) {
@@ -164,7 +186,7 @@ final class TransportRpc implements RpcClient {
 
         @Override
         public void sendResponse(Object response) {
-            sendMessage(peer, callId, (Message) response);
+            transport.send(peer, Transport.Lane.CONSENSUS, encodeMessage(callId, (Message) response));
         }
 
         @Override
