@@ -1,0 +1,53 @@
+# Checking a whole run online
+
+## Problem
+
+A run has up to 720 million commands, and each of five replicas executes them in its own order. Histories have gaps
+after snapshots, repeat after restarts, and lose their last events in a kill.
+
+## Options
+
+Only the last was built; the others were rejected by reasoning.
+
+| Option | Objection |
+|---|---|
+| Each replica writes its history to disk, for a check afterwards | An event is 36 bytes per command: 720 MB/s at 4,000,000 commands/s, on the disk whose fsync is being measured. |
+| One replica drives the model, and the others send hashes | That replica gets killed too, and the hash of an instance cannot verify the part of it that follows a snapshot. |
+| A model per replica | After a gap it has no state to continue from. |
+| A digest of the final state | The full state takes the same code path as the initial state, and names the seat that differs. |
+| One model, extended by whichever history reports a command first | Chosen. It needs the rule for gaps in docs/checker.md. |
+
+## Measurements
+
+All on the 32-core machine while other builds and tests ran, so they are upper bounds.
+
+One thread, reference workload, instances of 1,600 commands, six rounds of 4,000,000 commands, load average 60 to 100:
+
+| Step | CPU time |
+|---|---|
+| The history that reports a command first, model included | 221 to 390 ns per command |
+| Each other history | 82 to 150 ns per command |
+| Final comparison of 24,000,000 ledger entries, in parallel | 305 ms of wall time |
+
+The difference of the first two rows, 140 to 250 ns, runs under the model's lock. At 4,000,000 commands/s there are 250
+ns, so that lock is the first thing to remove if the checker lags.
+
+The generator was measured against five front ends in one process, without consensus or deduplication, at a load
+average of 20 to 40:
+
+| Rate | Result |
+|---|---|
+| 400,000/s | Median latency 0.9 ms, server included. p99 from scheduled time to flush 1.0 to 2.5 ms. 2.7 to 3.4 cores with the checker. |
+| 4,000,000/s, first run | Held for 54 s with about 8 cores: checker 2.8, clients 2.1, history streams 1.3, generator 1.2, collector 0.9. Then a stall of 1.7 s, whose cause was not found. |
+| 4,000,000/s, two more runs | Fell behind, and clients retried. |
+
+None of the three runs at 4,000,000/s finished its check before it was stopped.
+
+## Wrong guesses
+
+- That formatting a violation costs nothing. The server without deduplication executed retries twice, which gave 100
+  million violations, and over a quarter of the profile's samples went to describing them. Only examples are formatted now.
+- That a history needs no evaluation at its gap. Until its next event it did not count as contiguous, so a restored
+  replica could extend the model ahead of it. A unit test found this.
+- That a soft heap limit would clearly help the generator. In one pair of runs it lowered the CPU from 3.1 to 2.7 cores
+  and raised the p99 delay from 1.4 to 2.5 ms, both within the noise. It stays because it bounds the memory.
