@@ -1,8 +1,11 @@
 package io.seatlog.simulator;
 
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import io.seatlog.command.BatchReader;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.AcceptNopOk;
 import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.Commit;
@@ -40,11 +43,14 @@ final class ConsensusChecker {
 
     private record Ballot(InstanceId id, long number) {}
 
+    private record NopBallot(int coordinator, long number) {}
+
     private record Acceptance(TimestampVector deps, int replicaMask) {}
 
     private final Thresholds thresholds;
     private final Map<InstanceId, Proposal> proposals = new LinkedHashMap<>();
     private final Map<Ballot, Acceptance> acceptances = new HashMap<>();
+    private final Map<NopBallot, RangeMap<Long, Integer>> nopAcceptorMasks = new HashMap<>();
     private final NavigableMap<InstanceId, Decision> decisions = new TreeMap<>();
     private final List<NavigableSet<Long>> committedTimestamps = new ArrayList<>();
     private final List<IntervalSet> nops = new ArrayList<>();
@@ -87,6 +93,7 @@ final class ConsensusChecker {
             case Payload(Proposal proposal) -> checkProposal(replica, proposal);
             case PreAccept(Proposal proposal) -> checkProposal(replica, proposal);
             case AcceptOk ok -> checkAcceptance(replica, ok);
+            case AcceptNopOk ok -> checkNopAcceptance(replica, ok);
             case Commit commit -> checkCommit(replica, commit.id(), commit.deps());
             case CommitNop commit -> commit.intervals().forEach(nop -> checkNop(replica, commit.coordinator(), nop));
             case Heartbeat heartbeat -> checkAnnouncement(replica, heartbeat.announcement());
@@ -134,6 +141,21 @@ final class ConsensusChecker {
         acceptances.put(ballot, new Acceptance(ok.deps(), replicaMask));
         if (thresholds.isQuorum(replicaMask)) {
             checkCommit(replica, ok.id(), ok.deps());
+        }
+    }
+
+    private void checkNopAcceptance(int replica, AcceptNopOk ok) {
+        RangeMap<Long, Integer> masks = nopAcceptorMasks.computeIfAbsent(
+                new NopBallot(ok.coordinator(), ok.ballot()), _ -> TreeRangeMap.create());
+        for (Interval interval : ok.intervals()) {
+            for (Interval gap : nops.get(ok.coordinator()).listGaps(interval)) {
+                masks.merge(gap.toRange(), 1 << replica, (first, second) -> first | second);
+                masks.subRangeMap(gap.toRange()).asMapOfRanges().forEach((range, mask) -> {
+                    if (thresholds.isQuorum(mask)) {
+                        checkNop(replica, ok.coordinator(), Interval.fromRange(range));
+                    }
+                });
+            }
         }
     }
 

@@ -5,11 +5,14 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.AcceptNopOk;
 import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
 import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Pull;
-import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
@@ -28,9 +31,17 @@ final class FaultInjector {
             .sorted(Comparator.comparing(Class::getName))
             .toList();
 
-    /** The types whose loss leaves an instance undecided, with votes that differ between replicas. */
-    private static final List<Class<?>> COMMIT_TYPES = List.of(
-            PreAccept.class, Vote.class, Accept.class, AcceptOk.class, Commit.class, Pull.class, RecoverOk.class);
+    private record LossRange(List<Class<?>> types, int minPercent, int maxPercent) {}
+
+    /** Few replicas see each proposal, ballots end halfway, and decisions spread slowly. Heartbeats are not affected. */
+    private static final List<LossRange> BURST_LOSSES = List.of(
+            new LossRange(List.of(PreAccept.class), 30, 80),
+            new LossRange(List.of(Vote.class), 0, 50),
+            new LossRange(List.of(Recover.class), 10, 60),
+            new LossRange(List.of(Accept.class, AcceptNop.class), 20, 90),
+            new LossRange(List.of(AcceptOk.class, AcceptNopOk.class), 30, 100),
+            new LossRange(List.of(Commit.class, CommitNop.class), 50, 100),
+            new LossRange(List.of(Pull.class), 90, 100));
 
     private final Cluster cluster;
     private final Context context;
@@ -58,14 +69,13 @@ final class FaultInjector {
         if (kinds.contains(FaultKind.CLOCK_STEP)) {
             cluster.hosts.forEach(this::stepClock);
         }
-        if (kinds.contains(FaultKind.MESSAGE_TYPE_LOSS) && random.drawBoolean(0.6)) {
-            for (Class<?> type : COMMIT_TYPES) {
-                double probability = random.chooseValue(0.0, 0.3, 0.6, 0.9);
-                Effect effect = random.chooseValue(Effect.DROP, Effect.DROP, Effect.DELAY);
-                impairLinks(effect, allMask, allMask, type, probability, scenario.faultPhaseMicros());
-            }
+        if (scenario.isRecoveryStress()
+                || (kinds.contains(FaultKind.MESSAGE_TYPE_LOSS) && random.drawBoolean(0.5))) {
+            repeatLossBursts();
         }
-        if (kinds.contains(FaultKind.SPURIOUS_RECOVERY)) {
+        if (scenario.isRecoveryStress()) {
+            repeatRecoveries(random.drawLogUniform(3 * MILLISECOND, 50 * MILLISECOND));
+        } else if (kinds.contains(FaultKind.SPURIOUS_RECOVERY)) {
             repeatRecoveries(random.drawLogUniform(10 * MILLISECOND, SECOND));
         }
         if (!kinds.isEmpty()) {
@@ -109,6 +119,21 @@ final class FaultInjector {
                 repeatFaults();
             }
         });
+    }
+
+    /** The pauses between bursts let execution catch up, without which the replicas would refuse all commands. */
+    private void repeatLossBursts() {
+        if (targetMask != allMask) {
+            return;
+        }
+        long duration = random.drawUniform(500 * MILLISECOND, 2 * SECOND);
+        for (LossRange loss : BURST_LOSSES) {
+            double probability = random.drawUniform(loss.minPercent, loss.maxPercent) / 100.0;
+            Effect effect = random.drawBoolean(0.8) ? Effect.DROP : Effect.DELAY;
+            loss.types.forEach(type -> impairLinks(effect, allMask, allMask, type, probability, duration));
+        }
+        long pause = random.drawUniform(0, 100 * MILLISECOND + 6 * scenario.maxLatencyMicros());
+        context.scheduler().schedule(duration + pause, this::repeatLossBursts);
     }
 
     private void repeatRecoveries(long meanGapMicros) {
@@ -230,8 +255,7 @@ final class FaultInjector {
         ReplicaProcess process = host.getProcess();
         if (process != null) {
             int coordinator = random.drawIndex(scenario.getReplicaCount());
-            long lead =
-                    random.drawBoolean(0.8) ? random.drawUniform(-200 * MILLISECOND, 0) : random.drawUniform(0, SECOND);
+            long lead = random.drawBoolean(scenario.isRecoveryStress() ? 0.005 : 0.2) ? random.drawUniform(0, SECOND) : -random.drawLogUniform(MILLISECOND, 500 * MILLISECOND);
             long through = cluster.getMedianWallMicros() + lead;
             host.printEvent("is told to recover R" + coordinator + " through " + through);
             process.startRecovery(coordinator, through);

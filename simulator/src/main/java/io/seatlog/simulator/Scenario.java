@@ -18,6 +18,7 @@ import java.util.Set;
  * @param maxLatencyMicros the longest one-way delay of a healthy link
  * @param maxSyncMicros the longest log sync of a healthy disk
  * @param faultKinds few kinds at a time reach states that all kinds together would mask
+ * @param isRecoveryStress whether all parameters favor recoveries that compete over conflicting, undecided instances
  * @param hasSoak whether the run ends with a long period of load that checks the bounds on memory and log size
  */
 record Scenario(
@@ -39,6 +40,7 @@ record Scenario(
         long meanFaultGapMicros,
         long faultPhaseMicros,
         ClockFaults clockFaults,
+        boolean isRecoveryStress,
         boolean hasSoak) {
 
     enum ClockFaults {
@@ -52,9 +54,7 @@ record Scenario(
 
     private static final int MIN_IN_FLIGHT_COMMANDS = 10_000;
 
-    /** Most recovery branches need instances that do not cover each other, so OFF has extra weight. */
     private static final List<List<Lookahead>> LOOKAHEAD_MIXES = List.of(
-            List.of(Lookahead.OFF),
             List.of(Lookahead.OFF),
             List.of(Lookahead.ON),
             List.of(Lookahead.AUTO),
@@ -63,6 +63,7 @@ record Scenario(
             List.of(Lookahead.AUTO, Lookahead.ON, Lookahead.OFF));
 
     static Scenario drawScenario(SeededRandom random) {
+        boolean isRecoveryStress = random.drawBoolean(0.3);
         Thresholds thresholds = drawThresholds(random);
         var faultKinds = EnumSet.noneOf(FaultKind.class);
         double kindProbability = random.chooseValue(0.15, 0.3, 0.6);
@@ -71,15 +72,18 @@ record Scenario(
                 faultKinds.add(kind);
             }
         }
+        if (isRecoveryStress) {
+            faultKinds.retainAll(EnumSet.of(FaultKind.CRASH, FaultKind.DUPLICATION, FaultKind.WIPED_DISK));
+        }
         ClockFaults clockFaults = random.chooseValue(ClockFaults.values());
         if (clockFaults == ClockFaults.ONE_WRONG && thresholds.replicaCount() < 3) {
             clockFaults = ClockFaults.ALL_WRONG;
         }
         return new Scenario(
                 thresholds,
-                random.chooseValue(1, 2, 4, 8, 30, 200, 2000),
+                isRecoveryStress ? random.chooseValue(1, 1, 4) : random.chooseValue(1, 2, 4, 8, 30, 200, 2000),
                 random.chooseValue(1, 1, 3, 8192),
-                random.chooseElement(LOOKAHEAD_MIXES),
+                isRecoveryStress ? List.of(Lookahead.OFF) : random.chooseElement(LOOKAHEAD_MIXES),
                 random.chooseValue(2 * SECOND, 60 * SECOND, 60 * SECOND),
                 random.drawLogUniform(100 * MILLISECOND, 10 * SECOND),
                 random.chooseValue(0L, 0L, 20_000L, 256L << 20),
@@ -91,9 +95,10 @@ record Scenario(
                 random.drawLogUniform(100, 20 * MILLISECOND),
                 random.drawLogUniform(50, 20 * MILLISECOND),
                 faultKinds,
-                random.drawLogUniform(50 * MILLISECOND, SECOND),
+                isRecoveryStress ? SECOND : random.drawLogUniform(50 * MILLISECOND, SECOND),
                 random.drawLogUniform(2 * SECOND, 15 * SECOND),
                 clockFaults,
+                isRecoveryStress,
                 random.drawBoolean(0.02));
     }
 

@@ -42,7 +42,8 @@ final class ScriptedCluster {
                 /* meanFaultGapMicros= */ FOREVER,
                 /* faultPhaseMicros= */ 0,
                 ClockFaults.SKEW,
-                /* hasSoak= */ false);
+                /* isRecoveryStress= */ false,
+/* hasSoak= */ false);
         cluster = new Cluster(
                 new Context(scenario, new SeededRandom(1), scheduler, new Trace(scheduler, null)), PlantedBug.NONE);
         clients = new Clients(cluster);
