@@ -31,6 +31,9 @@ final class Recovery {
         long backoffMicros;
         long progressAt;
         long sentAt;
+
+        /** This replica starts no ballot before this time. */
+        long pausedUntil;
     }
 
     private final CoreConfig config;
@@ -131,7 +134,10 @@ final class Recovery {
             Slot slot = slots.get(coordinator);
             continueBallot(slot);
             long through = trigger.findRecoveryEnd(coordinator);
-            if (through > 0 && slot.ballot == null && !isRivalActive(slot)) {
+            if (through > 0
+                    && slot.ballot == null
+                    && !isRivalActive(slot)
+                    && clock.getMonotonicMicros() >= slot.pausedUntil) {
                 startBallot(coordinator, through);
             }
         }
@@ -147,9 +153,12 @@ final class Recovery {
         ballot.resolveWaiting(wellWitnessed);
         if (ballot.isFinished()
                 || !membership.isVoting()
-                || (ballot.getRequiredMask() & detector.getSuspectedMask()) != 0
-                || now - slot.progressAt > Math.max(Timeouts.RECOVERY_BALLOT, 3 * retransmissionTimeout)) {
+                || (ballot.getRequiredMask() & detector.getSuspectedMask()) != 0) {
             slot.ballot = null;
+        } else if (now - slot.progressAt > Math.max(Timeouts.RECOVERY_BALLOT, 3 * retransmissionTimeout)) {
+            slot.ballot = null;
+            // If the requests arrive and only the replies are lost, each new ballot would preempt the other recoverers.
+            slot.pausedUntil = ballot.hasQuorum() ? 0 : now + Timeouts.RECOVERY_PAUSE;
         } else if (now - Math.max(slot.sentAt, slot.progressAt) > retransmissionTimeout) {
             slot.sentAt = now;
             ballot.sendRequests();

@@ -60,6 +60,11 @@ final class RecoveryBallot {
         return request.ballot();
     }
 
+    /** Whether a quorum has answered the Recover. */
+    boolean hasQuorum() {
+        return quorumMask != 0;
+    }
+
     boolean isFinished() {
         return ledger.getDecidedThrough(coordinator) >= through;
     }

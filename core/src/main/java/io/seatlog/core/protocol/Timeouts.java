@@ -35,6 +35,9 @@ final class Timeouts {
     /** A recovery ballot without progress for this long is replaced. */
     static final long RECOVERY_BALLOT = 1_200_000;
 
+    /** The pause after a ballot that no quorum answered. It lets another recoverer back off and finish a ballot. */
+    static final long RECOVERY_PAUSE = 2_000_000;
+
     /** How far ahead of the clock a replica abstains from a suspect's timestamps; it grows with the silence. */
     static final long MIN_ABSTENTION_LEAD = 400_000;
 

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message.Accept;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Recover;
@@ -147,6 +148,21 @@ class LivenessTest extends Scenario {
         runLoad(3 * SECOND, 4, R0, R4);
         requireProgress(R0, R1, R2, R3);
         runUntil(() -> getReplica(R0).getMetric(Metric.RETAINED_BYTES) == 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OFF", "ON"})
+    void progressesPastRecovererThatReceivesOnlyHeartbeats(Lookahead lookahead) {
+        startWideAreaCluster(new Settings().setLookahead(lookahead));
+        cluster.addDropRule(packet -> packet.receiver() == R4 && !packet.isLivenessTraffic());
+        // R4 starts ballots for this instance, but sees neither their replies nor the ballots of others.
+        cluster.addDropRule(packet -> packet.sender() == R4 && packet.hasType(Accept.class));
+        submitRequest(R4, createRequest("stuck", KEY));
+        runFor(200 * MILLISECOND);
+
+        for (int round = 0; round < 3; round++) {
+            requireProgress(R0, R1, R2, R3);
+        }
     }
 
     @Test
