@@ -2,6 +2,7 @@ package io.seatlog.core.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.Batch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Results;
 import io.seatlog.core.model.CoreConfig;
@@ -24,13 +25,16 @@ import net.jqwik.api.ShrinkingMode;
 class ExecutorPropertyTest {
     private static final int LAST_TIMESTAMP = 40;
 
+    private record Checkpoint(Snapshot snapshot, Set<String> appliedCommands) {}
+
     /** Feeds one replica's executor in a random order that respects the contract of {@link ExecutorInput}. */
-    private static final class Feeder {
+    private static final class Feeder implements ExecutionListener {
         final List<DecidedInstance> instances;
         final SplittableRandom random;
         final HistoryStateMachine stateMachine = new HistoryStateMachine();
         final List<ExecutorOutput> outputs = new ArrayList<>();
         final List<DecidedInstance> undecided = new ArrayList<>();
+        final Set<String> appliedCommands = new HashSet<>();
         final long[] knownThrough;
         final Executor executor;
 
@@ -38,7 +42,17 @@ class ExecutorPropertyTest {
             this.instances = instances;
             this.random = random;
             knownThrough = new long[config.getReplicaCount()];
-            executor = new Executor(config, stateMachine, new ExecutionListener() {}, outputs::add);
+            executor = new Executor(config, stateMachine, this, outputs::add);
+        }
+
+        @Override
+        public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                String command = new InstanceId(coordinator, timestampMicros) + "/" + results.getCommandIndex(entry);
+                assertThat(appliedCommands.add(command))
+                        .as("first execution of %s", command)
+                        .isTrue();
+            }
         }
 
         boolean isFinished() {
@@ -68,17 +82,18 @@ class ExecutorPropertyTest {
             executor.addInput(new ExecutorInput.Known(DecidedInstance.createVector(knownThrough)));
         }
 
-        Snapshot captureSnapshot() {
+        Checkpoint captureSnapshot() {
             executor.addInput(new ExecutorInput.CaptureSnapshot());
-            return Snapshot.decodeParts(((ExecutorOutput.SnapshotCaptured) outputs.getLast())
-                    .snapshot()
-                    .encodeParts());
+            Snapshot snapshot = ((ExecutorOutput.SnapshotCaptured) outputs.getLast()).snapshot();
+            return new Checkpoint(Snapshot.decodeParts(snapshot.encodeParts()), Set.copyOf(appliedCommands));
         }
 
-        void restoreSnapshot(Snapshot snapshot) {
-            executor.addInput(new ExecutorInput.RestoreSnapshot(snapshot));
+        void restoreSnapshot(Checkpoint checkpoint) {
+            executor.addInput(new ExecutorInput.RestoreSnapshot(checkpoint.snapshot));
+            appliedCommands.clear();
+            appliedCommands.addAll(checkpoint.appliedCommands);
             undecided.clear();
-            Arrays.fill(knownThrough, snapshot.watermark());
+            Arrays.fill(knownThrough, checkpoint.snapshot.watermark());
         }
 
         /** Checks that each key has a prefix of its history, which includes everything up to the watermark. */
@@ -145,7 +160,7 @@ class ExecutorPropertyTest {
 
         int decisionPercent = random.nextInt(10, 95);
         int restoreCount = 0;
-        List<Snapshot> snapshots = new ArrayList<>();
+        List<Checkpoint> snapshots = new ArrayList<>();
         while (!feeders.stream().allMatch(Feeder::isFinished)) {
             Feeder feeder = feeders.get(random.nextInt(replicaCount));
             feeder.feedInput(decisionPercent);
