@@ -1,7 +1,6 @@
 package io.seatlog.core.execution;
 
 import io.seatlog.command.BatchReader;
-import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.ConflictKeys;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
@@ -23,12 +22,16 @@ import org.jspecify.annotations.Nullable;
  * The unexecuted instances and their edges. Emits strongly connected components in dependency order, each sorted by
  * instance ID. The edges depend only on decided values, so conflicting instances have one order on all replicas.
  *
- * <p>A wide instance, which covers the concurrent ones, probably conflicts with one of them. Its edges are searched
+ * <p>A wide instance, which covers all earlier ones, probably conflicts with one of them. Its edges are searched
  * only once it is the earliest node or another node needs it. By then it usually has none, and no key is ever indexed.
  */
 final class DependencyGraph {
     private final List<Timeline<Node>> timelines = new ArrayList<>();
     private final List<ConflictIndex<Node>> indexes = new ArrayList<>();
+
+    /** Per coordinator, the nodes that may not cover every earlier instance. Only they can have an edge from one. */
+    private final List<Timeline<Node>> narrowNodes = new ArrayList<>();
+
     private final List<Long2ObjectHashMap<DecidedPrefix>> prefixes = new ArrayList<>();
 
     /** Per coordinator, the nodes that wait until its proposals are known through a timestamp. */
@@ -45,6 +48,7 @@ final class DependencyGraph {
         for (int coordinator = 0; coordinator < replicaCount; coordinator++) {
             timelines.add(new Timeline<>());
             indexes.add(new ConflictIndex<>());
+            narrowNodes.add(new Timeline<>());
             prefixes.add(new Long2ObjectHashMap<>());
             knownWaiters.add(new TreeMap<>());
         }
@@ -54,6 +58,7 @@ final class DependencyGraph {
         var node = new Node(proposal);
         getTimeline(node.id.coordinator()).add(node);
         indexes.get(node.id.coordinator()).add(node);
+        narrowNodes.get(node.id.coordinator()).add(node);
     }
 
     /** Returns the node, or null if the instance is not in the graph. */
@@ -63,7 +68,9 @@ final class DependencyGraph {
         if (node != null) {
             node.deps = deps;
             updatePrefixes(node);
-            if (!node.isWide()) {
+            if (node.isWide()) {
+                narrowNodes.get(id.coordinator()).remove(node);
+            } else {
                 activateNode(node);
             }
         }
@@ -95,7 +102,7 @@ final class DependencyGraph {
                 resumeComponent(componentsToResume.remove().findRepresentative(), execute);
             } else {
                 Node earliest = findEarliestNode();
-                if (earliest == null || earliest.deps == null || earliest.isActive) {
+                if (earliest == null || earliest.isActive || !areTargetsDecided(earliest)) {
                     return;
                 }
                 activateNode(earliest);
@@ -138,6 +145,27 @@ final class DependencyGraph {
             }
         }
         return earliest;
+    }
+
+    /** Whether the node is committed, and so is the last possible target of each coordinator. */
+    private boolean areTargetsDecided(Node node) {
+        TimestampVector deps = node.deps;
+        for (int coordinator = 0; deps != null && coordinator < timelines.size(); coordinator++) {
+            Node target = findLastCandidate(node, coordinator, deps);
+            if (knownThrough.get(coordinator) < deps.get(coordinator) || (target != null && target.deps == null)) {
+                return false;
+            }
+        }
+        return deps != null;
+    }
+
+    /** Returns the coordinator's latest node to which {@code node} has an edge if they conflict and it is not Nop. */
+    private @Nullable Node findLastCandidate(Node node, int coordinator, TimestampVector deps) {
+        long bound = node.findEdgeBound(coordinator, getTimeline(coordinator), deps);
+        Node later = narrowNodes.get(coordinator).getFloor(bound);
+        return later != null && later.id.isAfter(node.id)
+                ? later
+                : getTimeline(coordinator).getFloor(Math.min(bound, node.getLastEarlierTimestamp(coordinator)));
     }
 
     private void activateNode(Node node) {
@@ -186,10 +214,10 @@ final class DependencyGraph {
         long[] bounds = new long[timelines.size()];
         boolean hasCandidates = false;
         for (int coordinator = 0; coordinator < bounds.length; coordinator++) {
-            long bound = node.findEdgeBound(coordinator, getTimeline(coordinator), deps);
-            if (getTimeline(coordinator).getFloor(bound) != null) {
-                indexes.get(coordinator).indexEntries(0, bound);
-                bounds[coordinator] = bound;
+            Node last = findLastCandidate(node, coordinator, deps);
+            if (last != null) {
+                indexes.get(coordinator).indexEntries(0, last.timestamp);
+                bounds[coordinator] = last.timestamp;
                 hasCandidates = true;
             }
         }
@@ -227,6 +255,7 @@ final class DependencyGraph {
         node.isRemoved = true;
         getTimeline(node.id.coordinator()).remove(node);
         indexes.get(node.id.coordinator()).remove(node);
+        narrowNodes.get(node.id.coordinator()).remove(node);
         updatePrefixes(node);
     }
 }

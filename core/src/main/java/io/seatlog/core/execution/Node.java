@@ -31,14 +31,9 @@ final class Node extends Timeline.Entry {
         super(proposal);
     }
 
-    /** Whether the committed dependencies reach this instance's own timestamp for another coordinator. */
+    /** Whether this instance is committed and covers every earlier one. */
     boolean isWide() {
-        for (int coordinator = 0; deps != null && coordinator < deps.getSize(); coordinator++) {
-            if (coordinator != id.coordinator() && deps.get(coordinator) >= timestamp) {
-                return true;
-            }
-        }
-        return false;
+        return deps != null && deps.getMinimum() >= timestamp;
     }
 
     /** Returns the latest timestamp of {@code coordinator} that sorts before this node. */

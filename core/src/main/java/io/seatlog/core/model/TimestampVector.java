@@ -33,6 +33,14 @@ public final class TimestampVector {
         return timestamps[coordinator];
     }
 
+    public long getMinimum() {
+        long minimum = Long.MAX_VALUE;
+        for (long timestamp : timestamps) {
+            minimum = Math.min(minimum, timestamp);
+        }
+        return minimum;
+    }
+
     public boolean covers(InstanceId id) {
         return timestamps[id.coordinator()] >= id.timestamp();
     }

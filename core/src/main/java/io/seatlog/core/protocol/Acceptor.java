@@ -48,7 +48,7 @@ final class Acceptor {
             if (instance.acceptedDeps != null) {
                 return;
             }
-            vote = conflictFinder.computeVote(proposal);
+            vote = conflictFinder.computeVote(instance);
             ledger.write(new Vote(instance.id, vote));
         }
         outbox.send(sender, new Vote(instance.id, vote));
@@ -133,12 +133,12 @@ final class Acceptor {
 
     void onValidate(int sender, Validate validate) {
         InstanceId id = validate.proposal().id();
-        ledger.storeProposal(validate.proposal());
-        if (!admitRequest(sender, id, validate.ballot())) {
+        Instance instance = ledger.storeProposal(validate.proposal());
+        if (!admitRequest(sender, id, validate.ballot()) || instance == null) {
             return;
         }
         List<InstanceId> suspects = new ArrayList<>();
-        for (Instance conflict : conflictFinder.listConflicts(validate.proposal())) {
+        for (Instance conflict : conflictFinder.listConflicts(instance)) {
             if (!conflict.isDecided()) {
                 suspects.add(conflict.id);
             } else if (conflict.committedDeps != null && !conflict.committedDeps.covers(id)) {

@@ -3,11 +3,15 @@ package io.seatlog.core.protocol;
 import io.seatlog.command.LogStatus.State;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.model.CoreConfig;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 
 /** Refuses commands before they are proposed if they would not execute in time. */
 final class Admission {
     private static final long SECOND = 1_000_000;
+
+    private record DecidedSample(long watermark, long monotonicMicros) {}
 
     private final CoreConfig config;
     private final Membership membership;
@@ -19,6 +23,9 @@ final class Admission {
 
     /** Own commands executed in each of the last seconds, by second modulo the length. */
     private final long[] executedPerSecond = new long[3];
+
+    /** The decided watermarks that the executor has not reached, oldest first. */
+    private final Queue<DecidedSample> backlog = new ArrayDeque<>();
 
     private long currentSecond;
     private long executedBeforeCurrentSecond;
@@ -70,8 +77,9 @@ final class Admission {
                 && timestamp - clock.getClusterMicros() <= Timeouts.MAX_TIMESTAMP_LEAD;
     }
 
-    void updateState() {
+    void updateState(long decidedWatermark) {
         updateWindow();
+        boolean isExecutorBehind = measureExecutorDelay(decidedWatermark) > Timeouts.MAX_EXECUTOR_DELAY;
         if (isStopping) {
             state = State.STOPPING;
         } else if (!membership.isVoting()) {
@@ -80,12 +88,24 @@ final class Admission {
             state = State.NO_QUORUM;
         } else if (!canPropose(stamper.getNextTimestamp())) {
             state = State.CATCHING_UP;
-        } else if (getExecutionLagMicros() > Timeouts.MAX_EXECUTION_LAG) {
+        } else if (isExecutorBehind || getExecutionLagMicros() > Timeouts.MAX_EXECUTION_LAG) {
             state = submissions.getInFlightCommandCount() > 0 ? State.OVERLOADED : State.CATCHING_UP;
         } else {
             boolean isTableFull = feed.getProgress().deduplicationBytes() > config.maxDeduplicationBytes();
             state = isTableFull ? State.OVERLOADED : State.SERVING;
         }
+    }
+
+    /** Returns how long decided instances have waited. Unlike the lag, this does not grow while a peer is silent. */
+    private long measureExecutorDelay(long decidedWatermark) {
+        long now = clock.getMonotonicMicros();
+        backlog.add(new DecidedSample(decidedWatermark, now));
+        while (!backlog.isEmpty()
+                && (backlog.element().watermark() <= feed.getProgress().watermark()
+                        || now - backlog.element().monotonicMicros() > Timeouts.MAX_EXECUTION_LAG)) {
+            backlog.remove();
+        }
+        return backlog.isEmpty() ? 0 : now - backlog.element().monotonicMicros();
     }
 
     /** Allows one second of the recent peak throughput in flight, which bounds the queueing delay at any capacity. */

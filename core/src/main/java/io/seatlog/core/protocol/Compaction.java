@@ -91,9 +91,10 @@ final class Compaction {
     }
 
     private void truncateLedger() {
-        // Every undecided instance covers all up to here, so no vote or validation needs them.
+
         long watermark = Math.min(feed.getProgress().watermark(), ledger.getDecidedWatermark());
-        ledger.unindexInstances(watermark - Proposal.STALENESS_BOUND_MICROS);
+        ledger.dropCachedKeys(watermark - Proposal.STALENESS_BOUND_MICROS);
+        // Every undecided instance covers all up to here, so no vote or validation needs them.
         long limit = Math.min(watermark, snapshotSender.findPinnedWatermark()) - Proposal.STALENESS_BOUND_MICROS;
         long oldest = ledger.findOldestTimestamp();
         while (oldest <= limit

@@ -2,14 +2,17 @@ package io.seatlog.core.protocol;
 
 import io.seatlog.command.BatchReader;
 import io.seatlog.core.model.ConflictKeys;
-import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import org.agrona.collections.LongHashSet;
 
-/** Finds known instances that conflict with a proposal, where the initial dependencies of neither cover the other. */
+/**
+ * Finds known instances that conflict with an instance, where the initial dependencies of neither cover the other.
+ *
+ * <p>Only concurrent instances qualify: none with lookahead, and never more than the staleness bound on either side.
+ * Comparing them pairwise, latest first, is much cheaper than an index of all keys; see journal/conflict-detection.md.
+ */
 final class ConflictFinder {
     private final Ledger ledger;
     private final BatchReader reader = new BatchReader();
@@ -19,68 +22,63 @@ final class ConflictFinder {
     }
 
     /** Returns the initial dependencies, raised to cover every such instance. */
-    TimestampVector computeVote(Proposal proposal) {
-        TimestampVector vote = proposal.initialDeps();
-        for (Instance conflict : listConflicts(proposal, true)) {
-            TimestampVector previous = vote;
-            vote = TimestampVector.create(
-                    previous.getSize(),
-                    index -> index == conflict.id.coordinator() ? conflict.timestamp : previous.get(index));
+    TimestampVector computeVote(Instance instance) {
+        TimestampVector vote = instance.proposal.initialDeps();
+        for (Instance conflict : listConflicts(instance, true)) {
+            vote = vote.union(TimestampVector.create(
+                    vote.getSize(), index -> index == conflict.id.coordinator() ? conflict.timestamp : 0));
         }
         return vote;
     }
 
-    List<Instance> listConflicts(Proposal proposal) {
-        return listConflicts(proposal, false);
+    List<Instance> listConflicts(Instance instance) {
+        return listConflicts(instance, false);
     }
 
-    private List<Instance> listConflicts(Proposal proposal, boolean onlyLatestPerCoordinator) {
+    private List<Instance> listConflicts(Instance instance, boolean onlyLatestPerCoordinator) {
         List<Instance> conflicts = new ArrayList<>(0);
-        long[] keys = null;
+        LongHashSet keys = null;
         for (int coordinator = 0; coordinator < ledger.getReplicaCount(); coordinator++) {
-            CoordinatorLog log = ledger.getLog(coordinator);
-            long after = proposal.initialDeps().get(coordinator);
-            long through = log.instances.findLastNotCovering(proposal.id());
-            if (through <= after) {
-                continue;
-            }
-            if (keys == null) {
-                keys = ConflictKeys.listKeys(reader.load(proposal.batch()));
-            }
-            log.conflicts.indexEntries(after, through);
-            if (onlyLatestPerCoordinator) {
-                addLatestConflict(log, keys, after, through, conflicts);
-            } else {
-                conflicts.addAll(findAllConflicts(log, keys, after, through));
+            var instances = ledger.getLog(coordinator).instances;
+            long after = instance.proposal.initialDeps().get(coordinator);
+            for (Instance candidate : instances
+                    .listEntries(after, instances.findLastNotCovering(instance.id))
+                    .reversed()) {
+                keys = keys != null ? keys : createKeySet(instance);
+                if (containsAny(keys, getKeys(candidate))) {
+                    conflicts.add(candidate);
+                    if (onlyLatestPerCoordinator) {
+                        break;
+                    }
+                }
             }
         }
         return conflicts;
     }
 
-    private static void addLatestConflict(
-            CoordinatorLog log, long[] keys, long after, long through, List<Instance> conflicts) {
-        Instance latest = null;
-        for (int index = 0; index < keys.length && after < through; index++) {
-            Instance conflict = log.conflicts.findLatest(keys[index], through);
-            if (conflict != null && conflict.timestamp > after) {
-                latest = conflict;
-                after = conflict.timestamp;
-            }
-        }
-        if (latest != null) {
-            conflicts.add(latest);
-        }
-    }
-
-    private static Set<Instance> findAllConflicts(CoordinatorLog log, long[] keys, long after, long through) {
-        Set<Instance> conflicts = new LinkedHashSet<>();
+    private LongHashSet createKeySet(Instance instance) {
+        long[] keys = getKeys(instance);
+        // A sparse table ends most probes at their first slot.
+        var set = new LongHashSet(4 * keys.length);
         for (long key : keys) {
-            Instance conflict = log.conflicts.findLatest(key, through);
-            while (conflict != null && conflict.timestamp > after) {
-                conflicts.add(conflict);
-                conflict = log.conflicts.findLatest(key, conflict.timestamp - 1);
+            set.add(key);
+        }
+        return set;
+    }
+
+    private long[] getKeys(Instance instance) {
+        if (instance.cachedKeys == null) {
+            instance.cachedKeys = ConflictKeys.listKeys(reader.load(instance.proposal.batch()));
+        }
+        return instance.cachedKeys;
+    }
+
+    private static boolean containsAny(LongHashSet set, long[] keys) {
+        for (long key : keys) {
+            if (set.contains(key)) {
+                return true;
             }
         }
-        return conflicts;
+        return false;
     }
 }

@@ -21,6 +21,9 @@ final class Instance extends Timeline.Entry {
 
     boolean isNop;
 
+    /** Set by {@link ConflictFinder} on first use. */
+    long @Nullable [] cachedKeys;
+
     Instance(Proposal proposal) {
         super(proposal);
     }

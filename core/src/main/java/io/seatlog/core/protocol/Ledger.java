@@ -30,7 +30,7 @@ final class Ledger {
     private final Outbox outbox;
     private final Queue<Instance> newlyDecided = new ArrayDeque<>();
     private long truncatedThrough;
-    private long unindexedThrough;
+    private long uncachedThrough;
     private long retainedBytes;
 
     Ledger(int replicaCount, Outbox outbox) {
@@ -173,12 +173,12 @@ final class Ledger {
         truncate(watermark - Proposal.STALENESS_BOUND_MICROS);
     }
 
-    /** Removes instances from the conflict index. Every undecided instance must cover {@code through}. */
-    void unindexInstances(long through) {
+    /** Frees the decoded keys of instances up to {@code through}, which few further votes need. */
+    void dropCachedKeys(long through) {
         for (CoordinatorLog log : logs) {
-            log.instances.listEntries(unindexedThrough, through).forEach(log.conflicts::remove);
+            log.instances.listEntries(uncachedThrough, through).forEach(instance -> instance.cachedKeys = null);
         }
-        unindexedThrough = Math.max(unindexedThrough, through);
+        uncachedThrough = Math.max(uncachedThrough, through);
     }
 
     /** Drops all state up to {@code through}, which must be the staleness bound or more below the executed watermark. */
@@ -186,7 +186,7 @@ final class Ledger {
         if (through <= truncatedThrough) {
             return;
         }
-        unindexInstances(through);
+
         truncatedThrough = through;
         for (CoordinatorLog log : logs) {
             for (Instance instance : log.instances.listEntries(0, through)) {
@@ -215,9 +215,7 @@ final class Ledger {
             var instance = new Instance(proposal);
             instance.isNop = log.decided.contains(timestamp);
             log.instances.add(instance);
-            if (timestamp > unindexedThrough) {
-                log.conflicts.add(instance);
-            }
+
             log.known.add(Interval.createSingleton(timestamp));
             applyNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));
             retainedBytes += getByteCount(instance);

@@ -190,8 +190,6 @@ final class Proposer {
 
     /** Covering all earlier instances lets them prune their edges to this one, which ends chains of dependencies. */
     private TimestampVector createWideningDeps(long timestamp) {
-        int suspectedMask = detector.getSuspectedMask();
-        return TimestampVector.create(
-                thresholds.replicaCount(), coordinator -> (suspectedMask >> coordinator & 1) == 0 ? timestamp : 0);
+        return TimestampVector.create(thresholds.replicaCount(), _ -> timestamp);
     }
 }

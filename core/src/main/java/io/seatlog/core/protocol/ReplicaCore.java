@@ -295,7 +295,7 @@ public final class ReplicaCore {
         catchUp.runChecks();
         snapshotFetcher.runChecks();
         compaction.runChecks();
-        admission.updateState();
+        admission.updateState(ledger.getDecidedWatermark());
         if (feed.getProgress().graphInstanceCount() > 0) {
             policy.onExecutionLag(admission.getExecutionLagMicros());
         }

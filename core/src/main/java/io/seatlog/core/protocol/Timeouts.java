@@ -5,7 +5,7 @@ import io.seatlog.core.model.Proposal;
 /** The durations of the protocol, in microseconds. Safety depends on none of them. See docs/protocol.md. */
 final class Timeouts {
     /** The shortest time between two proposals of batches that are not full. */
-    static final long BATCH_INTERVAL = 1_000;
+    static final long BATCH_INTERVAL = 2_000;
 
     static final long HEARTBEAT_INTERVAL = 25_000;
 
@@ -60,6 +60,9 @@ final class Timeouts {
 
     /** Commands are refused while execution lags further behind the clock. */
     static final long MAX_EXECUTION_LAG = 2_500_000;
+
+    /** Commands are refused while decided instances wait longer for the executor. */
+    static final long MAX_EXECUTOR_DELAY = 700_000;
 
     /** An admitted command is answered after this time, with OUTCOME_UNKNOWN if necessary. */
     static final long REQUEST_DEADLINE = 2_500_000;

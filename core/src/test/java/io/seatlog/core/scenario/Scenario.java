@@ -139,9 +139,9 @@ abstract class Scenario {
         return propose(coordinator, createRequest(name, keys));
     }
 
-    /** Has the coordinator propose an instance, 1 ms after the previous step. Its messages are held. */
+    /** Has the coordinator propose an instance, one batch interval after the previous step. Its messages are held. */
     Proposed propose(int coordinator, Request request) {
-        cluster.advanceTime(MILLISECOND);
+        cluster.advanceTime(2 * MILLISECOND);
         Attempt attempt = submitRequest(coordinator, request);
         getReplica(coordinator).runStep(ReplicaCore::runTimers);
         Proposal proposal =

@@ -1,6 +1,8 @@
-package io.seatlog.core.model;
+package io.seatlog.core.execution;
 
 import io.seatlog.command.BatchReader;
+import io.seatlog.core.model.ConflictKeys;
+import io.seatlog.core.model.Timeline;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -12,17 +14,17 @@ import org.jspecify.annotations.Nullable;
  * <p>The index is lazy: the keys of an instance are read only once a query includes its timestamp. Instances that
  * cover each other are never queried, and cost nothing per command.
  */
-public final class ConflictIndex<T extends Timeline.Entry> {
+final class ConflictIndex<T extends Timeline.Entry> {
     private final BatchReader reader = new BatchReader();
     private final Timeline<T> unindexedEntries = new Timeline<>();
     private final IdentityHashMap<T, long[]> keysByEntry = new IdentityHashMap<>();
     private final Long2ObjectHashMap<Timeline<T>> entriesByKey = new Long2ObjectHashMap<>();
 
-    public void add(T entry) {
+    void add(T entry) {
         unindexedEntries.add(entry);
     }
 
-    public void remove(T entry) {
+    void remove(T entry) {
         long[] keys = keysByEntry.remove(entry);
         if (keys == null) {
             unindexedEntries.remove(entry);
@@ -40,7 +42,7 @@ public final class ConflictIndex<T extends Timeline.Entry> {
     }
 
     /** Makes the instances above {@code after} and at most {@code through} visible to queries. */
-    public void indexEntries(long after, long through) {
+    void indexEntries(long after, long through) {
         List<T> entries = unindexedEntries.listEntries(after, through);
         unindexedEntries.removeEntries(after, through);
         for (T entry : entries) {
@@ -56,13 +58,15 @@ public final class ConflictIndex<T extends Timeline.Entry> {
     }
 
     /** Returns the earliest indexed instance that touches {@code key} and has a timestamp above {@code after}. */
-    public @Nullable T findNext(long key, long after) {
+    @Nullable
+    T findNext(long key, long after) {
         Timeline<T> entries = entriesByKey.get(key);
         return entries == null ? null : entries.getHigher(after);
     }
 
     /** Returns the latest indexed instance that touches {@code key} and has a timestamp of at most {@code through}. */
-    public @Nullable T findLatest(long key, long through) {
+    @Nullable
+    T findLatest(long key, long through) {
         Timeline<T> entries = entriesByKey.get(key);
         return entries == null ? null : entries.getFloor(through);
     }
