@@ -4,6 +4,7 @@ import io.seatlog.cluster.PidFile;
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.server.SeatServer;
+import io.seatlog.server.Warmup;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.concurrent.Callable;
@@ -44,6 +45,7 @@ final class ServerCommand implements Callable<Integer> {
         // Start-up can take long, so write the ID early, unless another process may turn out to own the directory.
         if (pidFile.findProcess().isEmpty()) {
             pidFile.write(pid);
+            Warmup.warmUpProcess(config, replica.dataDirectory);
         }
         try (SeatServer server = SeatServer.start(config, name, replica.dataDirectory);
                 var _ = new ShutdownHandler(server)) {

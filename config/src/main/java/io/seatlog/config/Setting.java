@@ -12,6 +12,12 @@ public enum Setting {
     RETRY_WINDOW_MS(60_000, 1_000, 3_600_000, true, "How long a request ID is deduplicated."),
     MAX_BATCH_COMMANDS(8192, 1, 65_536, false, "The most commands that a replica proposes as one batch."),
     FEED_RETENTION_MIB(256, 1, 16_384, false, "The memory in which a replica retains the change feed."),
+    WARMUP_MS(
+            5_000,
+            0,
+            60_000,
+            false,
+            "How long a replica runs synthetic load at its start, so that its code is compiled."),
     LOOKAHEAD(List.of("auto", "on", "off"), "Lookahead keeps contention on the fast path; off is plain EPaxos*.");
 
     private final long defaultValue;
