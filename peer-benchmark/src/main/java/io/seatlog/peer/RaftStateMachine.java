@@ -132,7 +132,7 @@ final class RaftStateMachine extends StateMachineAdapter {
         appliedIndex = header.readVarint();
         watermarkMicros = header.readVarint();
         applier.restoreSnapshot(parts.subList(1, parts.size()));
-        listener.onSnapshotRestored(watermarkMicros);
+        listener.onSnapshotRestored(watermarkMicros, watermarkMicros);
         return true;
     }
 
