@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -39,6 +40,12 @@ final class BackupCommand implements Callable<Integer> {
 
     @Parameters(paramLabel = "FILE", description = "The file to create.")
     private Path file;
+
+    @Option(
+            names = "--allow-stale",
+            description =
+                    "For the loss of a quorum: copy what the replica has executed, which may lack acknowledged commands.")
+    private boolean allowStale;
 
     @Mixin
     private ConnectionOptions connection;
@@ -75,7 +82,11 @@ final class BackupCommand implements Callable<Integer> {
                 .build();
         try {
             return BackupFile.writeFile(
-                    file, BackupsGrpc.newBlockingStub(channel).download(DownloadRequest.getDefaultInstance()));
+                    file,
+                    BackupsGrpc.newBlockingStub(channel)
+                            .download(DownloadRequest.newBuilder()
+                                    .setAllowStale(allowStale)
+                                    .build()));
         } finally {
             channel.shutdownNow();
         }

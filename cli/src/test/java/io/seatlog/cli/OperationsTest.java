@@ -15,12 +15,15 @@ import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.cluster.PidFile;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -100,7 +103,10 @@ class OperationsTest {
     @BeforeAll
     static void startCluster() throws Exception {
         source = TestDeployment.createWithTls(directory.resolve("source"));
-        source.config.withSetting(Setting.RETRY_WINDOW_MS, 600_000).save(source.configFile);
+        source.config
+                .withSetting(Setting.RETRY_WINDOW_MS, 600_000)
+                .withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("udp"))
+                .save(source.configFile);
         source.initializeReplicas();
         cluster = LocalCluster.open(
                 source.directory, LocalClusterOptions.DEFAULTS.withJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
@@ -176,6 +182,33 @@ class OperationsTest {
         try (var unrelated = TestDeployment.createWithTls(directory.resolve("unrelated"))) {
             assertThat(unrelated.runInit("sydney", "--backup", backupFile).errors())
                     .contains("requires backup_checksum");
+        }
+    }
+
+    @Test
+    void oldAndRenewedCredentialsWorkTogetherDuringRotation() throws Exception {
+        try (var deployment = TestDeployment.createWithTls(directory.resolve("rotated"))) {
+            Path current = deployment.directory.resolve("security");
+            Path renewed = deployment.directory.resolve("renewed");
+            requireSuccess(CliResult.runCommand("renew", "--config", deployment.configFile, "--output-dir", renewed));
+            for (String file : List.of("ca.pem", "client-token")) {
+                Files.write(
+                        current.resolve(file), Files.readAllBytes(renewed.resolve(file)), StandardOpenOption.APPEND);
+            }
+            for (String file : List.of("tokyo.pem", "tokyo-key.pem")) {
+                Files.copy(renewed.resolve(file), current.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+            }
+            deployment.initializeReplicas();
+            deployment.startReplicas();
+
+            // A client with only the new files has a valid token, but trusts only tokyo.
+            Path clientConfigFile = deployment.directory.resolve("client.toml");
+            deployment.config.withSecurity(new SecurityConfig(renewed)).save(clientConfigFile);
+            assertThat(CliResult.runCommand("status", "--json", "--config", clientConfigFile)
+                            .parseJson()
+                            .findValuesAsString("state"))
+                    .map("UNAUTHENTICATED"::equals)
+                    .containsExactly(true, false, true);
         }
     }
 

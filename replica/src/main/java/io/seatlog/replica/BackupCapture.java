@@ -30,6 +30,11 @@ final class BackupCapture {
         pendingBackups.add(new PendingBackup(highestOwnTimestampMicros + Proposal.STALENESS_BOUND_MICROS, future));
     }
 
+    /** Requests the state as it is, at the executor's next turn with any state. */
+    void requestLocalBackup(CompletableFuture<Backup> future) {
+        pendingBackups.add(new PendingBackup(Proposal.STALENESS_BOUND_MICROS + 1, future));
+    }
+
     /** Returns true if {@code output} is a backup's snapshot, which the protocol must not receive. */
     boolean interceptOutput(ExecutorOutput output) {
         if (output instanceof ExecutorOutput.Executed executed) {
@@ -44,14 +49,17 @@ final class BackupCapture {
         return false;
     }
 
-    void captureDueBackup(Executor executor) {
-        PendingBackup next = pendingBackups.peek();
-        if (next != null && (next.future().isDone() || watermarkMicros >= next.minWatermarkMicros())) {
-            pendingBackups.remove();
-            if (!next.future().isDone()) {
-                capturingFuture = next.future();
+    void captureDueBackups(Executor executor) {
+        if (pendingBackups.isEmpty()) {
+            return;
+        }
+        pendingBackups.removeIf(pending -> {
+            boolean isDue = watermarkMicros >= pending.minWatermarkMicros();
+            if (isDue && !pending.future().isDone()) {
+                capturingFuture = pending.future();
                 executor.addInput(new ExecutorInput.CaptureSnapshot());
             }
-        }
+            return isDue || pending.future().isDone();
+        });
     }
 }

@@ -35,13 +35,18 @@ final class ExecutorRunner {
         }
     }
 
+    /** Causes a turn without any input. */
+    void requestTurn() {
+        worker.add(List.of());
+    }
+
     private long executeInputs(List<List<ExecutorInput>> inputLists) {
         for (List<ExecutorInput> inputs : inputLists) {
             inputs.forEach(executor::addInput);
             backlogBytes.addAndGet(-countBytes(inputs));
         }
         executor.executeReadyInstances();
-        backupCapture.captureDueBackup(executor);
+        backupCapture.captureDueBackups(executor);
         return Worker.NO_TIMEOUT;
     }
 

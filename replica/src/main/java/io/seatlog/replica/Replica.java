@@ -198,6 +198,17 @@ public final class Replica implements CommandLog, AutoCloseable {
         return future;
     }
 
+    /**
+     * Returns what this replica has executed, for the loss of a quorum. It is consistent, but may lack acknowledged
+     * commands above its watermark. It fails after {@code timeout} if the replica has no state, as on an empty disk.
+     */
+    public CompletableFuture<Backup> captureLocalBackup(Duration timeout) {
+        var future = new CompletableFuture<Backup>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        backupCapture.requestLocalBackup(future);
+        executorRunner.requestTurn();
+        return future;
+    }
+
     @Override
     public LogStatus getStatus() {
         LogStatus current = status;

@@ -5,6 +5,7 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.Setting;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
@@ -13,6 +14,7 @@ import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupService;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
+import io.seatlog.transport.Carrier;
 import io.seatlog.transport.NetworkEmulation;
 import io.seatlog.transport.Transport;
 import io.seatlog.transport.TransportOptions;
@@ -136,7 +138,12 @@ public final class SeatServer implements AutoCloseable {
                 config.security()
                         .map(security -> SecurityFiles.getPeerCredentials(security, name))
                         .orElse(null));
-        return network.isPresent() ? Transports.createEmulated(options, network.get()) : Transports.create(options);
+        Carrier carrier = Carrier.valueOf(Setting.PEER_CARRIER
+                .getChoice(config.getSetting(Setting.PEER_CARRIER))
+                .toUpperCase(Locale.ROOT));
+        return network.isPresent()
+                ? Transports.createEmulated(options, carrier, network.get())
+                : Transports.create(options, carrier);
     }
 
     /**

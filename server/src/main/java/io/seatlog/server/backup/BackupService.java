@@ -15,6 +15,7 @@ import io.seatlog.replica.Backup;
 import io.seatlog.replica.Replica;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +46,16 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
         call.setOnCloseHandler(downloadPermit::release);
         call.setOnCancelHandler(downloadPermit::release);
         call.setOnReadyHandler(download::sendChunks);
-        var _ = replica.captureBackup(CAPTURE_TIMEOUT).whenComplete((backup, failure) -> {
+        CompletableFuture<Backup> capture = request.getAllowStale()
+                ? replica.captureLocalBackup(CAPTURE_TIMEOUT)
+                : replica.captureBackup(CAPTURE_TIMEOUT);
+        var _ = capture.whenComplete((backup, failure) -> {
             if (failure == null) {
                 download.startSending(createChunks(backup));
             } else {
                 call.onError(Status.UNAVAILABLE
-                        .withDescription("cannot capture a backup: " + Throwables.getRootCause(failure))
+                        .withDescription("no backup in state "
+                                + replica.getStatus().state() + ": " + Throwables.getRootCause(failure))
                         .asException());
             }
         });

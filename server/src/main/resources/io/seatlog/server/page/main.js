@@ -25,7 +25,8 @@ function setConnection(label, healthClass) {
 }
 
 async function fetchPath(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  // Unlike the base URL of the document, location.href has no user and password, which fetch would reject.
+  const response = await fetch(new URL(path, location.href), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (!response.ok) {
     throw Object.assign(new Error((await response.json()).error), { status: response.status });
   }

@@ -123,7 +123,7 @@ class LedgerTest {
     }
 
     @Test
-    void minorityRefusesRequestsAndBackups() throws Exception {
+    void minorityRefusesRequestsAndGivesOnlyLocalBackups() throws Exception {
         startCluster(Replica::initializeDataDirectory);
         submitRequest(0, createDeposit(1, 100));
         nodes.get(1).close();
@@ -138,6 +138,14 @@ class LedgerTest {
                 .isEqualTo(Outcome.NO_QUORUM);
         assertThatThrownBy(replica.captureBackup(Duration.ofMillis(200))::join)
                 .hasCauseInstanceOf(TimeoutException.class);
+
+        nodes.set(1, LedgerNode.start(createOptions(1, directory.resolve("empty")), peerAddresses));
+        assertThatThrownBy(nodes.get(1).replica().captureLocalBackup(Duration.ofMillis(200))::join)
+                .hasCauseInstanceOf(TimeoutException.class);
+        Backup backup = replica.captureLocalBackup(Duration.ofSeconds(60)).join();
+        stopCluster();
+        startCluster(options -> Replica.restoreDataDirectory(options, backup));
+        assertThat(readBalance(2, 1)).isEqualTo(100);
     }
 
     @Test
