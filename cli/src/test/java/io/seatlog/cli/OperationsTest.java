@@ -105,6 +105,7 @@ class OperationsTest {
         source = TestDeployment.createWithTls(directory.resolve("source"));
         source.config
                 .withSetting(Setting.RETRY_WINDOW_MS, 600_000)
+                .withSetting(Setting.WARMUP_MS, 0)
                 .withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("udp"))
                 .save(source.configFile);
         source.initializeReplicas();
