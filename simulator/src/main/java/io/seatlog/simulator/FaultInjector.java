@@ -69,8 +69,7 @@ final class FaultInjector {
         if (kinds.contains(FaultKind.CLOCK_STEP)) {
             cluster.hosts.forEach(this::stepClock);
         }
-        if (scenario.isRecoveryStress()
-                || (kinds.contains(FaultKind.MESSAGE_TYPE_LOSS) && random.drawBoolean(0.5))) {
+        if (scenario.isRecoveryStress() || (kinds.contains(FaultKind.MESSAGE_TYPE_LOSS) && random.drawBoolean(0.5))) {
             repeatLossBursts();
         }
         if (scenario.isRecoveryStress()) {
@@ -255,7 +254,9 @@ final class FaultInjector {
         ReplicaProcess process = host.getProcess();
         if (process != null) {
             int coordinator = random.drawIndex(scenario.getReplicaCount());
-            long lead = random.drawBoolean(scenario.isRecoveryStress() ? 0.005 : 0.2) ? random.drawUniform(0, SECOND) : -random.drawLogUniform(MILLISECOND, 500 * MILLISECOND);
+            long lead = random.drawBoolean(scenario.isRecoveryStress() ? 0.005 : 0.2)
+                    ? random.drawUniform(0, SECOND)
+                    : -random.drawLogUniform(MILLISECOND, 500 * MILLISECOND);
             long through = cluster.getMedianWallMicros() + lead;
             host.printEvent("is told to recover R" + coordinator + " through " + through);
             process.startRecovery(coordinator, through);

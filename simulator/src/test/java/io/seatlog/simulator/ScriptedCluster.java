@@ -43,7 +43,7 @@ final class ScriptedCluster {
                 /* faultPhaseMicros= */ 0,
                 ClockFaults.SKEW,
                 /* isRecoveryStress= */ false,
-/* hasSoak= */ false);
+                /* hasSoak= */ false);
         cluster = new Cluster(
                 new Context(scenario, new SeededRandom(1), scheduler, new Trace(scheduler, null)), PlantedBug.NONE);
         clients = new Clients(cluster);

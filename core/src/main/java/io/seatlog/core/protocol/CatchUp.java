@@ -11,6 +11,7 @@ import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +38,16 @@ final class CatchUp {
     private static final class Cursor {
         final Target known = new Target();
         final Target decided = new Target();
-        int source = -1;
 
-        /** No other pull starts before this time. */
-        long busyUntil;
+        /** The peer that the last pull went to, until its outcome is evaluated. */
+        @Nullable
+        Peer source;
 
-        /** Sources whose last pull timed out. */
-        int failedMask;
+        boolean isAnswered;
+        boolean isLarge;
+        long pulledAt;
+        long pulledKnownThrough;
+        long pulledDecidedThrough;
     }
 
     private final Ledger ledger;
@@ -77,9 +81,8 @@ final class CatchUp {
 
     void onPullDone(int sender, int coordinator) {
         Cursor cursor = cursors.get(coordinator);
-        if (cursor.source == sender) {
-            cursor.busyUntil = 0;
-            cursor.failedMask &= ~(1 << sender);
+        if (cursor.source != null && cursor.source.index == sender) {
+            cursor.isAnswered = true;
         }
     }
 
@@ -126,6 +129,14 @@ final class CatchUp {
         Cursor cursor = cursors.get(coordinator);
         long knownThrough = ledger.getKnownThrough(coordinator);
         long decidedThrough = ledger.getDecidedThrough(coordinator);
+        if (cursor.source != null && (cursor.isAnswered || isTimedOut(cursor, cursor.source))) {
+            boolean hasAdvanced =
+                    knownThrough > cursor.pulledKnownThrough || decidedThrough > cursor.pulledDecidedThrough;
+            if (!cursor.isAnswered || !hasAdvanced) {
+                cursor.source.failedAt = now;
+            }
+            cursor.source = null;
+        }
         ToLongFunction<Peer> getKnown = peer ->
                 peer.heartbeat == null ? 0 : peer.heartbeat.knownThrough().get(coordinator);
         ToLongFunction<Peer> getDecided = peer ->
@@ -133,7 +144,7 @@ final class CatchUp {
         long reportedKnown = findHighest(getKnown);
         boolean lacksProposals = cursor.known.isOverdue(knownThrough, reportedKnown, now);
         boolean lacksDecisions = cursor.decided.isOverdue(decidedThrough, findHighest(getDecided), now);
-        if (now < cursor.busyUntil || !(lacksProposals || lacksDecisions)) {
+        if (cursor.source != null || !(lacksProposals || lacksDecisions)) {
             return;
         }
         int aheadMask = detector.getPeerMask(peer -> peer.isInContact(now)
@@ -141,9 +152,15 @@ final class CatchUp {
                         ? getDecided.applyAsLong(peer) > decidedThrough
                         : getKnown.applyAsLong(peer) > knownThrough));
         int retainingMask = aheadMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
-        Peer source = chooseSource(cursor, retainingMask);
+        Peer source = chooseSource(retainingMask);
+        Peer snapshotSource = chooseSource(aheadMask & ~retainingMask);
+        // The only peers that still retain the instances may be unable to deliver them.
+        if (snapshotSource != null
+                && !snapshotFetcher.isActive()
+                && (source == null || source.getRecentFailureTime(now) > snapshotSource.getRecentFailureTime(now))) {
+            snapshotFetcher.startTransfer(snapshotSource.index);
+        }
         if (source == null) {
-            startSnapshotTransfer(aheadMask);
             return;
         }
         // A peer that is the only route to the coordinator is asked for all it has. Otherwise newer data is in flight.
@@ -153,10 +170,19 @@ final class CatchUp {
         List<Interval> undecided = limitIntervals(log.decided.listGaps(bounds));
         List<Interval> unknown = limitIntervals(log.known.listGaps(bounds.intersect(0, Ledger.getEnd(undecided))));
         outbox.send(source.index, new Pull(coordinator, unknown, undecided));
-        cursor.source = source.index;
-        cursor.failedMask |= 1 << source.index;
-        boolean isFarBehind = reportedKnown - knownThrough > Timeouts.STUCK_LAG;
-        cursor.busyUntil = now + source.getRetransmissionTimeout() * (isFarBehind ? 3 : 1);
+        cursor.source = source;
+        cursor.isAnswered = false;
+        cursor.pulledKnownThrough = knownThrough;
+        cursor.pulledDecidedThrough = decidedThrough;
+        cursor.isLarge = reportedKnown - knownThrough > Timeouts.STUCK_LAG;
+        cursor.pulledAt = now;
+    }
+
+    /** Uses the current round trips, since those at the time of the pull may reflect a fault that has ended. */
+    private boolean isTimedOut(Cursor cursor, Peer source) {
+        long timeout = Math.min(source.getRetransmissionTimeout(), detector.getRetransmissionTimeout());
+        boolean mayBeSending = cursor.isLarge && source.failedAt <= cursor.pulledAt;
+        return clock.getMonotonicMicros() - cursor.pulledAt >= timeout * (mayBeSending ? 3 : 1);
     }
 
     private long findHighest(ToLongFunction<Peer> getReported) {
@@ -168,34 +194,14 @@ final class CatchUp {
         return highest;
     }
 
-    /** Returns the nearest candidate that has not failed, or the nearest one once all have. */
-    private @Nullable Peer chooseSource(Cursor cursor, int candidateMask) {
-        if ((candidateMask & ~cursor.failedMask) == 0) {
-            cursor.failedMask = 0;
-        }
-        return findNearestPeer(candidateMask & ~cursor.failedMask);
-    }
-
-    private void startSnapshotTransfer(int candidateMask) {
-        if (!snapshotFetcher.isActive()) {
-            int unsuspectedMask = candidateMask & ~detector.getSuspectedMask();
-            Peer source = findNearestPeer(
-                    snapshotFetcher.excludeFailedSources(unsuspectedMask != 0 ? unsuspectedMask : candidateMask));
-            if (source != null) {
-                snapshotFetcher.startTransfer(source.index);
-            }
-        }
-    }
-
-    private @Nullable Peer findNearestPeer(int candidateMask) {
-        Peer nearest = null;
-        for (Peer peer : detector.getPeers()) {
-            if ((candidateMask >> peer.index & 1) != 0
-                    && (nearest == null || peer.roundTripMicros < nearest.roundTripMicros)) {
-                nearest = peer;
-            }
-        }
-        return nearest;
+    /** Returns the nearest candidate without a recent failure, or else the one whose failure is longest ago. */
+    private @Nullable Peer chooseSource(int candidateMask) {
+        long now = clock.getMonotonicMicros();
+        return detector.getPeers().stream()
+                .filter(peer -> (candidateMask >> peer.index & 1) != 0)
+                .min(Comparator.<Peer>comparingLong(peer -> peer.getRecentFailureTime(now))
+                        .thenComparingLong(peer -> peer.roundTripMicros))
+                .orElse(null);
     }
 
     private static List<Interval> limitIntervals(List<Interval> intervals) {

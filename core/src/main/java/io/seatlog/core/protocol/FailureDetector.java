@@ -90,6 +90,7 @@ final class FailureDetector {
                 counters.add(Metric.SUSPICIONS_TOTAL, 1);
             }
             peer.isSuspected = isSuspected;
+            peer.failedAt = isSuspected ? now : peer.failedAt;
         }
     }
 
@@ -116,13 +117,18 @@ final class FailureDetector {
         return mask;
     }
 
-    /** Returns the time after which every peer in contact should have answered. */
+    /** Returns the time after which every peer in contact should have answered, except one far slower than a quorum. */
     long getRetransmissionTimeout() {
         long now = clock.getMonotonicMicros();
-        return peers.stream()
+        long[] timeouts = peers.stream()
                 .filter(peer -> peer.isInContact(now))
                 .mapToLong(Peer::getRetransmissionTimeout)
-                .max()
-                .orElse(Timeouts.CONTACT);
+                .sorted()
+                .toArray();
+        if (timeouts.length == 0) {
+            return Timeouts.CONTACT;
+        }
+        long quorumTimeout = timeouts[Math.clamp(config.thresholds().getQuorumSize() - 2, 0, timeouts.length - 1)];
+        return Math.min(timeouts[timeouts.length - 1], 2 * quorumTimeout);
     }
 }

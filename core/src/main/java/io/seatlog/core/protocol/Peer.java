@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The volatile view of one other replica. Times are monotonic microseconds. */
 final class Peer {
     private static final long GAP_MEMORY = 5_000_000;
+    private static final long FAILURE_MEMORY = 5_000_000;
 
     final int index;
 
@@ -29,6 +30,9 @@ final class Peer {
     long closedThrough;
 
     long truncatedThrough;
+
+    /** When the peer was last suspected, lagging, or failed to deliver what it had reported. */
+    long failedAt;
 
     private long longestGap;
     private long longestGapAt;
@@ -60,6 +64,11 @@ final class Peer {
         return echoSentAt != 0
                 && now - heartbeatReceivedAt <= Timeouts.CONTACT
                 && now - echoSentAt <= 3 * Timeouts.CONTACT;
+    }
+
+    /** Returns {@link #failedAt}, or 0 if that is long ago. */
+    long getRecentFailureTime(long now) {
+        return now - failedAt < FAILURE_MEMORY ? failedAt : 0;
     }
 
     boolean isVoter() {

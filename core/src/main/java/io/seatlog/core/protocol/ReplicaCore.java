@@ -108,7 +108,7 @@ public final class ReplicaCore {
         abstentions = new Abstentions(config, acceptor, detector, clock, counters);
         trigger = new RecoveryTrigger(config, ledger, detector, abstentions, clock);
         recovery = new Recovery(config, ledger, membership, detector, clock, outbox, counters, random);
-        snapshotFetcher = new SnapshotFetcher(clock, outbox);
+        snapshotFetcher = new SnapshotFetcher(detector, clock, outbox);
         snapshotSender = new SnapshotSender(clock, outbox, random);
         catchUp = new CatchUp(ledger, detector, snapshotFetcher, clock, outbox);
         feed = new ExecutorFeed(ledger, outbox);

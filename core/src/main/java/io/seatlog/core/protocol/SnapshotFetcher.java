@@ -17,6 +17,7 @@ final class SnapshotFetcher {
     /** A source that sends nothing for this long is replaced. It may have restarted, and lost the snapshot. */
     private static final long TRANSFER_TIMEOUT = 1_200_000;
 
+    private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
     private final Map<Integer, byte[]> parts = new TreeMap<>();
@@ -26,23 +27,15 @@ final class SnapshotFetcher {
     private int nextIndex;
     private long progressAt;
     private boolean isInstalling;
-    private int failedMask;
 
-    SnapshotFetcher(ClusterClock clock, Outbox outbox) {
+    SnapshotFetcher(FailureDetector detector, ClusterClock clock, Outbox outbox) {
+        this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
     }
 
     boolean isActive() {
         return source >= 0 || isInstalling;
-    }
-
-    /** Returns the members of {@code candidateMask} whose last transfer did not fail, or all once all have. */
-    int excludeFailedSources(int candidateMask) {
-        if ((candidateMask & ~failedMask) == 0) {
-            failedMask &= ~candidateMask;
-        }
-        return candidateMask & ~failedMask;
     }
 
     /** No transfer may be active. */
@@ -88,7 +81,7 @@ final class SnapshotFetcher {
     void runChecks() {
         long now = clock.getMonotonicMicros();
         if (source >= 0 && now - progressAt > TRANSFER_TIMEOUT) {
-            failedMask |= 1 << source;
+            detector.getPeer(source).failedAt = now;
             endTransfer();
         }
         // While parts keep arriving, the others are queued rather than lost. Repeating the first request would
