@@ -28,6 +28,9 @@ final class Recovery {
         /** When a ballot of another replica was last active. */
         long rivalSeenAt;
 
+        /** The decided prefix when {@link #highestBallot} was first seen. */
+        long decidedThrough;
+
         long backoffMicros;
         long progressAt;
         long sentAt;
@@ -99,9 +102,16 @@ final class Recovery {
             return;
         }
         if (ballot > slot.highestBallot) {
+            // A rival that replaces its own ballot with nothing decided has failed, and could do so forever.
+            long decidedThrough = ledger.getDecidedThrough(coordinator);
+            boolean hasRivalFailed = decidedThrough == slot.decidedThrough
+                    && slot.highestBallot > Ballots.NOP_ONLY
+                    && Ballots.getOwner(ballot, slots.size()) == Ballots.getOwner(slot.highestBallot, slots.size());
+            slot.decidedThrough = decidedThrough;
             slot.highestBallot = ballot;
             slot.ballot = null;
-            slot.backoffMicros = Timeouts.RECOVERY_STAGGER + random.nextLong(Timeouts.RECOVERY_STAGGER / 2);
+            slot.backoffMicros =
+                    hasRivalFailed ? 0 : Timeouts.RECOVERY_STAGGER + random.nextLong(Timeouts.RECOVERY_STAGGER / 2);
         }
         if (Ballots.getOwner(ballot, config.getReplicaCount()) != config.self()) {
             slot.rivalSeenAt = clock.getMonotonicMicros();
@@ -136,7 +146,7 @@ final class Recovery {
             long through = trigger.findRecoveryEnd(coordinator);
             if (through > 0
                     && slot.ballot == null
-                    && !isRivalActive(slot)
+                    && !isRivalActive(slot, trigger.getLaggingMask())
                     && clock.getMonotonicMicros() >= slot.pausedUntil) {
                 startBallot(coordinator, through);
             }
@@ -165,11 +175,11 @@ final class Recovery {
         }
     }
 
-    private boolean isRivalActive(Slot slot) {
+    private boolean isRivalActive(Slot slot, int laggingMask) {
         int owner = Ballots.getOwner(slot.highestBallot, config.getReplicaCount());
         return clock.getMonotonicMicros() - slot.rivalSeenAt < slot.backoffMicros
                 && owner != config.self()
-                && (detector.getSuspectedMask() >> owner & 1) == 0;
+                && ((detector.getSuspectedMask() | laggingMask) >> owner & 1) == 0;
     }
 
     private @Nullable RecoveryBallot findBallot(int coordinator, long number) {

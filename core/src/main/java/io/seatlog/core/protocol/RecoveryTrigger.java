@@ -3,6 +3,7 @@ package io.seatlog.core.protocol;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Interval;
+import java.util.Arrays;
 
 /** Decides which coordinators need a recovery ballot, and whether this replica is the one to start it. */
 final class RecoveryTrigger {
@@ -15,6 +16,7 @@ final class RecoveryTrigger {
     private final long[] advancedAt;
     private final long[] neededSince;
     private int stuckMask;
+    private int laggingMask;
 
     RecoveryTrigger(
             CoreConfig config, Ledger ledger, FailureDetector detector, Abstentions abstentions, ClusterClock clock) {
@@ -33,10 +35,19 @@ final class RecoveryTrigger {
         return stuckMask;
     }
 
+    /**
+     * Returns the coordinators that are stuck at a quorum while a quorum of others is not. The cause is then probably
+     * their own links or disk, so nobody relies on their recovery ballots.
+     */
+    int getLaggingMask() {
+        return laggingMask;
+    }
+
     /** @param isOwnInstanceBlocked whether an own instance can no longer get a quorum in ballot 0 */
     void updateStuckMask(boolean isOwnInstanceBlocked) {
         long now = clock.getMonotonicMicros();
         stuckMask = isOwnInstanceBlocked ? 1 << config.self() : 0;
+        long quorumThrough = Math.min(clock.getClusterMicros(), findQuorumDecidedThrough());
         for (int coordinator = 0; coordinator < decidedThrough.length; coordinator++) {
             long through = ledger.getDecidedThrough(coordinator);
             if (through > decidedThrough[coordinator] || advancedAt[coordinator] == 0) {
@@ -45,13 +56,17 @@ final class RecoveryTrigger {
             }
             long lag = clock.getClusterMicros() - through;
             boolean hasStopped = now - advancedAt[coordinator] > Timeouts.STUCK_LAG / 2;
+            // Overload delays all prefixes alike, so one that trails the others is stuck even while it advances.
+            boolean isFarBehind = lag > 2 * Timeouts.STUCK_LAG || quorumThrough - through > Timeouts.STUCK_LAG;
             // A peer may report a longer prefix and never deliver it. The own range is left to the others in that case.
-            boolean hasPullFailed = coordinator != config.self() && now - advancedAt[coordinator] > Timeouts.STUCK_LAG;
-            if (lag > (hasStopped ? 1 : 2) * Timeouts.STUCK_LAG
+            boolean hasPullFailed =
+                    coordinator != config.self() && (now - advancedAt[coordinator] > Timeouts.STUCK_LAG || isFarBehind);
+            if ((isFarBehind || (hasStopped && lag > Timeouts.STUCK_LAG))
                     && (hasPullFailed || !isPeerAhead(coordinator, through))) {
                 stuckMask |= 1 << coordinator;
             }
         }
+        updateLaggingMask();
     }
 
     /** Returns the timestamp through which this replica should recover the coordinator now, or 0. */
@@ -68,12 +83,33 @@ final class RecoveryTrigger {
         return now - neededSince[coordinator] >= getRank(coordinator) * Timeouts.RECOVERY_STAGGER ? through : 0;
     }
 
-    private long findNeededEnd(int coordinator) {
+    /** Returns the timestamp through which the prefixes of a quorum of coordinators were decided at the last check. */
+    private long findQuorumDecidedThrough() {
+        long[] sorted = decidedThrough.clone();
+        Arrays.sort(sorted);
+        return sorted[config.thresholds().maxFailures()];
+    }
+
+    private void updateLaggingMask() {
+        int mask = 0;
+        for (int coordinator = 0; stuckMask != 0 && coordinator < decidedThrough.length; coordinator++) {
+            mask |= isStuckAtQuorum(coordinator) ? 1 << coordinator : 0;
+        }
+        laggingMask = Integer.bitCount(mask) <= config.thresholds().maxFailures() ? mask : 0;
+        for (Peer peer : detector.getPeers()) {
+            peer.failedAt = (laggingMask >> peer.index & 1) != 0 ? clock.getMonotonicMicros() : peer.failedAt;
+        }
+    }
+
+    private boolean isStuckAtQuorum(int coordinator) {
         int reporterMask = detector.getContactMask()
                 & detector.getPeerMask(
                         peer -> peer.heartbeat != null && (peer.heartbeat.stuckMask() >> coordinator & 1) != 0);
-        if ((stuckMask >> coordinator & 1) != 0
-                && (coordinator == config.self() || config.thresholds().isQuorum(reporterMask | 1 << config.self()))) {
+        return config.thresholds().isQuorum(reporterMask | (stuckMask >> coordinator & 1) << config.self());
+    }
+
+    private long findNeededEnd(int coordinator) {
+        if ((stuckMask >> coordinator & 1) != 0 && (coordinator == config.self() || isStuckAtQuorum(coordinator))) {
             long now = clock.getClusterMicros();
             return Math.max(now, ledger.getLog(coordinator).promisedThrough);
         }
@@ -95,7 +131,10 @@ final class RecoveryTrigger {
 
     /** Returns how many able replicas precede this one, counting from the coordinator. */
     private int getRank(int coordinator) {
-        int ableMask = detector.getContactMask() & ~detector.getSuspectedMask();
+        int ableMask = detector.getContactMask() & ~detector.getSuspectedMask() & ~laggingMask;
+        if ((laggingMask >> config.self() & 1) != 0) {
+            return Integer.bitCount(ableMask);
+        }
         int rank = 0;
         for (int replica = coordinator; replica != config.self(); replica = (replica + 1) % decidedThrough.length) {
             Heartbeat heartbeat = detector.getPeer(replica).heartbeat;
