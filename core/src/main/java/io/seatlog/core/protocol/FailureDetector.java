@@ -47,6 +47,12 @@ final class FailureDetector {
     void onHeartbeat(int sender, Heartbeat heartbeat) {
         long now = clock.getMonotonicMicros();
         Peer peer = getPeer(sender);
+        // After a restart the peer's monotonic time may be lower, but not the echo of this replica's time.
+        if (peer.heartbeat != null
+                && heartbeat.clock().monotonicMicros() < peer.heartbeat.clock().monotonicMicros()
+                && heartbeat.clock().echoedMicros() <= peer.heartbeat.clock().echoedMicros()) {
+            return;
+        }
         peer.heartbeat = heartbeat;
         peer.heartbeatReceivedAt = now;
         peer.truncatedThrough = heartbeat.truncatedThrough();
