@@ -1,6 +1,8 @@
 package io.seatlog.core.protocol;
 
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.TimestampVector;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The volatile view of one other replica. Times are monotonic microseconds. */
@@ -69,6 +71,18 @@ final class Peer {
     /** Returns {@link #failedAt}, or 0 if that is long ago. */
     long getRecentFailureTime(long now) {
         return now - failedAt < FAILURE_MEMORY ? failedAt : 0;
+    }
+
+    /** Returns the timestamp through which the peer has reported all instances as decided. */
+    long getDecidedWatermark() {
+        if (heartbeat == null) {
+            return 0;
+        }
+        TimestampVector decided = heartbeat.decidedThrough();
+        return IntStream.range(0, decided.getSize())
+                .mapToLong(decided::get)
+                .min()
+                .orElseThrow();
     }
 
     boolean isVoter() {

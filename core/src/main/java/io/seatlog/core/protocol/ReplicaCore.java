@@ -109,7 +109,7 @@ public final class ReplicaCore {
         trigger = new RecoveryTrigger(config, ledger, detector, abstentions, clock);
         recovery = new Recovery(config, ledger, membership, detector, clock, outbox, counters, random);
         snapshotFetcher = new SnapshotFetcher(detector, clock, outbox);
-        snapshotSender = new SnapshotSender(clock, outbox, random);
+        snapshotSender = new SnapshotSender(detector, clock, outbox, random);
         catchUp = new CatchUp(ledger, detector, snapshotFetcher, clock, outbox);
         feed = new ExecutorFeed(ledger, outbox);
         compaction = new Compaction(config, ledger, feed, snapshotSender, clock, outbox);

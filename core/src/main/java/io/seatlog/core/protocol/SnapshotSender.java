@@ -29,13 +29,15 @@ final class SnapshotSender {
         }
     }
 
+    private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
     private final RandomGenerator random;
     private final Map<Integer, Transfer> transfers = new TreeMap<>();
     private final Set<Integer> waitingPeers = new TreeSet<>();
 
-    SnapshotSender(ClusterClock clock, Outbox outbox, RandomGenerator random) {
+    SnapshotSender(FailureDetector detector, ClusterClock clock, Outbox outbox, RandomGenerator random) {
+        this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
         this.random = random;
@@ -66,8 +68,10 @@ final class SnapshotSender {
     /** Returns the lowest watermark from which a peer is about to continue, or Long.MAX_VALUE. */
     long findPinnedWatermark() {
         transfers.values().removeIf(transfer -> clock.getMonotonicMicros() - transfer.requestedAt > TRANSFER_LIFETIME);
-        return transfers.values().stream()
-                .mapToLong(transfer -> transfer.watermark)
+        return transfers.entrySet().stream()
+                .mapToLong(entry -> Math.max(
+                        entry.getValue().watermark,
+                        detector.getPeer(entry.getKey()).getDecidedWatermark()))
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
