@@ -73,6 +73,8 @@ final class Cluster {
         ReplicaProcess process = hosts.get(receiver).getProcess();
         if (process != null && diskLosses.admitEnvelope(sender, receiver, envelope)) {
             process.receiveEnvelope(sender, envelope);
+        } else {
+            context.trace().printMessages(() -> "R" + sender + "->R" + receiver + " lost", envelope.messages());
         }
     }
 

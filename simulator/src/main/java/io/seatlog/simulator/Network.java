@@ -83,6 +83,7 @@ final class Network {
             if (impairment.effect == Effect.DROP) {
                 context.trace().printMessages(() -> "R" + sender + "->R" + destination + " lost", affected);
             } else {
+                context.trace().printMessages(() -> "R" + sender + "->R" + destination + " late", affected);
                 transmit(sender, destination, envelope, affected, random.drawUniform(0, impairment.maxDelayMicros));
             }
             if (impairment.effect != Effect.DUPLICATE) {

@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.command.Metric;
@@ -13,7 +14,6 @@ import java.util.TreeMap;
 
 /** Checks that a healthy cluster under load keeps only recent instances in memory, and recent records in its logs. */
 final class StateBoundsChecker {
-    /** A replica that has sent a snapshot keeps the instances after it for 10 s. */
     private static final long SETTLING_MICROS = 6 * SECOND;
 
     private static final long WINDOW_MICROS = 5 * SECOND;
@@ -36,7 +36,7 @@ final class StateBoundsChecker {
                         MAX_INSTANCE_OVERHEAD_BYTES + proposal.batch().getByteCount())
                 .sum();
         for (Host host : cluster.hosts) {
-            long retainedBytes = Objects.requireNonNull(host.getProcess()).getMetric(Metric.RETAINED_BYTES);
+            long retainedBytes = findMinRetainedBytes(Objects.requireNonNull(host.getProcess()), scheduler);
             long maxBytes = Math.max(scenario.retentionBytes(), recentBytes);
             if (retainedBytes > maxBytes) {
                 throw new Violation(
@@ -59,6 +59,16 @@ final class StateBoundsChecker {
                         scenario.segmentBytes());
             }
         }
+    }
+
+    /** A replica applies the retention limit in its periodic check, and stores new proposals in between. */
+    private static long findMinRetainedBytes(ReplicaProcess process, Scheduler scheduler) {
+        long minBytes = Long.MAX_VALUE;
+        for (int sample = 0; sample < 50; sample++) {
+            minBytes = Math.min(minBytes, process.getMetric(Metric.RETAINED_BYTES));
+            scheduler.advanceTime(MILLISECOND);
+        }
+        return minBytes;
     }
 
     /** Returns the size in bytes of each retained record, by position. */
