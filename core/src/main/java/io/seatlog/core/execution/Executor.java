@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes decided instances on the state machine. Deterministic, and owned by one thread. */
 public final class Executor {
+    private static final int MAX_INSTANCES_PER_WATERMARK = 64;
+
     private final CoreConfig config;
     private final CommandApplier applier;
     private final ExecutionListener listener;
@@ -35,6 +37,7 @@ public final class Executor {
     private EarlyExecutionFilter filter;
     private long watermark;
     private long executedCommandCount;
+    private int instancesSinceWatermark;
 
     public Executor(
             CoreConfig config, StateMachine stateMachine, ExecutionListener listener, Consumer<ExecutorOutput> output) {
@@ -75,7 +78,7 @@ public final class Executor {
     }
 
     public void executeReadyInstances() {
-        graph.executeReadyNodes(node -> executeCommands(node, null));
+        graph.executeReadyNodes(this::executeInstance);
         filter.releaseExecutedNodes();
         while (!earlyCandidates.isEmpty()
                 && (earlyCandidates.element().isRemoved || filter.hasAllPredecessors(earlyCandidates.element()))) {
@@ -84,6 +87,25 @@ public final class Executor {
                 executeCommands(node, filter.selectIndependentCommands(node));
             }
         }
+        advanceWatermark();
+        output.accept(new ExecutorOutput.Progress(
+                watermark,
+                executedCommandCount,
+                graph.getNodeCount(),
+                graph.getLargestComponentSize(),
+                applier.getTableBytes()));
+    }
+
+    /** A backlog can take seconds, during which the listener would otherwise see no watermark. */
+    private void executeInstance(Node node) {
+        executeCommands(node, null);
+        if (++instancesSinceWatermark >= MAX_INSTANCES_PER_WATERMARK) {
+            advanceWatermark();
+        }
+    }
+
+    private void advanceWatermark() {
+        instancesSinceWatermark = 0;
         long newWatermark = graph.getWatermark();
         if (newWatermark > watermark) {
             watermark = newWatermark;
@@ -91,12 +113,6 @@ public final class Executor {
             applier.expireResults(watermark);
             listener.onWatermarkAdvanced(watermark);
         }
-        output.accept(new ExecutorOutput.Progress(
-                watermark,
-                executedCommandCount,
-                graph.getNodeCount(),
-                graph.getLargestComponentSize(),
-                applier.getTableBytes()));
     }
 
     /** Executes the commands in {@code selection}, or all if it is null, except those that have executed. */
