@@ -10,11 +10,18 @@ import io.seatlog.server.ResultDecoder;
 
 /** Builds one {@link ChangeBatch}. */
 final class ChangeColumns {
+    static final int MIN_RETAINED_BYTES_PER_COMMAND = 36;
+
     private final ChangeBatch.Builder columns = ChangeBatch.newBuilder();
     private final ByteWriter requestIds = new ByteWriter(256);
 
     int getCommandCount() {
         return columns.getOperationsCount();
+    }
+
+    /** Returns at most what the commands count for in the {@link ExecutionLog}. */
+    long estimateBytes() {
+        return (long) MIN_RETAINED_BYTES_PER_COMMAND * getCommandCount() + columns.getSeatsCount();
     }
 
     void addCommand(Command command, SeatPayload payload, ResultDecoder result, long timestampMicros) {

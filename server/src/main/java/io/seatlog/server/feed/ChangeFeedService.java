@@ -10,6 +10,7 @@ import io.seatlog.api.WatchRequest;
 import io.seatlog.server.InvalidInputException;
 import io.seatlog.server.stream.StreamSender;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The gRPC service {@code ChangeFeed}. Each subscriber has a thread, which reads the log at the subscriber's pace. */
 public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase implements AutoCloseable {
@@ -19,6 +20,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
     private final ExecutionLog log;
     private final CursorCodec cursors;
     private final Semaphore subscriberPermits = new Semaphore(MAX_SUBSCRIBER_COUNT);
+    private final AtomicLong totalPendingBytes = new AtomicLong();
     private volatile boolean isClosed;
 
     public ChangeFeedService(ExecutionLog log, CursorCodec cursors) {
@@ -31,7 +33,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
         try {
             boolean startsNow = request.getCursor().isEmpty();
             long cursorMicros = startsNow ? getCurrentCursorMicros() : cursors.parseCursor(request.getCursor());
-            var reader = new FeedReader(log, cursors, cursorMicros);
+            var reader = new FeedReader(log, cursors, totalPendingBytes, cursorMicros);
             if (!subscriberPermits.tryAcquire()) {
                 throw Status.RESOURCE_EXHAUSTED
                         .withDescription("the change feed has its limit of " + MAX_SUBSCRIBER_COUNT + " subscribers")
@@ -68,7 +70,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
     /** Returns the final status. */
     private StatusException sendBatches(FeedReader reader, StreamSender<ChangeBatch> sender)
             throws InterruptedException {
-        try {
+        try (reader) {
             while (!isClosed && !sender.isCancelled()) {
                 // A call that ends frees its permit, so it must not end with much unsent.
                 sender.waitUntilReady();
@@ -80,8 +82,8 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
                 }
             }
             return Status.UNAVAILABLE.withDescription("the replica is stopping").asException();
-        } catch (StatusException expiry) {
-            return expiry;
+        } catch (StatusException exception) {
+            return exception;
         }
     }
 

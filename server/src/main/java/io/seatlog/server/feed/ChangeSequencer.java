@@ -41,6 +41,7 @@ final class ChangeSequencer {
     private Long2LongHashMap previousRanksBySeat = new Long2LongHashMap(0);
     private long maxRankMicros;
     private long previousMaxRankMicros;
+    private long pendingBytes;
 
     /** Drops the commands whose rank is at most {@code startMicros}. */
     ChangeSequencer(long startMicros) {
@@ -67,8 +68,14 @@ final class ChangeSequencer {
                     groupRankMicros = rankMicros;
                 }
                 group.addCommand(reader, payload, result.decodeEntry(results, entry), executed.timestampMicros());
+                pendingBytes += ChangeColumns.MIN_RETAINED_BYTES_PER_COMMAND + reader.getKeyCount();
             }
         }
+    }
+
+    /** Returns the size of the commands that have been added and not polled, by {@link ChangeColumns#estimateBytes}. */
+    long getPendingBytes() {
+        return pendingBytes;
     }
 
     private long assignRank(long timestampMicros) {
@@ -120,6 +127,7 @@ final class ChangeSequencer {
             return null;
         }
         ChangeColumns commands = first.getValue().removeFirst();
+        pendingBytes -= commands.estimateBytes();
         boolean isLast = first.getValue().isEmpty();
         if (isLast) {
             groupsByRank.remove(first.getKey());

@@ -93,6 +93,10 @@ public final class ExecutionLog implements ExecutionListener {
         return start.floorMicros();
     }
 
+    long getCapacityBytes() {
+        return capacityBytes;
+    }
+
     long getEndSequence() {
         return endSequence;
     }

@@ -4,10 +4,11 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.api.ChangeBatch;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the change feed of one subscriber from the {@link ExecutionLog}. Never blocks, and is not thread-safe. */
-final class FeedReader {
+final class FeedReader implements AutoCloseable {
     /** Bounds what the sequencer holds while a subscriber catches up. */
     private static final int MAX_COMMANDS_PER_STEP = 1 << 14;
     /** A batch without commands is sent once it advances the cursor this far. */
@@ -15,6 +16,8 @@ final class FeedReader {
 
     private final ExecutionLog log;
     private final CursorCodec cursors;
+    private final AtomicLong totalPendingBytes;
+    private long pendingBytes;
     private ChangeSequencer sequencer;
     private long nextSequence;
     /** Every command through this rank has been returned. */
@@ -24,10 +27,15 @@ final class FeedReader {
     /** Whether the last batch had no cursor, because more commands of its last rank follow. */
     private boolean isContinuing;
 
-    /** @throws StatusException with the code OUT_OF_RANGE if the cursor has expired */
-    FeedReader(ExecutionLog log, CursorCodec cursors, long cursorMicros) throws StatusException {
+    /**
+     * @param totalPendingBytes what all readers of {@code log} hold above the watermark
+     * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired
+     */
+    FeedReader(ExecutionLog log, CursorCodec cursors, AtomicLong totalPendingBytes, long cursorMicros)
+            throws StatusException {
         this.log = log;
         this.cursors = cursors;
+        this.totalPendingBytes = totalPendingBytes;
         this.cursorMicros = cursorMicros;
         seekToCursor();
     }
@@ -35,7 +43,8 @@ final class FeedReader {
     /**
      * Returns null if there is nothing new.
      *
-     * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired
+     * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired, or RESOURCE_EXHAUSTED if the
+     *     readers together hold more commands above the watermark than the log can
      */
     @Nullable
     ChangeBatch pollBatch() throws StatusException {
@@ -63,10 +72,10 @@ final class FeedReader {
     private boolean readEntries() throws StatusException {
         long watermarkMicros = log.getWatermarkMicros();
         long endSequence = log.getEndSequence();
-        // This also bounds the sequencer by the retention, if the watermark stands still while commands execute.
         if (cursorMicros < log.getFloorMicros()) {
             throw createExpiryError();
         }
+        checkPendingBytes();
         for (int commandCount = 0; nextSequence < endSequence; nextSequence++) {
             if (commandCount >= MAX_COMMANDS_PER_STEP) {
                 return false;
@@ -82,6 +91,25 @@ final class FeedReader {
         }
         completeMicros = Math.max(completeMicros, watermarkMicros);
         return true;
+    }
+
+    /** Each reader copies the commands that execute while the watermark stands still. One reader always fits. */
+    private void checkPendingBytes() throws StatusException {
+        long totalBytes = totalPendingBytes.addAndGet(sequencer.getPendingBytes() - pendingBytes);
+        pendingBytes = sequencer.getPendingBytes();
+        long limitBytes = log.getCapacityBytes();
+        if (totalBytes > limitBytes && pendingBytes > limitBytes / ChangeFeedService.MAX_SUBSCRIBER_COUNT) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription("the subscribers hold " + totalBytes
+                            + " bytes of commands that wait for an earlier one; the limit is " + limitBytes)
+                    .asException();
+        }
+    }
+
+    @Override
+    public void close() {
+        totalPendingBytes.addAndGet(-pendingBytes);
+        pendingBytes = 0;
     }
 
     private void seekToCursor() throws StatusException {

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.Example;
@@ -37,6 +38,7 @@ class FeedReaderTest {
 
     private static final class TestReplica {
         private final ExecutionLog log;
+        private final AtomicLong totalPendingBytes = new AtomicLong();
         private final CommandApplier applier = new CommandApplier(new SeatInventory(SEAT_COUNT), 3600 * SECOND);
 
         TestReplica(long capacityBytes) {
@@ -57,7 +59,7 @@ class FeedReaderTest {
         }
 
         FeedReader openReader(long cursorMicros) throws StatusException {
-            return new FeedReader(log, CURSORS, cursorMicros);
+            return new FeedReader(log, CURSORS, totalPendingBytes, cursorMicros);
         }
     }
 
@@ -207,6 +209,24 @@ class FeedReaderTest {
         assertThatThrownBy(slowReader::pollBatch).hasMessageContainingAll("OUT_OF_RANGE", "has expired");
         assertThatThrownBy(() -> replica.openReader(7 * SECOND - 1)).hasMessageContaining("OUT_OF_RANGE");
         assertThat(readOwners(replica.openReader(7 * SECOND))).containsExactly(8L, 9L, 10L);
+    }
+
+    @Example
+    void boundsWhatAllReadersHoldWhileTheWatermarkStandsStill() throws Exception {
+        var replica = new TestReplica(10_000);
+        var builder = new BatchBuilder();
+        LongStream.rangeClosed(1, 200).forEach(owner -> addCommand(builder, SeatOperation.HOLD, owner, owner));
+        replica.executeBatch(SECOND, builder.build(), null);
+        FeedReader first = replica.openReader(0);
+        try (FeedReader second = replica.openReader(0)) {
+            assertThat(first.pollBatch()).isNull();
+            assertThat(first.pollBatch()).isNull();
+            assertThat(second.pollBatch()).isNull();
+            assertThatThrownBy(second::pollBatch).hasMessageContaining("RESOURCE_EXHAUSTED");
+        }
+        replica.log.onWatermarkAdvanced(SECOND);
+        assertThat(readOwners(first)).hasSize(200);
+        assertThat(replica.totalPendingBytes).hasValue(0);
     }
 
     @Example
