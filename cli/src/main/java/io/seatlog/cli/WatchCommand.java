@@ -70,8 +70,9 @@ final class WatchCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         boolean isFirst = true;
         boolean isLast = false;
-        // checkError flushes, and ends the loop once the reader of a pipe has exited.
-        while (!output.checkError() && !isLast) {
+        // checkError flushes. Once the reader of a pipe has exited, System.out hides the error from the writer above
+        // it.
+        while (!output.checkError() && !System.out.checkError() && !isLast) {
             Optional<Changes> changes = subscription.pollChanges(connection.getTimeout());
             if (changes.isEmpty()) {
                 printError("no replica serves the feed (" + subscription.getLastFailure() + "); see 'seatlog status'");
