@@ -1,41 +1,42 @@
-// The seat map, drawn as a stadium: seat 0 is in the innermost row, and each dot is a run of consecutive seats.
+// The seat map, drawn as a stadium: each dot is one seat, and seat 0 is in the innermost row.
 
 import { formatCount, formatPercent, getThemeColor, prepareCanvas } from "./format.js";
 
-const MAX_DOT_COUNT = 6000;
-const SECTOR_COUNT = 16;
+const MAX_DOT_COUNT = 5000;
+const SECTORS_PER_STRAIGHT = 3;
+const SECTORS_PER_CURVE = 5;
 // Lengths are fractions of the stadium's half height. It is two half circles joined by straight sides.
 const INNER_RADIUS = 0.3;
 const HALF_STRAIGHT = 0.42;
 const HELD = 1;
 const SOLD = 2;
 
-/** Returns the position that lies a fraction of the way around the row with this radius. */
-function getRowPosition(radius, fraction) {
-  const arcLength = Math.PI * radius;
-  const halfLength = arcLength + 2 * HALF_STRAIGHT;
-  const side = fraction < 0.5 ? 1 : -1;
-  const distance = (fraction % 0.5) * 2 * halfLength;
-  if (distance < 2 * HALF_STRAIGHT) {
-    return [side * (distance - HALF_STRAIGHT), -side * radius];
-  }
-  const angle = (distance - 2 * HALF_STRAIGHT) / radius;
-  return [side * (HALF_STRAIGHT + radius * Math.sin(angle)), -side * radius * Math.cos(angle)];
+/** Returns evenly spaced fractions of a side with this length, leaving an aisle between its sectors. */
+function spreadDots(length, sectorCount, spacing) {
+  const dotsPerSector = Math.max(1, Math.round(length / sectorCount / spacing) - 1);
+  return Array.from({ length: sectorCount * dotsPerSector }, (_, index) => {
+    const sector = Math.floor(index / dotsPerSector);
+    return (sector + ((index % dotsPerSector) + 1) / (dotsPerSector + 1)) / sectorCount;
+  });
 }
 
-/** Returns the positions of rowCount full rows, from the inside out, with aisles between the sectors. */
+/** Returns the positions of rowCount full rows, clockwise and from the inside out. */
 function layOutRows(rowCount) {
   const spacing = (1 - INNER_RADIUS) / rowCount;
   const positions = [];
   for (let row = 0; row < rowCount; row++) {
     const radius = INNER_RADIUS + (row + 0.5) * spacing;
-    const rowLength = 2 * Math.PI * radius + 4 * HALF_STRAIGHT;
-    const dotsPerSector = Math.max(1, Math.floor(rowLength / spacing / SECTOR_COUNT) - 1);
-    for (let sector = 0; sector < SECTOR_COUNT; sector++) {
-      for (let dot = 0; dot < dotsPerSector; dot++) {
-        positions.push(getRowPosition(radius, (sector + (dot + 1) / (dotsPerSector + 1)) / SECTOR_COUNT));
-      }
-    }
+    const halfRow = [
+      ...spreadDots(2 * HALF_STRAIGHT, SECTORS_PER_STRAIGHT, spacing).map((fraction) => [
+        HALF_STRAIGHT * (2 * fraction - 1),
+        -radius,
+      ]),
+      ...spreadDots(Math.PI * radius, SECTORS_PER_CURVE, spacing).map((fraction) => [
+        HALF_STRAIGHT + radius * Math.sin(Math.PI * fraction),
+        -radius * Math.cos(Math.PI * fraction),
+      ]),
+    ];
+    positions.push(...halfRow, ...halfRow.map(([x, y]) => [-x, -y]));
   }
   return { spacing, positions };
 }
@@ -50,46 +51,33 @@ function layOutDots(seatCount) {
   }
 }
 
-/** Counts the states of each dot's seats in states, which has 2 bits per seat. */
+/** Counts all seats of states, which has 2 bits per seat, and picks evenly spaced ones for the dots. */
 export function summarizeSeats(states, seatCount) {
+  const getState = (seat) => (states[seat >> 2] >> (2 * (seat & 3))) & 3;
+  const counts = [0, 0, 0, 0];
+  for (let seat = 0; seat < seatCount; seat++) {
+    counts[getState(seat)]++;
+  }
   const { spacing, positions } = layOutDots(seatCount);
-  const summary = { seatCount, spacing, heldCount: 0, soldCount: 0 };
-  summary.dots = positions.map((position, index) => {
-    const firstSeat = Math.floor((index * seatCount) / positions.length);
-    const endSeat = Math.floor(((index + 1) * seatCount) / positions.length);
-    const counts = [0, 0, 0, 0];
-    for (let seat = firstSeat; seat < endSeat; seat++) {
-      counts[(states[seat >> 2] >> (2 * (seat & 3))) & 3]++;
-    }
-    summary.heldCount += counts[HELD];
-    summary.soldCount += counts[SOLD];
-    const dotSeatCount = endSeat - firstSeat;
-    return { position, heldRatio: counts[HELD] / dotSeatCount, soldRatio: counts[SOLD] / dotSeatCount };
-  });
-  return summary;
+  const dots = positions.map((position, index) => ({
+    position,
+    state: getState(Math.floor((index * seatCount) / positions.length)),
+  }));
+  return { seatCount, spacing, dots, heldCount: counts[HELD], soldCount: counts[SOLD] };
 }
 
 export function describeDots({ seatCount, dots }) {
-  const seatsPerDot = Math.round(seatCount / dots.length);
-  const scale = seatCount === dots.length ? "one seat" : `about ${formatCount(seatsPerDot)} seats, with their colors mixed`;
-  return `Seats are numbered from the innermost row outwards. A dot is ${scale}.`;
-}
-
-function parseColor(name) {
-  return getThemeColor(name).match(/\w\w/g).map((digits) => parseInt(digits, 16));
+  const scale = seatCount === dots.length ? "Every seat" : `A sample of ${formatCount(dots.length)} seats`;
+  return `${scale}, in order from the innermost row outwards.`;
 }
 
 export function drawStadium(canvas, summary) {
   const { context, width, height } = prepareCanvas(canvas);
   const scale = Math.min(height / 2, width / 2 / (1 + HALF_STRAIGHT));
-  const [free, held, sold] = ["free", "held", "sold"].map(parseColor);
+  const colors = ["free", "held", "sold"].map(getThemeColor);
   context.translate(width / 2, height / 2);
-  for (const { position, heldRatio, soldRatio } of summary.dots) {
-    // Mixing light intensities, not sRGB values, keeps a few sold seats among many free ones visible.
-    const channels = free.map((value, index) =>
-      Math.sqrt(value ** 2 * (1 - heldRatio - soldRatio) + held[index] ** 2 * heldRatio + sold[index] ** 2 * soldRatio),
-    );
-    context.fillStyle = `rgb(${channels.map(Math.round)})`;
+  for (const { position, state } of summary.dots) {
+    context.fillStyle = colors[state];
     context.beginPath();
     context.arc(position[0] * scale, position[1] * scale, 0.42 * summary.spacing * scale, 0, 2 * Math.PI);
     context.fill();
