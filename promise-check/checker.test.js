@@ -1,0 +1,145 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { checkHistory } from './checker.js';
+import { createRequestId } from './client.js';
+
+/** @import {Attempt, Call, Command, Interval, Reply} from './history.js' */
+
+/** @param {Command} command @param {number} sentMs @param {Reply | Attempt['outcome']} result @returns {Call} */
+function createCall(
+  command,
+  sentMs,
+  result,
+  { durationMs = 200, requestId = createRequestId(0), hasFailover = false } = {},
+) {
+  const fields =
+    typeof result === 'string' ? { outcome: result } : { outcome: /** @type {const} */ ('executed'), reply: result };
+  return {
+    requestId,
+    command,
+    hasFailover,
+    attempts: [{ replica: 'tokyo', sentMs, endedMs: sentMs + durationMs, ...fields }],
+  };
+}
+
+/** @param {number} owner @returns {Command} */
+const createHold = (owner, seats = [0]) => ({ operation: 'hold', seats, owner, ttlMs: 10_000 });
+/** @param {number} owner @param {number} sentMs @param {Parameters<typeof createCall>[3]} [options] */
+const recordHold = (owner, sentMs, seats = [0], options) =>
+  createCall(createHold(owner, seats), sentMs, { status: 'OK', expiresAtMs: sentMs + 10_000 }, options);
+/** @param {Command['operation']} operation @param {number} owner @param {number} sentMs */
+const recordSuccess = (operation, owner, sentMs) =>
+  createCall({ operation, seats: [0], owner }, sentMs, { status: 'OK' });
+/** @param {number} sentMs @param {Reply} reply */
+const recordRead = (sentMs, reply, seat = 0) =>
+  createCall({ operation: 'get', seats: [seat] }, sentMs, { seat, ...reply });
+/** @param {Interval['kind']} kind @returns {Interval} */
+const createInterval = (kind) => ({
+  kind,
+  name: kind,
+  replicas: ['tokyo', 'sydney'],
+  startMs: -1,
+  endMs: 3000,
+  loadAverage: 0,
+});
+
+const FREE = { state: 'FREE' };
+const HELD = { state: 'HELD', owner: 1, expiresAtMs: 10_000 };
+const UNAVAILABLE = { status: 'SEAT_UNAVAILABLE', failedSeat: 0 };
+const CONFLICT = { status: 'REQUEST_ID_CONFLICT' };
+const SHARED_ID = { requestId: createRequestId(0) };
+const SALE = [recordHold(1, 0), recordSuccess('purchase', 1, 300)];
+const SLOW_HOLD = recordHold(1, 0, [0], { durationMs: 5001, hasFailover: true });
+
+/** @type {[string, string[], Call[], Interval[]?][]} The name, the expected violations, and the history. */
+const CASES = [
+  [
+    'a sale, a refund and a second sale',
+    [],
+    [...SALE, recordSuccess('refund', 1, 600), recordHold(2, 900), recordSuccess('purchase', 2, 1200)],
+  ],
+  ['concurrent commands in reverse order', [], [createCall(createHold(2), 0, UNAVAILABLE), recordHold(1, 100)]],
+  ['a hold after the expiry', [], [recordHold(1, 0), recordHold(2, 10_000)]],
+  [
+    'an unknown hold that executes late',
+    [],
+    [createCall(createHold(1), 0, 'unknown'), recordRead(300, FREE), recordRead(600, HELD)],
+  ],
+  ['an unknown hold that never executes', [], [createCall(createHold(1), 0, 'unknown'), recordHold(2, 300)]],
+  [
+    'a conflicting request ID',
+    [],
+    [recordHold(1, 0, [0], SHARED_ID), createCall(createHold(2), 300, CONFLICT, SHARED_ID)],
+  ],
+  ['a slow answer without a quorum', [], [SLOW_HOLD], [createInterval('no-quorum')]],
+  [
+    'a failure caused by a later command',
+    ['NOT_LINEARIZABLE'],
+    [createCall(createHold(2), 0, UNAVAILABLE), recordHold(1, 300)],
+  ],
+  [
+    'a read of a released hold',
+    ['NOT_LINEARIZABLE'],
+    [recordHold(1, 0), recordSuccess('release', 1, 300), recordRead(600, HELD)],
+  ],
+  [
+    'a partly applied hold',
+    ['NOT_LINEARIZABLE'],
+    [
+      recordHold(1, 0, [0, 1], { durationMs: 900 }),
+      recordRead(100, HELD),
+      recordRead(400, FREE, 1),
+      recordRead(1000, HELD, 1),
+    ],
+  ],
+  [
+    'a purchase after a read saw the expiry',
+    ['NOT_LINEARIZABLE'],
+    [recordHold(1, 0), recordRead(9800, FREE), recordSuccess('purchase', 1, 10_100)],
+  ],
+  ['a hold that expires early', ['WRONG_EXPIRY'], [recordHold(1, 0), recordHold(2, 9000)]],
+  ['a hold that expires late', ['WRONG_EXPIRY'], [recordHold(1, 0), recordSuccess('purchase', 1, 11_000)]],
+  [
+    'an expiry from a wrong clock',
+    ['WRONG_EXPIRY'],
+    [createCall(createHold(1), 0, { status: 'OK', expiresAtMs: 3_610_000 })],
+  ],
+  ['two sales', ['NOT_LINEARIZABLE', 'SOLD_TWICE'], [...SALE, recordHold(2, 600), recordSuccess('purchase', 2, 900)]],
+  ['a lost purchase', ['NOT_LINEARIZABLE', 'LOST_PURCHASE'], [...SALE, recordRead(600, FREE)]],
+  [
+    'a retry with another result',
+    ['RETRY_DIFFERS'],
+    [recordHold(1, 0, [0], SHARED_ID), createCall(createHold(1), 300, UNAVAILABLE, SHARED_ID)],
+  ],
+  [
+    'two commands under one ID',
+    ['REQUEST_ID_REUSED'],
+    [recordHold(1, 0, [0], SHARED_ID), recordHold(2, 0, [3], SHARED_ID)],
+  ],
+  ['a conflict with nothing', ['FALSE_CONFLICT'], [createCall(createHold(1), 0, CONFLICT)]],
+  [
+    'a new ID that has expired',
+    ['REQUEST_EXPIRED_EARLY'],
+    [createCall(createHold(1), 0, { status: 'REQUEST_EXPIRED' })],
+  ],
+  [
+    'a refused hold that executes',
+    ['NOT_LINEARIZABLE', 'REFUSED_BUT_EXECUTED'],
+    [createCall(createHold(1), 0, 'refused'), recordRead(300, HELD)],
+  ],
+  ['a slow answer', ['SLOW_ANSWER'], [SLOW_HOLD]],
+  ['no answer', ['SLOW_ANSWER'], [createCall(createHold(1), 0, 'unknown', { hasFailover: true })]],
+  ['a result from a minority', ['MINORITY_ACKNOWLEDGED'], [recordHold(1, 0)], [createInterval('minority')]],
+  ['only refusals', ['NO_PROGRESS'], [createCall(createHold(1), 0, 'refused')], [createInterval('fault')]],
+  ['a replica without final reads', ['NO_PROGRESS'], [recordRead(0, FREE)], [createInterval('final-reads')]],
+  ['an undocumented HTTP status', ['UNEXPECTED_RESPONSE'], [createCall(createHold(1), 0, 'unexpected')]],
+];
+
+for (const [name, expectedKinds, calls, intervals = []] of CASES) {
+  test(`${expectedKinds.length === 0 ? 'accepts' : 'rejects'} ${name}`, () => {
+    assert.deepEqual(
+      checkHistory({ calls, intervals }).map(({ kind }) => kind),
+      expectedKinds,
+    );
+  });
+}

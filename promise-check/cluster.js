@@ -1,0 +1,136 @@
+import { spawn } from 'node:child_process';
+import fs from 'node:fs';
+import path from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { sendHttpRequest } from './client.js';
+import { callUnary, encodeBytes, encodeDouble, encodeInteger } from './grpc.js';
+import { getTimeMs } from './history.js';
+
+/** @import {ChildProcess} from 'node:child_process' */
+/** @import {Endpoint} from './client.js' */
+/** @typedef {{blockedSenders?: Endpoint[], lossRatio?: number, diskDelayMs?: number, clockOffsetMs?: number}} Faults */
+
+const LAUNCHER = path.join(import.meta.dirname, '../bin/seatlog');
+const BUILD_TIMEOUT_MS = 900_000;
+
+/** @param {string} description @param {() => boolean | Promise<boolean>} isSatisfied */
+export async function waitUntil(description, isSatisfied, timeoutMs = 60_000) {
+  const deadlineMs = getTimeMs() + timeoutMs;
+  while (!(await isSatisfied())) {
+    if (getTimeMs() > deadlineMs) throw new Error(`timeout of ${timeoutMs} ms while waiting until ${description}`);
+    await sleep(50);
+  }
+}
+
+/** Returns whether the process exists. @param {number} pid @param {NodeJS.Signals | 0} signal */
+function signalProcess(pid, signal) {
+  try {
+    return process.kill(pid, signal);
+  } catch (error) {
+    if (/** @type {NodeJS.ErrnoException} */ (error).code === 'ESRCH') return false;
+    throw error;
+  }
+}
+
+/** A local cluster, controlled through `bin/seatlog`, signals and the fault injection service. */
+export class Cluster {
+  /** @type {Endpoint[]} */
+  endpoints = [];
+  /** @type {Map<Endpoint, number>} The replicas that are expected to run. */
+  #pids = new Map();
+  /** @type {ChildProcess[]} */
+  #children = [];
+
+  /** @param {string} directory */
+  constructor(directory) {
+    this.directory = directory;
+    this.configFile = path.join(directory, 'cluster.toml');
+  }
+
+  /** @param {string} settings Top-level lines for cluster.toml, which apply from a replica's next start. */
+  async createReplicas(settings) {
+    fs.mkdirSync(this.directory);
+    const logFile = `${this.directory}.log`;
+    const launcher = this.#spawnLauncher(['cluster', '--data-dir', this.directory], logFile);
+    const isReady = () => {
+      if (launcher.exitCode !== null)
+        throw new Error(`seatlog cluster exited with ${launcher.exitCode}; see ${logFile}`);
+      return fs.readFileSync(logFile, 'utf8').includes('cluster ready');
+    };
+    await waitUntil('the cluster is ready', isReady, BUILD_TIMEOUT_MS);
+    const config = fs.readFileSync(this.configFile, 'utf8');
+    fs.writeFileSync(this.configFile, settings + config.replace(/^(warmup_ms|lookahead) *=.*\n/gm, ''));
+    for (const table of config.split('[[replicas]]').slice(1)) {
+      const getValue = (/** @type {string} */ key) => `${table.match(`${key} *= *["']?([\\w-]+)`)?.[1]}`;
+      const endpoint = { name: getValue('name'), httpPort: +getValue('http_port'), grpcPort: +getValue('grpc_port') };
+      this.endpoints.push(endpoint);
+      this.#pids.set(endpoint, Number(fs.readFileSync(path.join(this.getDataDirectory(endpoint), 'pid'), 'utf8')));
+    }
+  }
+
+  /** @param {Endpoint} replica */
+  getDataDirectory(replica) {
+    return path.join(this.directory, replica.name);
+  }
+
+  /** @param {Endpoint[]} replicas @param {NodeJS.Signals} signal */
+  signalReplicas(replicas, signal) {
+    this.#requireNoCrash();
+    for (const replica of replicas) signalProcess(Number(this.#pids.get(replica)), signal);
+  }
+
+  /** @param {Endpoint[]} replicas @param {NodeJS.Signals} signal */
+  async stopReplicas(replicas, signal = 'SIGKILL') {
+    const pids = replicas.map((replica) => Number(this.#pids.get(replica)));
+    this.signalReplicas(replicas, signal);
+    await waitUntil(`processes ${pids} exit after ${signal}`, () => !pids.some((pid) => signalProcess(pid, 0)));
+    for (const replica of replicas) this.#pids.delete(replica);
+  }
+
+  /** @param {Endpoint[]} replicas */
+  startReplicas(replicas) {
+    for (const replica of replicas) {
+      const directory = this.getDataDirectory(replica);
+      const options = ['--config', this.configFile, '--name', replica.name, '--data-dir', directory];
+      this.#pids.set(replica, Number(this.#spawnLauncher(['server', ...options], `${directory}.log`).pid));
+    }
+  }
+
+  async awaitReadiness(readyCount = this.endpoints.length) {
+    await waitUntil(`${readyCount} replicas are ready`, async () => {
+      this.#requireNoCrash();
+      const responses = await Promise.all(this.endpoints.map((replica) => sendHttpRequest(replica, '/health/ready')));
+      return responses.filter((response) => response.httpStatus === 200).length >= readyCount;
+    });
+  }
+
+  /** Replaces the fault state of each replica. @param {Endpoint[]} replicas @param {Faults} faults */
+  async setFaults(replicas, { blockedSenders = [], lossRatio = 0, diskDelayMs = 0, clockOffsetMs = 0 }) {
+    const fields = blockedSenders.map((sender) => encodeBytes(1, Buffer.from(sender.name)));
+    fields.push(encodeDouble(2, lossRatio), encodeInteger(3, diskDelayMs), encodeInteger(4, clockOffsetMs));
+    await Promise.all(replicas.map((replica) => callUnary(replica.grpcPort, 'FaultInjection/SetFaults', fields)));
+  }
+
+  killProcesses() {
+    for (const pid of this.#pids.values()) signalProcess(pid, 'SIGKILL');
+    for (const child of this.#children) child.kill('SIGKILL');
+    this.#pids.clear();
+  }
+
+  #requireNoCrash() {
+    for (const [replica, pid] of this.#pids) {
+      if (signalProcess(pid, 0)) continue;
+      this.#pids.delete(replica);
+      throw new Error(`${replica.name} exited by itself; see ${this.getDataDirectory(replica)}.log`);
+    }
+  }
+
+  /** @param {string[]} launcherArguments @param {string} logFile */
+  #spawnLauncher(launcherArguments, logFile) {
+    const descriptor = fs.openSync(logFile, 'a');
+    const child = spawn(LAUNCHER, launcherArguments, { stdio: ['ignore', descriptor, descriptor] });
+    fs.closeSync(descriptor);
+    this.#children.push(child);
+    return child;
+  }
+}

@@ -1,0 +1,167 @@
+import fs from 'node:fs/promises';
+import os from 'node:os';
+import path from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { getTimeMs } from './history.js';
+
+/** @import {Endpoint} from './client.js' */
+/** @import {Cluster} from './cluster.js' */
+/** @import {Interval} from './history.js' */
+/** @import {Random} from './random.js' */
+/** @typedef {{cluster: Cluster, random: Random, intervals: Interval[]}} Context */
+
+const HOUR_MS = 3_600_000;
+
+/**
+ * Records the time that `action` takes, also if it fails.
+ * @param {Interval[]} intervals @param {Interval['kind']} kind @param {string} name @param {Endpoint[]} replicas
+ * @param {() => Promise<unknown>} action
+ */
+export async function recordInterval(intervals, kind, name, replicas, action) {
+  const startMs = getTimeMs();
+  try {
+    await action();
+  } finally {
+    const names = replicas.map((replica) => replica.name);
+    intervals.push({ kind, name, replicas: names, startMs, endMs: getTimeMs(), loadAverage: os.loadavg()[0] });
+  }
+}
+
+/** Flips one bit among the non-zero bytes of the first MiB of each log segment and snapshot. @param {string} directory @param {Random} random */
+async function flipBits(directory, random) {
+  let flipCount = 0;
+  for (const name of (await fs.readdir(directory)).filter((name) => /^(wal-segment-|snapshot-data)/.test(name))) {
+    const file = await fs.open(path.join(directory, name), 'r+');
+    const { buffer } = await file.read(Buffer.alloc(1 << 20), 0, 1 << 20, 0);
+    const offset = buffer.findLastIndex((byte) => byte !== 0);
+    if (offset >= 0) {
+      const flipOffset = random.drawInteger(offset + 1);
+      await file.write(Buffer.of(buffer[flipOffset] ^ (1 << random.drawInteger(8))), 0, 1, flipOffset);
+      flipCount++;
+    }
+    await file.close();
+  }
+  if (flipCount === 0) throw new Error(`${directory} has no log segment or snapshot to corrupt`);
+}
+
+/** @param {string} directory */
+async function emptyDirectory(directory) {
+  await fs.rm(directory, { recursive: true });
+  await fs.mkdir(directory);
+}
+
+/** @param {Context} context @param {Endpoint[]} minority @param {Endpoint[]} majority @param {number} clockOffsetMs Of the first in `minority`. */
+async function partitionReplicas({ cluster, intervals }, minority, majority, clockOffsetMs) {
+  await Promise.all([
+    cluster.setFaults(majority, { blockedSenders: minority }),
+    cluster.setFaults(minority.slice(0, 1), { blockedSenders: majority, clockOffsetMs }),
+    cluster.setFaults(minority.slice(1), { blockedSenders: majority }),
+  ]);
+  await recordInterval(intervals, 'minority', 'partition', minority, () => sleep(6000));
+  await cluster.setFaults(majority, {});
+  await cluster.setFaults(minority.slice(0, 1), { clockOffsetMs });
+  await cluster.setFaults(minority.slice(1), {});
+  await sleep(2000);
+}
+
+/**
+ * Each fault gets the five replicas in a random order, and ends with all processes started.
+ * @type {Record<string, (context: Context, replicas: Endpoint[]) => Promise<void>>}
+ */
+export const FAULTS = {
+  async 'kill-one'({ cluster }, [a]) {
+    await cluster.stopReplicas([a]);
+    await sleep(2000);
+    cluster.startReplicas([a]);
+  },
+  async 'kill-two'({ cluster, random }, [a, b]) {
+    await cluster.stopReplicas([a]);
+    await sleep(random.drawInteger(900));
+    await cluster.stopReplicas([b]);
+    await sleep(3000);
+    cluster.startReplicas([a, b]);
+  },
+  async 'kill-all'({ cluster, intervals }, replicas) {
+    await recordInterval(intervals, 'no-quorum', 'kill-all', replicas, async () => {
+      await cluster.stopReplicas(replicas);
+      cluster.startReplicas(replicas.slice(0, 3));
+      await cluster.awaitReadiness(3);
+    });
+    await sleep(1000);
+    cluster.startReplicas(replicas.slice(3));
+  },
+  async 'pause-one'({ cluster }, [a]) {
+    cluster.signalReplicas([a], 'SIGSTOP');
+    await sleep(10_000);
+    cluster.signalReplicas([a], 'SIGCONT');
+  },
+  async 'pause-three'({ cluster, intervals }, [a, b, c, d, e]) {
+    await recordInterval(intervals, 'no-quorum', 'pause-three', [a, b, c], async () => {
+      cluster.signalReplicas([a, b, c], 'SIGSTOP');
+      await recordInterval(intervals, 'minority', 'pause-three', [d, e], () => sleep(4000));
+      cluster.signalReplicas([a], 'SIGCONT');
+    });
+    await sleep(5000);
+    cluster.signalReplicas([b, c], 'SIGCONT');
+  },
+  async terminate({ cluster }, [a]) {
+    await cluster.stopReplicas([a], 'SIGTERM');
+    cluster.startReplicas([a]);
+  },
+  async 'empty-and-corrupt'({ cluster, random }, [a, b]) {
+    await cluster.stopReplicas([a, b]);
+    await emptyDirectory(cluster.getDataDirectory(a));
+    await flipBits(cluster.getDataDirectory(b), random);
+    cluster.startReplicas([a, b]);
+  },
+  async 'roll-back'({ cluster }, [a]) {
+    const directory = cluster.getDataDirectory(a);
+    cluster.signalReplicas([a], 'SIGSTOP');
+    await sleep(200);
+    await fs.cp(directory, `${directory}-copy`, { recursive: true });
+    cluster.signalReplicas([a], 'SIGCONT');
+    await cluster.awaitReadiness();
+    await sleep(3000);
+    await cluster.stopReplicas([a]);
+    await fs.rm(directory, { recursive: true });
+    await fs.rename(`${directory}-copy`, directory);
+    cluster.startReplicas([a]);
+  },
+  'partition-two': (context, [a, b, ...majority]) => partitionReplicas(context, [a, b], majority, 0),
+  'partition-with-wrong-clock': (context, [a, b, ...majority]) => partitionReplicas(context, [a, b], majority, HOUR_MS),
+  async 'one-way-cuts'({ cluster, intervals }, [a, b, ...others]) {
+    await cluster.setFaults([a], { blockedSenders: [b, ...others] });
+    await cluster.setFaults(others, { blockedSenders: [b] });
+    await recordInterval(intervals, 'minority', 'one-way-cuts', [a, b], () => sleep(6000));
+    await cluster.setFaults([a, ...others], {});
+  },
+  async 'loss-and-slow-disk'({ cluster }, [a, ...others]) {
+    await cluster.setFaults(others, { lossRatio: 0.05 });
+    await cluster.setFaults([a], { lossRatio: 0.05, diskDelayMs: 200 });
+    await sleep(6000);
+  },
+  async 'wrong-clock'({ cluster }, [a]) {
+    for (const clockOffsetMs of [HOUR_MS, -HOUR_MS, 2500]) {
+      await cluster.setFaults([a], { clockOffsetMs });
+      await sleep(2500);
+    }
+  },
+  async 'wrong-clock-and-two-down'({ cluster, random }, [a, b, c]) {
+    await cluster.stopReplicas([b, c]);
+    await cluster.setFaults([a], { clockOffsetMs: random.drawItem([HOUR_MS, -HOUR_MS]) });
+    await sleep(3000);
+    cluster.startReplicas([b, c]);
+  },
+};
+
+/** Applies one fault, then waits until all five replicas are ready. @param {Context} context @param {string} name */
+export async function applyFault(context, name) {
+  const { cluster, random, intervals } = context;
+  const replicas = random.shuffleItems(cluster.endpoints);
+  await recordInterval(intervals, 'fault', name, replicas, async () => {
+    await FAULTS[name](context, replicas);
+    await cluster.awaitReadiness();
+    await cluster.setFaults(replicas, {});
+    await sleep(1500);
+  });
+}

@@ -1,0 +1,44 @@
+import { getAnswerDelayMs, isBoundApplicable } from './checker.js';
+import { groupByKeys } from './history.js';
+
+/** @import {History, Violation} from './history.js' */
+
+/** @param {History} history @param {Violation[]} violations */
+export function printReport({ calls, intervals }, violations) {
+  const faults = intervals.filter(({ kind }) => kind === 'fault');
+  const findFault = (/** @type {number} */ timeMs) => faults.findLast(({ startMs }) => startMs <= timeMs);
+  const callsByFault = groupByKeys(calls, ({ attempts }) => [findFault(attempts[0].sentMs)]);
+  console.table(
+    faults.map((fault) => {
+      const faultCalls = (callsByFault.get(fault) ?? []).filter(({ attempts }) => attempts[0].sentMs < fault.endMs);
+      const delays = faultCalls.filter((call) => isBoundApplicable(call, intervals)).map(getAnswerDelayMs);
+      const countAttempts = (/** @type {string} */ expected) =>
+        faultCalls.flatMap(({ attempts }) => attempts).filter(({ outcome }) => outcome === expected).length;
+      return {
+        fault: fault.name,
+        seconds: Math.round((fault.endMs - fault.startMs) / 1000),
+        executed: countAttempts('executed'),
+        refused: countAttempts('refused'),
+        unknown: countAttempts('unknown'),
+        slowestAnswerMs: Math.round(delays.reduce((a, b) => Math.max(a, b), 0)),
+        loadAverage: Math.round(fault.loadAverage),
+      };
+    }),
+  );
+  const replies = groupByKeys(
+    calls.flatMap(({ attempts }) => attempts),
+    ({ reply }) => [reply?.status ?? reply?.state ?? 'no result'],
+  );
+  console.log(
+    `${calls.length} calls; responses: ${[...replies].map(([status, attempts]) => `${status} ${attempts.length}`).join(', ')}`,
+  );
+  for (const [key, group] of groupByKeys(violations, ({ kind, atMs }) => [
+    `${kind} during ${findFault(atMs)?.name ?? 'start-up'}`,
+  ])) {
+    console.log(
+      `${key}: ${group.length}; load average ${findFault(group[0].atMs)?.loadAverage.toFixed(0) ?? 'not recorded'}`,
+    );
+    for (const { atMs, message } of group.slice(0, 3)) console.log(`  ${new Date(atMs).toISOString()} ${message}`);
+  }
+  console.log(violations.length === 0 ? 'PASSED' : `FAILED: ${violations.length} violations`);
+}

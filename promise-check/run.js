@@ -1,0 +1,128 @@
+#!/usr/bin/env node
+import { spawnSync } from 'node:child_process';
+import fs from 'node:fs';
+import os from 'node:os';
+import path from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { parseArgs } from 'node:util';
+import { startBackgroundLoad } from './background-load.js';
+import { checkBadInput } from './bad-input.js';
+import { checkHistory } from './checker.js';
+import { Client } from './client.js';
+import { Cluster } from './cluster.js';
+import { applyFault, FAULTS, recordInterval } from './faults.js';
+import { getTimeMs } from './history.js';
+import { Random } from './random.js';
+import { printReport } from './report.js';
+import { Workload } from './workload.js';
+
+/** @import {History, Violation} from './history.js' */
+
+const USAGE = `Usage: promise-check/run.js [OPTION]...
+  --seed TEXT           Fixes the order and targets of the faults, and the clients' choices (default 1)
+  --background-rate N   Additional commands per second, on other seats (default 0)
+  --lookahead MODE      auto, on or off (default auto)
+  --faults A,B          Only these faults, in this order: ${Object.keys(FAULTS).join(', ')}
+  --history FILE        Checks the history.json of an earlier run, without a cluster`;
+
+/** @param {string} message @returns {never} */
+function exitWithUsage(message) {
+  console.error(`${message}\n${USAGE}`);
+  process.exit(2);
+}
+
+function parseOptions() {
+  try {
+    const { values } = parseArgs({
+      options: {
+        seed: { type: 'string', default: '1' },
+        'background-rate': { type: 'string', default: '0' },
+        lookahead: { type: 'string', default: 'auto' },
+        faults: { type: 'string' },
+        history: { type: 'string' },
+        help: { type: 'boolean' },
+      },
+    });
+    const { lookahead, 'background-rate': rate } = values;
+    const unknownFault = values.faults?.split(',').find((name) => !Object.hasOwn(FAULTS, name));
+    if (unknownFault !== undefined) exitWithUsage(`--faults has the unknown fault "${unknownFault}"`);
+    if (!/^\d+$/.test(rate)) exitWithUsage(`--background-rate is "${rate}"; expected a non-negative integer`);
+    if (!['auto', 'on', 'off'].includes(lookahead))
+      exitWithUsage(`--lookahead is "${lookahead}"; expected auto, on or off`);
+    return values;
+  } catch (error) {
+    return exitWithUsage(/** @type {Error} */ (error).message);
+  }
+}
+
+/** @param {Cluster} cluster @param {ReturnType<typeof parseOptions>} options */
+async function recordHistory(cluster, { seed, lookahead, faults, 'background-rate': backgroundRate }) {
+  await cluster.createReplicas(`warmup_ms = 0\nlookahead = "${lookahead}"\n`);
+  if (lookahead !== 'auto') {
+    await cluster.stopReplicas(cluster.endpoints, 'SIGTERM');
+    cluster.startReplicas(cluster.endpoints);
+    await cluster.awaitReadiness();
+  }
+  const violations = await checkBadInput(cluster.endpoints[0]);
+  const client = new Client(cluster.endpoints);
+  /** @type {History} */
+  const history = { calls: client.calls, intervals: [] };
+  const workload = new Workload(client, seed);
+  const stopBackgroundLoad = startBackgroundLoad(cluster.endpoints, Number(backgroundRate));
+  try {
+    await sleep(3000);
+    for (const name of faults?.split(',') ?? new Random(seed).shuffleItems(Object.keys(FAULTS))) {
+      console.error(`${new Date().toISOString()} ${name}`);
+      await applyFault({ cluster, random: new Random(`${seed}/${name}`), intervals: history.intervals }, name);
+    }
+  } catch (error) {
+    violations.push({ kind: 'RUN_ABORTED', atMs: getTimeMs(), message: /** @type {Error} */ (error).message });
+  }
+  await stopBackgroundLoad();
+  await workload.stopLoad();
+  if (!violations.some(({ kind }) => kind === 'RUN_ABORTED')) {
+    await recordInterval(history.intervals, 'final-reads', 'final-reads', cluster.endpoints, () =>
+      workload.readAllSeats(),
+    );
+  }
+  return { history, violations };
+}
+
+/** @param {ReturnType<typeof parseOptions>} options */
+async function runCheck(options) {
+  const outputDirectory = fs.mkdtempSync(path.join(os.tmpdir(), 'promise-check-'));
+  const commit = spawnSync('git', ['describe', '--always', '--dirty'], {
+    cwd: import.meta.dirname,
+    encoding: 'utf8',
+  }).stdout?.trim();
+  console.log(`seed ${options.seed}, commit ${commit}, output directory ${outputDirectory}`);
+  const cluster = new Cluster(path.join(outputDirectory, 'cluster'));
+  process.on('exit', () => cluster.killProcesses());
+  for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(1));
+
+  const { history, violations: runViolations } = await recordHistory(cluster, options);
+  cluster.killProcesses();
+  fs.writeFileSync(path.join(outputDirectory, 'history.json'), JSON.stringify({ commit, options, ...history }));
+  const violations = [...runViolations, ...checkHistory(history)];
+  fs.writeFileSync(path.join(outputDirectory, 'violations.json'), JSON.stringify(violations, null, 1));
+  if (violations.length === 0) {
+    for (const replica of cluster.endpoints)
+      fs.rmSync(cluster.getDataDirectory(replica), { recursive: true, maxRetries: 5 });
+  }
+  return { history, violations };
+}
+
+/** @param {string} file @returns {{history: History, violations: Violation[]}} */
+function checkFile(file) {
+  const history = JSON.parse(fs.readFileSync(file, 'utf8'));
+  return { history, violations: checkHistory(history) };
+}
+
+const options = parseOptions();
+if (options.help) {
+  console.log(USAGE);
+} else {
+  const { history, violations } = options.history ? checkFile(options.history) : await runCheck(options);
+  printReport(history, violations);
+  process.exit(violations.length === 0 ? 0 : 1);
+}
