@@ -6,6 +6,7 @@ import io.seatlog.config.ReplicaConfig;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.FrontEnd;
 import io.seatlog.server.FrontEndOptions;
+import io.seatlog.server.Warmup;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
 import io.seatlog.transport.NetworkEmulation;
@@ -42,6 +43,8 @@ public final class RaftServer implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterConfig config = ClusterConfig.load(configFile);
+        // Compiles the per-command code, which the two systems share.
+        Warmup.warmUpProcess(config, dataDirectory);
         int self = config.getReplicaIndex(name);
         var inventory = new SeatInventory(config.getSeatCount());
         var recorder = new HistoryRecorder(inventory, true);

@@ -10,6 +10,7 @@ import io.seatlog.bench.LoadSource;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.LocalClusterOptions;
+import io.seatlog.config.Setting;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ class RaftServerTest {
         LocalClusterOptions cluster = LocalClusterOptions.DEFAULTS
                 .withProgram(RaftServer.PROGRAM)
                 .withReplicaCount(3)
+                .withSetting(Setting.WARMUP_MS, 0)
                 .withJvmOptions(List.of("-XX:TieredStopAtLevel=1", "-Xmx1g"));
         var load = new LoadSource.Generated(WorkloadProfile.ONSALE, 300, Duration.ofSeconds(2));
 
