@@ -26,9 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -48,8 +46,6 @@ final class RaftLog implements CommandLog {
     private static final Duration MAX_PROPOSAL_INTERVAL = Duration.ofMillis(5);
     private static final long MAX_SERVING_LAG_MICROS = 3_000_000;
 
-    private static final boolean GATHER = Boolean.getBoolean("gather");
-    private final Queue<byte[]> forwardedEntries = new ConcurrentLinkedQueue<>();
     private final int self;
     private final int leader;
     private final Transport transport;
@@ -149,10 +145,7 @@ final class RaftLog implements CommandLog {
             submissions.flushEntries(entry -> transport.send(leader, Transport.Lane.CONSENSUS, entry));
             return;
         }
-        submissions.flushEntries(forwardedEntries::add);
-        for (byte[] entry = forwardedEntries.poll(); entry != null; entry = forwardedEntries.poll()) {
-            proposeEntry(entry);
-        }
+        submissions.flushEntries(this::proposeEntry);
         // An empty entry carries the commit index to the followers, which would otherwise wait for a heartbeat.
         if (System.nanoTime() - lastProposalNanos > MAX_PROPOSAL_INTERVAL.toNanos() && node.isLeader(false)) {
             proposeEntry(Entry.encodeBatches(self, 0, List.of()));
@@ -161,8 +154,7 @@ final class RaftLog implements CommandLog {
 
     private void receiveMessage(int peer, byte[] message) {
         if (Entry.isEntry(message)) {
-            if (GATHER) forwardedEntries.add(message);
-            else proposeEntry(message);
+            proposeEntry(message);
         } else {
             rpc.receiveMessage(peer, message);
         }

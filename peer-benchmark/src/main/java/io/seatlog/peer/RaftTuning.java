@@ -1,14 +1,12 @@
 package io.seatlog.peer;
 
-import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
-import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
-import com.alipay.sofa.jraft.storage.log.RocksDBSegmentLogStorage;
 import com.alipay.sofa.jraft.util.StorageOptionsFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.rocksdb.CompressionType;
 import org.rocksdb.NativeLibraryLoader;
 
@@ -39,29 +37,16 @@ final class RaftTuning {
 
         // By default the library is extracted to the temporary directory, where a killed process leaves it.
         NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.toString());
-        String storage = System.getProperty("storage", "tuned");
-        if (storage.equals("tuned")) {
-            configureRocksDb();
-        } else if (storage.equals("segment")) {
-            options.setServiceFactory(new DefaultJRaftServiceFactory() {
-                @Override
-                public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
-                    return RocksDBSegmentLogStorage.builder(uri, raftOptions)
-                            .setValueSizeThreshold(0)
-                            .setMaxSegmentFileSize(256 << 20)
-                            .build();
-                }
-            });
-        }
+        configureRocksDb();
     }
 
-    /** Entries are random request IDs with ascending keys and a short life, so compression and merging gain nothing. */
+    /** Entries are mostly random request IDs, which do not compress. More memtables absorb a slow flush. */
     private static void configureRocksDb() {
         StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
                 RocksDBLogStorage.class,
                 StorageOptionsFactory.getDefaultRocksDBColumnFamilyOptions()
                         .setCompressionType(CompressionType.NO_COMPRESSION)
-                        .setCompressionPerLevel(java.util.List.of())
+                        .setCompressionPerLevel(List.of())
                         .setMaxWriteBufferNumber(8));
         StorageOptionsFactory.registerRocksDBOptions(
                 RocksDBLogStorage.class,
