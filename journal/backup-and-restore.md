@@ -26,9 +26,11 @@ everything, and the only way forward was an older backup. `--allow-stale` skips 
 | Keep the backup as every replica's initial state | Not built. A replica with a lost disk would need the file forever. |
 | Write it as each replica's first snapshot | Chosen. |
 
-The snapshot alone is not enough. A replica that has never proposed announces all its past timestamps as unused, so a peer with an
-empty disk would find nothing to fetch and serve an empty inventory. The restore therefore records a previous instance below
-the snapshot's watermark. `OperationsTest` empties one directory before the first start to cover this.
+A replica that has never proposed announces all its past timestamps as unused. The guess was that a peer with an empty disk
+would then find nothing to fetch, and serve an empty inventory, so the restore records a previous instance below the snapshot's
+watermark. `OperationsTest` empties one directory before the first start, but passed without that record too, probably because
+nobody announces the empty replica's own timestamps. The record stays, so that a restored cluster is in a state that an ordinary
+one can reach.
 
 An operator could also restore on some machines and run a plain `init` on others. The backup's checksum is therefore in
 `cluster.toml` and in the fingerprint, and `init` requires the matching file.

@@ -35,8 +35,8 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
     /** Makes {@code disk} look like that of a founding member whose commands so far are all in a snapshot. */
     static void restoreDisk(Disk disk, CoreConfig config, int segmentBytes, Backup backup) {
         long watermark = backup.watermarkMicros();
-        // Without a previous instance, the replica would announce that it has never used a timestamp. A peer with an
-        // empty disk would then see nothing to fetch, and serve an empty state.
+        // Without a previous instance, every replica would announce that it has never used a timestamp. The protocol
+        // cannot otherwise reach a state in which that is true and a snapshot has content.
         var proposerState = new Message.ProposerState(
                 watermark - Proposal.STALENESS_BOUND_MICROS,
                 TimestampVector.createZero(config.getReplicaCount()),
