@@ -32,9 +32,9 @@ public final class ClientSecurity {
     static final List<String> HTTP_CHALLENGES = List.of("Basic realm=\"seatlog\"", "Bearer realm=\"seatlog\"");
 
     private static final String READY_PATH = "/health/ready";
-    private static final String BEARER_PREFIX = "Bearer ";
+    static final String BEARER_PREFIX = "Bearer ";
     private static final String BASIC_PREFIX = "Basic ";
-    private static final Metadata.Key<String> AUTHORIZATION =
+    static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
     private final SslContext grpcContext;

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -59,18 +60,14 @@ public final class Warmup {
     }
 
     private static void runCluster(Path directory, Duration duration, ClusterConfig realConfig) throws IOException {
-        ClusterConfig config = ClusterConfig.create(createReplicas())
-                .withSetting(Setting.SEAT_COUNT, SEAT_COUNT)
-                .withSetting(Setting.RETRY_WINDOW_MS, RETRY_WINDOW_MILLIS)
-                .withSetting(Setting.LOOKAHEAD, realConfig.getSetting(Setting.LOOKAHEAD))
-                .withEmulation(new EmulationConfig(ROUND_TRIP_MILLIS, 0, 0));
+        ClusterConfig config = createConfig(directory, realConfig);
         List<SeatServer> servers = new ArrayList<>();
         List<WarmupClient> clients = new ArrayList<>();
         try {
             for (ReplicaConfig replica : config.replicas()) {
                 SeatServer.initializeDataDirectory(config, replica.name(), directory.resolve(replica.name()));
                 servers.add(SeatServer.start(config, replica.name(), directory.resolve(replica.name())));
-                clients.add(new WarmupClient(replica.getGrpcAddress(), SEAT_COUNT));
+                clients.add(new WarmupClient(config, replica));
             }
             for (long deadline = System.nanoTime() + duration.toNanos(); System.nanoTime() < deadline; ) {
                 clients.forEach(WarmupClient::sendCommands);
@@ -81,6 +78,26 @@ public final class Warmup {
             // Together, since a replica that stops last would wait for commands that no quorum can decide.
             servers.parallelStream().forEach(SeatServer::close);
         }
+    }
+
+    /** A secure cluster also needs compiled TLS and datagram code: interpreted, they stall a link beyond suspicion. */
+    static ClusterConfig createConfig(Path directory, ClusterConfig realConfig) throws IOException {
+        ClusterConfig config = ClusterConfig.create(createReplicas())
+                .withSetting(Setting.SEAT_COUNT, SEAT_COUNT)
+                .withSetting(Setting.RETRY_WINDOW_MS, RETRY_WINDOW_MILLIS)
+                .withSetting(Setting.LOOKAHEAD, realConfig.getSetting(Setting.LOOKAHEAD))
+                .withEmulation(new EmulationConfig(ROUND_TRIP_MILLIS, 0, 0));
+        long carrier = realConfig.getSetting(Setting.PEER_CARRIER);
+        if (realConfig.security().isPresent()) {
+            config = config.withSecurity(
+                    new SecurityConfig(Files.createDirectories(directory).resolve("security")));
+            SecurityFiles.generateFiles(config);
+            // On loopback, auto would select TCP.
+            carrier = carrier == Setting.PEER_CARRIER.parseChoice("auto")
+                    ? Setting.PEER_CARRIER.parseChoice("udp")
+                    : carrier;
+        }
+        return config.withSetting(Setting.PEER_CARRIER, carrier);
     }
 
     private static List<ReplicaConfig> createReplicas() throws IOException {

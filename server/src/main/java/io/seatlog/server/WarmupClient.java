@@ -2,13 +2,19 @@ package io.seatlog.server;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.Operation;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.SeatLogGrpc;
-import java.net.InetSocketAddress;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.SecurityConfig;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -27,12 +33,24 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
     private final AtomicLong answeredCount = new AtomicLong();
     private long sentCount;
 
-    WarmupClient(InetSocketAddress address, int seatCount) {
-        this.seatCount = seatCount;
-        channel = NettyChannelBuilder.forAddress(address)
-                .usePlaintext()
-                .directExecutor()
-                .build();
+    WarmupClient(ClusterConfig config, ReplicaConfig replica) throws IOException {
+        seatCount = config.getSeatCount();
+        NettyChannelBuilder builder =
+                NettyChannelBuilder.forAddress(replica.getGrpcAddress()).directExecutor();
+        if (config.security().isPresent()) {
+            SecurityConfig security = config.security().get();
+            var headers = new Metadata();
+            headers.put(
+                    ClientSecurity.AUTHORIZATION,
+                    ClientSecurity.BEARER_PREFIX + security.readTokens().getFirst());
+            builder.sslContext(GrpcSslContexts.forClient()
+                            .trustManager(security.getAuthorityFile().toFile())
+                            .build())
+                    .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+        } else {
+            builder.usePlaintext();
+        }
+        channel = builder.build();
         stream = SeatLogGrpc.newStub(channel).submitStream(this);
     }
 
@@ -70,6 +88,10 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         for (int offset = 0; offset < length; offset++) {
             batch.addSeats(firstSeat + offset);
         }
+    }
+
+    long getAnsweredCount() {
+        return answeredCount.get();
     }
 
     void close() {
