@@ -4,7 +4,6 @@ import io.seatlog.cluster.PidFile;
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.server.SeatServer;
-import io.seatlog.server.Warmup;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.concurrent.Callable;
@@ -45,11 +44,11 @@ final class ServerCommand implements Callable<Integer> {
         // Start-up can take long, so write the ID early, unless another process may turn out to own the directory.
         if (pidFile.findProcess().isEmpty()) {
             pidFile.write(pid);
-            Warmup.warmUpProcess(config, replica.dataDirectory);
         }
         try (SeatServer server = SeatServer.start(config, name, replica.dataDirectory);
                 var _ = new ShutdownHandler(server)) {
             pidFile.write(pid);
+            server.startWarmup();
             server.awaitTermination();
         }
         return ExitCode.OK;

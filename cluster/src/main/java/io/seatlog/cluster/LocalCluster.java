@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +83,9 @@ public final class LocalCluster implements AutoCloseable {
                     : createDirectory(directory, options);
             cluster = new LocalCluster(directory.getConfigFile(), config, options, lock);
             cluster.applyFault(new Fault(0, Fault.Action.RESTART, config.getReplicaNames(), 0));
-            cluster.awaitReady(config.getReplicaNames());
+            cluster.awaitStatus(
+                    config.getReplicaNames(),
+                    status -> status.getReady() && status.getMetricsOrDefault("warming_up", 0) == 0);
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             if (cluster != null) {
@@ -136,9 +139,14 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until each named replica accepts commands. Fails at once if one that this JVM started has exited. */
     public void awaitReady(List<String> names) throws IOException, InterruptedException {
+        awaitStatus(names, ReplicaStatus::getReady);
+    }
+
+    private void awaitStatus(List<String> names, Predicate<ReplicaStatus> condition)
+            throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + READY_TIMEOUT.toNanos();
         for (String name : names) {
-            while (fetchStatus(name).filter(ReplicaStatus::getReady).isEmpty()) {
+            while (fetchStatus(name).filter(condition).isEmpty()) {
                 checkChildrenAlive(names);
                 if (System.nanoTime() - deadlineNanos > 0) {
                     String state =

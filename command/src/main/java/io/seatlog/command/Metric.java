@@ -19,6 +19,7 @@ public enum Metric {
     EXECUTED_WATERMARK_MICROS("Timestamp through which every instance has executed here"),
     DECIDED_WATERMARK_MICROS("Timestamp through which every instance is known here to be decided"),
     LOOKAHEAD_ON("1 while lookahead is on"),
+    WARMING_UP("1 while the process compiles its code on synthetic load; a peak would still be served slowly"),
     GRAPH_INSTANCES("Instances in the dependency graph"),
     LARGEST_COMPONENT_INSTANCES("Instances in the largest strongly connected component since process start"),
     RETAINED_BYTES("Memory of the instances that the protocol retains"),

@@ -13,9 +13,9 @@ public enum Setting {
     MAX_BATCH_COMMANDS(8192, 1, 65_536, false, "The most commands that a replica proposes as one batch."),
     FEED_RETENTION_MIB(256, 1, 16_384, false, "The memory in which a replica retains the change feed."),
     WARMUP_MS(
-            5_000,
+            30_000,
             0,
-            60_000,
+            600_000,
             false,
             "How long a replica runs synthetic load at its start, so that its code is compiled."),
     PEER_CARRIER(List.of("auto", "tcp", "udp"), "auto is UDP beyond loopback; choose tcp if UDP is blocked."),

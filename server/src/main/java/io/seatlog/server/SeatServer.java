@@ -33,8 +33,10 @@ public final class SeatServer implements AutoCloseable {
     private final Replica replica;
     private final FrontEnd frontEnd;
     private final ReadSide readSide;
+    private final Warmup warmup;
 
-    private SeatServer(Replica replica, FrontEnd frontEnd, ReadSide readSide) {
+    private SeatServer(Replica replica, Warmup warmup, FrontEnd frontEnd, ReadSide readSide) {
+        this.warmup = warmup;
         this.replica = replica;
         this.frontEnd = frontEnd;
         this.readSide = readSide;
@@ -99,7 +101,9 @@ public final class SeatServer implements AutoCloseable {
                     self.getHttpAddress(),
                     services,
                     security);
-            return new SeatServer(replica, FrontEnd.start(replica, options, readSide.createHttpResources()), readSide);
+            var warmup = new Warmup(replica, config, dataDirectory.resolve("warmup"));
+            return new SeatServer(
+                    replica, warmup, FrontEnd.start(warmup, options, readSide.createHttpResources()), readSide);
         } catch (IOException | RuntimeException exception) {
             replica.close();
             throw exception;
@@ -146,6 +150,11 @@ public final class SeatServer implements AutoCloseable {
                 : Transports.create(options, carrier);
     }
 
+    /** Starts the {@link Warmup} in the background. */
+    public void startWarmup() {
+        warmup.start();
+    }
+
     /**
      * Waits until the replica has stopped. Call {@link #close} afterwards in either case.
      *
@@ -161,6 +170,7 @@ public final class SeatServer implements AutoCloseable {
         try {
             replica.close();
         } finally {
+            warmup.stop();
             readSide.close();
             frontEnd.close();
         }

@@ -2,28 +2,42 @@ package io.seatlog.server;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.seatlog.command.Batch;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Results;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the JIT compile the command path before the replica joins its cluster, by loading a disposable cluster in this
- * process. A cold replica needs seconds to reach the peak rate, and a sale opens at the peak. See journal/cold-start.md.
+ * Has the JIT compile the command path by loading a disposable cluster in this process. A cold replica needs seconds to
+ * reach the peak rate, and a sale opens at the peak. See journal/cold-start.md.
+ *
+ * <p>The real replica serves meanwhile. This class passes calls on to it, and adds {@link Metric#WARMING_UP}.
  */
-public final class Warmup {
+final class Warmup implements CommandLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(Warmup.class);
 
     /** With fewer cores the compiler cannot finish in time, and the peak rate is out of reach anyway. */
@@ -36,30 +50,101 @@ public final class Warmup {
     private static final long RETRY_WINDOW_MILLIS = 1_000;
     private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
 
-    private Warmup() {}
+    private static final Duration ROUND_DURATION = Duration.ofSeconds(1);
 
-    /** Runs for the configured time, with its files under {@code dataDirectory}. A failure costs only the warm-up. */
-    public static void warmUpProcess(ClusterConfig config, Path dataDirectory) {
-        var duration = Duration.ofMillis(config.getSetting(Setting.WARMUP_MS));
-        if (duration.isZero() || Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT) {
-            return;
+    /** The warm-up ends with the first round under load in which the compiler works for less than this. */
+    private static final long IDLE_COMPILATION_MILLIS = 300;
+
+    /** A round with this many commands counts as load: synthetic load is needless beside as much real load. */
+    private static final long LOADED_COMMAND_COUNT = 10_000;
+
+    private final CommandLog log;
+    private final ClusterConfig realConfig;
+    private final Path directory;
+    private final Thread thread = Thread.ofPlatform().name("warmup").daemon().unstarted(this::runWarmup);
+    private volatile boolean isStopped;
+
+    Warmup(CommandLog log, ClusterConfig realConfig, Path directory) {
+        this.log = log;
+        this.realConfig = realConfig;
+        this.directory = directory;
+    }
+
+    void start() {
+        if (realConfig.getSetting(Setting.WARMUP_MS) > 0
+                && Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT) {
+            thread.start();
         }
-        LOGGER.info("Warming up for {} ms on a disposable cluster", duration.toMillis());
-        Path directory = dataDirectory.resolve("warmup");
+    }
+
+    void stop() {
+        isStopped = true;
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    @Override
+    public void submit(Batch commands, Consumer<Results> listener) {
+        log.submit(commands, listener);
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        LogStatus status = log.getStatus();
+        Map<Metric, Long> metrics = new EnumMap<>(status.metrics());
+        metrics.put(Metric.WARMING_UP, thread.isAlive() ? 1L : 0L);
+        return new LogStatus(status.state(), status.suspectedReplicas(), metrics);
+    }
+
+    private void runWarmup() {
         try {
             deleteDirectory(directory);
-            try {
-                runCluster(directory, duration, config);
-            } finally {
-                deleteDirectory(directory);
+            // A replica that restarts during a sale is warmed by the sale, and needs its cores to catch up.
+            waitWhileStarting();
+            if (!isStopped && !runRound(List.of())) {
+                LOGGER.info("Warming up on a disposable cluster; threads of that cluster log as replicas too");
+                runCluster();
+                LOGGER.info("The warm-up has ended");
             }
-            LOGGER.info("The warm-up has ended");
+            deleteDirectory(directory);
         } catch (IOException | RuntimeException exception) {
             LOGGER.warn("The warm-up failed, so the first seconds of load will be slow: {}", exception.toString());
         }
     }
 
-    private static void runCluster(Path directory, Duration duration, ClusterConfig realConfig) throws IOException {
+    private void waitWhileStarting() {
+        while (!isStopped && log.getStatus().state() != LogStatus.State.SERVING) {
+            LockSupport.parkNanos(50 * SEND_INTERVAL.toNanos());
+        }
+    }
+
+    /** Returns whether the real replica was under load. */
+    private boolean runRound(List<WarmupClient> clients) {
+        long executedBefore = countRealCommands();
+        for (long end = System.nanoTime() + ROUND_DURATION.toNanos(); !isStopped && System.nanoTime() < end; ) {
+            clients.forEach(WarmupClient::sendCommands);
+            LockSupport.parkNanos(SEND_INTERVAL.toNanos());
+        }
+        return countRealCommands() - executedBefore >= LOADED_COMMAND_COUNT;
+    }
+
+    private long countRealCommands() {
+        return log.getStatus().metrics().getOrDefault(Metric.EXECUTED_COMMANDS_TOTAL, 0L);
+    }
+
+    private void runRounds(List<WarmupClient> clients) {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(realConfig.getSetting(Setting.WARMUP_MS));
+        boolean isDone = false;
+        while (!isDone && !isStopped && System.nanoTime() < deadline) {
+            long compiledBefore = compiler.getTotalCompilationTime();
+            long answeredBefore = clients.getFirst().getAnsweredCount();
+            isDone = runRound(clients)
+                    || (compiler.getTotalCompilationTime() - compiledBefore < IDLE_COMPILATION_MILLIS
+                            && clients.getFirst().getAnsweredCount() - answeredBefore >= LOADED_COMMAND_COUNT);
+        }
+    }
+
+    private void runCluster() throws IOException {
         ClusterConfig config = createConfig(directory, realConfig);
         List<SeatServer> servers = new ArrayList<>();
         List<WarmupClient> clients = new ArrayList<>();
@@ -69,10 +154,7 @@ public final class Warmup {
                 servers.add(SeatServer.start(config, replica.name(), directory.resolve(replica.name())));
                 clients.add(new WarmupClient(config, replica));
             }
-            for (long deadline = System.nanoTime() + duration.toNanos(); System.nanoTime() < deadline; ) {
-                clients.forEach(WarmupClient::sendCommands);
-                LockSupport.parkNanos(SEND_INTERVAL.toNanos());
-            }
+            runRounds(clients);
         } finally {
             clients.forEach(WarmupClient::close);
             // Together, since a replica that stops last would wait for commands that no quorum can decide.
