@@ -17,7 +17,7 @@ public enum Setting {
             0,
             600_000,
             false,
-            "How long a replica runs synthetic load at its start, so that its code is compiled."),
+            "The longest time that a started replica spends compiling its code on synthetic load."),
     PEER_CARRIER(List.of("auto", "tcp", "udp"), "auto is UDP beyond loopback; choose tcp if UDP is blocked."),
     LOOKAHEAD(List.of("auto", "on", "off"), "Lookahead keeps contention on the fast path; off is plain EPaxos*.");
 

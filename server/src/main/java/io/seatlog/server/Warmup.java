@@ -46,6 +46,7 @@ final class Warmup implements CommandLog {
     /** Unequal, so that instances commit out of order as they do between regions. */
     private static final int[][] ROUND_TRIP_MILLIS = {{0, 4, 30}, {4, 0, 34}, {30, 34, 0}};
 
+    private static final int MAX_ATTEMPT_COUNT = 3;
     private static final int SEAT_COUNT = 200_000;
     private static final long RETRY_WINDOW_MILLIS = 1_000;
     private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
@@ -102,12 +103,27 @@ final class Warmup implements CommandLog {
             waitWhileStarting();
             if (!isStopped && !runRound(List.of())) {
                 LOGGER.info("Warming up on a disposable cluster; threads of that cluster log as replicas too");
-                runCluster();
+                runClusterWithRetries();
                 LOGGER.info("The warm-up has ended");
             }
             deleteDirectory(directory);
         } catch (IOException | RuntimeException exception) {
             LOGGER.warn("The warm-up failed, so the first seconds of load will be slow: {}", exception.toString());
+        }
+    }
+
+    /** Another process can take a port between its reservation and its use. */
+    private void runClusterWithRetries() throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                runCluster();
+                return;
+            } catch (IOException | RuntimeException exception) {
+                deleteDirectory(directory);
+                if (attempt == MAX_ATTEMPT_COUNT) {
+                    throw exception;
+                }
+            }
         }
     }
 

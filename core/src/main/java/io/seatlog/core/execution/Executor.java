@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes decided instances on the state machine. Deterministic, and owned by one thread. */
 public final class Executor {
+    private static final long EXPIRY_INTERVAL_MICROS = 50_000;
     private static final int MAX_INSTANCES_PER_WATERMARK = 64;
 
     private final CoreConfig config;
@@ -36,6 +37,7 @@ public final class Executor {
     private DependencyGraph graph;
     private EarlyExecutionFilter filter;
     private long watermark;
+    private long deduplicationBytes;
     private long executedCommandCount;
     private int instancesSinceWatermark;
 
@@ -93,7 +95,7 @@ public final class Executor {
                 executedCommandCount,
                 graph.getNodeCount(),
                 graph.getLargestComponentSize(),
-                applier.getTableBytes()));
+                deduplicationBytes));
     }
 
     /** A backlog can take seconds, during which the listener would otherwise see no watermark. */
@@ -108,9 +110,13 @@ public final class Executor {
         instancesSinceWatermark = 0;
         long newWatermark = graph.getWatermark();
         if (newWatermark > watermark) {
+            if (newWatermark / EXPIRY_INTERVAL_MICROS != watermark / EXPIRY_INTERVAL_MICROS) {
+                applier.expireResults(newWatermark);
+                deduplicationBytes = applier.getTableBytes();
+            }
             watermark = newWatermark;
             executedCommands.headMap(new InstanceId(0, watermark + 1)).clear();
-            applier.expireResults(watermark);
+
             listener.onWatermarkAdvanced(watermark);
         }
     }

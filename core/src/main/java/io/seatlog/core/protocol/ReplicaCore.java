@@ -264,7 +264,7 @@ public final class ReplicaCore {
         Map<Metric, Long> metrics = counters.copyMetrics();
         metrics.put(Metric.EXECUTED_COMMANDS_TOTAL, progress.executedCommandCount());
         metrics.put(Metric.IN_FLIGHT_COMMANDS, submissions.getInFlightCommandCount());
-        metrics.put(Metric.EXECUTION_LAG_MICROS, admission.getExecutionLagMicros());
+        metrics.put(Metric.EXECUTION_LAG_MICROS, progress.watermark() == 0 ? 0 : admission.getExecutionLagMicros());
         metrics.put(Metric.EXECUTED_WATERMARK_MICROS, progress.watermark());
         metrics.put(Metric.DECIDED_WATERMARK_MICROS, ledger.getDecidedWatermark());
         metrics.put(Metric.GRAPH_INSTANCES, (long) progress.graphInstanceCount());

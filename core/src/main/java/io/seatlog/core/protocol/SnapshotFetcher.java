@@ -5,13 +5,17 @@ import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Receives a peer's snapshot, with a window of outstanding requests for its parts. */
 final class SnapshotFetcher {
-    private static final int WINDOW_PARTS = 48;
+    /** The window doubles per round trip, since a new flow starts slowly. */
+    private static final int MIN_WINDOW_PARTS = 4;
+
+    private static final int MAX_WINDOW_PARTS = 64;
     private static final long PART_TIMEOUT = 500_000;
 
     /** A source that sends nothing for this long is replaced. It may have restarted, and lost the snapshot. */
@@ -20,7 +24,7 @@ final class SnapshotFetcher {
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
-    private final Map<Integer, byte[]> parts = new TreeMap<>();
+    private final Map<Integer, List<byte[]>> parts = new TreeMap<>();
     private final Map<Integer, Long> requestTimes = new LinkedHashMap<>();
     private int source = -1;
     private long snapshotId;
@@ -61,14 +65,16 @@ final class SnapshotFetcher {
         }
         snapshotId = part.snapshotId();
         progressAt = clock.getMonotonicMicros();
-        parts.put(part.partIndex(), part.data());
-        while (nextIndex < part.partCount() && requestTimes.size() < WINDOW_PARTS) {
+        parts.put(part.partIndex(), SnapshotPacks.decodePack(part.data()));
+        int window = Math.min(MIN_WINDOW_PARTS + parts.size(), MAX_WINDOW_PARTS);
+        while (nextIndex < part.partCount() && requestTimes.size() < window) {
             requestPart(nextIndex++);
         }
         if (!requestTimes.isEmpty()) {
             return null;
         }
-        var snapshot = Snapshot.decodeParts(new ArrayList<>(parts.values()));
+        var snapshot = Snapshot.decodeParts(
+                parts.values().stream().flatMap(List::stream).toList());
         endTransfer();
         isInstalling = true;
         return snapshot;

@@ -19,13 +19,13 @@ final class SnapshotSender {
     private static final class Transfer {
         final long snapshotId;
         final long watermark;
-        final List<byte[]> parts;
+        final List<List<byte[]>> packs;
         long requestedAt;
 
         Transfer(long snapshotId, Snapshot snapshot) {
             this.snapshotId = snapshotId;
             this.watermark = snapshot.watermark();
-            this.parts = snapshot.encodeParts();
+            this.packs = SnapshotPacks.groupParts(snapshot.encodeParts());
         }
     }
 
@@ -51,7 +51,7 @@ final class SnapshotSender {
             }
         } else if (transfer != null
                 && transfer.snapshotId == request.snapshotId()
-                && request.partIndex() < transfer.parts.size()) {
+                && request.partIndex() < transfer.packs.size()) {
             sendPart(sender, transfer, request.partIndex());
         }
     }
@@ -79,6 +79,11 @@ final class SnapshotSender {
     private void sendPart(int peer, Transfer transfer, int index) {
         transfer.requestedAt = clock.getMonotonicMicros();
         outbox.sendBulk(
-                peer, new SnapshotPart(transfer.snapshotId, index, transfer.parts.size(), transfer.parts.get(index)));
+                peer,
+                new SnapshotPart(
+                        transfer.snapshotId,
+                        index,
+                        transfer.packs.size(),
+                        SnapshotPacks.encodePack(transfer.packs.get(index))));
     }
 }
