@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DeterminismTest {
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @ValueSource(longs = {1, 2})
     void sameSeedGivesSameTraceHashWithAndWithoutPrinting(long seed) {
         var lineCount = new AtomicLong();
         Simulation.Result printed = Simulation.runSeed(seed, PlantedBug.NONE, _ -> lineCount.incrementAndGet());

@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.LogStatus;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.SnapshotPart;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +19,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedules of the bugs that random seeds found, scripted so that they do not depend on a seed. */
 class RegressionTest {
+    @Test
+    void laggardFetchesASnapshotIfTheOnlyRetainingPeerDeliversNothing() {
+        var script = new ScriptedCluster(5);
+        // R1 learns a little more than R0, and then stops executing, so it never truncates.
+        script.dropMessages(0b11110, 0b00001, Message.class, 4 * SECOND);
+        script.scheduler.advanceTime(500 * MILLISECOND);
+        for (Class<?> type : List.of(PreAccept.class, Accept.class, Payload.class, SnapshotPart.class)) {
+            script.dropMessages(0b11101, 0b00010, type, ScriptedCluster.FOREVER);
+        }
+        script.dropMessages(0b00001, 0b00010, Pull.class, ScriptedCluster.FOREVER);
+        script.scheduler.advanceTime(3500 * MILLISECOND);
+
+        script.assertProgress(0b11101);
+    }
+
     @Test
     void clusterServesWithinASecondOfRestartingAllReplicas() {
         var script = new ScriptedCluster(3);

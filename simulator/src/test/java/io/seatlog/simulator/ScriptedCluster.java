@@ -23,11 +23,15 @@ final class ScriptedCluster {
     private final Clients clients;
 
     ScriptedCluster(int replicaCount) {
+        this(replicaCount, Lookahead.AUTO, PlantedBug.NONE);
+    }
+
+    ScriptedCluster(int replicaCount, Lookahead lookahead, PlantedBug bug) {
         var scenario = new Scenario(
                 Thresholds.createDefault(replicaCount),
                 /* seatCount= */ 8,
                 /* maxBatchCommands= */ 8192,
-                List.of(Lookahead.AUTO),
+                List.of(lookahead),
                 /* retryWindowMicros= */ 60 * SECOND,
                 /* snapshotIntervalMicros= */ SECOND,
                 /* retentionBytes= */ 0,
@@ -44,8 +48,7 @@ final class ScriptedCluster {
                 ClockFaults.SKEW,
                 /* isRecoveryStress= */ false,
                 /* hasSoak= */ false);
-        cluster = new Cluster(
-                new Context(scenario, new SeededRandom(1), scheduler, new Trace(scheduler, null)), PlantedBug.NONE);
+        cluster = new Cluster(new Context(scenario, new SeededRandom(1), scheduler, new Trace(scheduler, null)), bug);
         clients = new Clients(cluster);
         cluster.hosts.forEach(Host::startProcess);
         clients.startLoad();

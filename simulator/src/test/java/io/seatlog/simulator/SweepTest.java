@@ -1,0 +1,38 @@
+package io.seatlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.core.protocol.RecoveryBranch;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SweepTest {
+    /** The other branches need hundreds to thousands of seeds. */
+    private static final List<Enum<?>> COMMON_EVENTS = List.of(
+            RecoveryBranch.ABSTENTION_QUORUM,
+            RecoveryBranch.UNMENTIONED,
+            RecoveryBranch.COMMITTED,
+            RecoveryBranch.ACCEPTED_DEPS,
+            RecoveryBranch.ACCEPTED_NOP,
+            RecoveryBranch.COORDINATOR_IN_QUORUM,
+            RecoveryBranch.TOO_FEW_MATCHES,
+            RecoveryBranch.NO_SUSPECTS,
+            RecoveryBranch.WAITING,
+            RecoveryBranch.LATE_COORDINATOR,
+            FaultKind.WIPED_DISK,
+            Outcome.DUPLICATE,
+            Outcome.OUTCOME_UNKNOWN,
+            Metric.SNAPSHOTS_INSTALLED_TOTAL,
+            Coverage.Event.LEASED_PROPOSAL);
+
+    @Test
+    void firstSeedsPassAndReachTheCommonBranches() {
+        Sweep sweep = Sweep.runSeeds(1, 60, PlantedBug.NONE, 2, 5);
+
+        assertThat(sweep.getFailures()).map(Simulation.Result::describeOutcome).isEmpty();
+        assertThat(COMMON_EVENTS)
+                .allMatch(event -> sweep.getCoverage().getCounts().get(event) > 0);
+    }
+}
