@@ -47,10 +47,10 @@ final class FailureDetector {
     void onHeartbeat(int sender, Heartbeat heartbeat) {
         long now = clock.getMonotonicMicros();
         Peer peer = getPeer(sender);
-        // After a restart the peer's monotonic time may be lower, but not the echo of this replica's time.
+        // Ignores an overtaken heartbeat, but only briefly: after a restart the peer's monotonic time may be lower.
         if (peer.heartbeat != null
                 && heartbeat.clock().monotonicMicros() < peer.heartbeat.clock().monotonicMicros()
-                && heartbeat.clock().echoedMicros() <= peer.heartbeat.clock().echoedMicros()) {
+                && now - peer.heartbeatReceivedAt < Timeouts.MIN_SUSPICION) {
             return;
         }
         peer.heartbeat = heartbeat;
