@@ -177,9 +177,12 @@ final class Recovery {
 
     private boolean isRivalActive(Slot slot, int laggingMask) {
         int owner = Ballots.getOwner(slot.highestBallot, config.getReplicaCount());
-        return clock.getMonotonicMicros() - slot.rivalSeenAt < slot.backoffMicros
-                && owner != config.self()
-                && ((detector.getSuspectedMask() | laggingMask) >> owner & 1) == 0;
+        if (owner == config.self() || ((detector.getSuspectedMask() | laggingMask) >> owner & 1) != 0) {
+            return false;
+        }
+        long now = clock.getMonotonicMicros();
+        boolean hasJustFailed = now - detector.getPeer(owner).failedAt < Timeouts.RECOVERY_BALLOT;
+        return now - slot.rivalSeenAt < slot.backoffMicros / (hasJustFailed ? 2 : 1);
     }
 
     private @Nullable RecoveryBallot findBallot(int coordinator, long number) {
