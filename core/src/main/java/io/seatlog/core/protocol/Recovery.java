@@ -109,9 +109,13 @@ final class Recovery {
                     && Ballots.getOwner(ballot, slots.size()) == Ballots.getOwner(slot.highestBallot, slots.size());
             slot.decidedThrough = decidedThrough;
             slot.highestBallot = ballot;
+            long backoffMicros = Timeouts.RECOVERY_STAGGER + random.nextLong(Timeouts.RECOVERY_STAGGER / 2);
+            if (slot.ballot != null) {
+                // Two recoverers that each regard the other as failed would otherwise preempt each other forever.
+                slot.pausedUntil = clock.getMonotonicMicros() + backoffMicros / 2;
+            }
             slot.ballot = null;
-            slot.backoffMicros =
-                    hasRivalFailed ? 0 : Timeouts.RECOVERY_STAGGER + random.nextLong(Timeouts.RECOVERY_STAGGER / 2);
+            slot.backoffMicros = hasRivalFailed ? 0 : backoffMicros;
         }
         if (Ballots.getOwner(ballot, config.getReplicaCount()) != config.self()) {
             slot.rivalSeenAt = clock.getMonotonicMicros();
