@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes decided instances on the state machine. Deterministic, and owned by one thread. */
 public final class Executor {
+    /** Larger batches mean a rate at which the filter would take a fifth of this thread, which is the bottleneck. */
+    private static final int MAX_EARLY_COMMANDS = 700;
+
     private static final long EXPIRY_INTERVAL_MICROS = 50_000;
     private static final int MAX_INSTANCES_PER_WATERMARK = 64;
 
@@ -61,7 +64,7 @@ public final class Executor {
             }
             case ExecutorInput.Committed committed -> {
                 Node node = graph.commitInstance(committed.id(), committed.deps());
-                if (node != null && isOwn(node.id)) {
+                if (node != null && isOwn(node.id) && node.proposal.batch().commandCount() <= MAX_EARLY_COMMANDS) {
                     earlyCandidates.add(node);
                 }
             }
