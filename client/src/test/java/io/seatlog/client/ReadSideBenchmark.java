@@ -1,7 +1,6 @@
 package io.seatlog.client;
 
 import io.seatlog.api.ChangeBatch;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,10 +10,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Reads the change feed and the seat map of running replicas, and reports their speed. {@code bin/bench-read-side} runs
- * it. Arguments: the duration in seconds, and the gRPC ports on the loopback address.
+ * it. Arguments: the seconds of warm-up and of timing, and the gRPC ports on the loopback address.
  *
  * <p>Each replica gets one feed subscriber, and readers of 3,000,000 seats and of 2,000 seats.
  */
@@ -26,14 +26,15 @@ public final class ReadSideBenchmark {
     private ReadSideBenchmark() {}
 
     public static void main(String[] arguments) throws Exception {
-        long endNanos = System.nanoTime()
-                + Duration.ofSeconds(Long.parseLong(arguments[0])).toNanos();
+        long warmNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Long.parseLong(arguments[0]));
+        long endNanos = warmNanos + TimeUnit.SECONDS.toNanos(Long.parseLong(arguments[1]));
         List<Callable<String>> readers = new ArrayList<>();
-        for (String port : List.of(arguments).subList(1, arguments.length)) {
+        for (String port : List.of(arguments).subList(2, arguments.length)) {
             var options = new ClientOptions(List.of(new Endpoint("127.0.0.1", Integer.parseInt(port))));
-            readers.add(() -> port + " " + readFeed(options, endNanos));
-            readers.add(() -> port + " " + readSeatMaps(options, SEAT_COUNT, FULL_MAPS_PER_SECOND, endNanos));
-            readers.add(() -> port + " " + readSeatMaps(options, 2000, SMALL_MAPS_PER_SECOND, endNanos));
+            readers.add(() -> port + " " + readFeed(options, warmNanos, endNanos));
+            readers.add(
+                    () -> port + " " + readSeatMaps(options, SEAT_COUNT, FULL_MAPS_PER_SECOND, warmNanos, endNanos));
+            readers.add(() -> port + " " + readSeatMaps(options, 2000, SMALL_MAPS_PER_SECOND, warmNanos, endNanos));
         }
         ExecutorService executor = Executors.newCachedThreadPool();
         try {
@@ -45,7 +46,7 @@ public final class ReadSideBenchmark {
         }
     }
 
-    private static String readFeed(ClientOptions options, long endNanos) throws Exception {
+    private static String readFeed(ClientOptions options, long warmNanos, long endNanos) throws Exception {
         List<Double> delaysMillis = new ArrayList<>();
         long commandCount = 0;
         long byteCount = 0;
@@ -57,7 +58,7 @@ public final class ReadSideBenchmark {
                         .batches()) {
                     commandCount += batch.getOperationsCount();
                     byteCount += batch.getSerializedSize();
-                    if (batch.getOperationsCount() > 0) {
+                    if (batch.getOperationsCount() > 0 && System.nanoTime() - warmNanos > 0) {
                         delaysMillis.add(System.currentTimeMillis() - batch.getTimestampsMicros(0) / 1e3);
                     }
                 }
@@ -67,7 +68,8 @@ public final class ReadSideBenchmark {
                 + formatQuantiles(delaysMillis);
     }
 
-    private static String readSeatMaps(ClientOptions options, int seatCount, int rate, long endNanos) throws Exception {
+    private static String readSeatMaps(ClientOptions options, int seatCount, int rate, long warmNanos, long endNanos)
+            throws Exception {
         List<Double> latenciesMillis = new ArrayList<>();
         List<Double> stalenessesMillis = new ArrayList<>();
         try (var client = new SeatClient(options)) {
@@ -77,8 +79,10 @@ public final class ReadSideBenchmark {
                 long startNanos = System.nanoTime();
                 int firstSeat = ThreadLocalRandom.current().nextInt(SEAT_COUNT - seatCount + 1);
                 SeatMap seatMap = client.getSeatMap(firstSeat, seatCount).join();
-                latenciesMillis.add((System.nanoTime() - startNanos) / 1e6);
-                stalenessesMillis.add((double) seatMap.getStaleness().toMillis());
+                if (startNanos - warmNanos > 0) {
+                    latenciesMillis.add((System.nanoTime() - startNanos) / 1e6);
+                    stalenessesMillis.add((double) seatMap.getStaleness().toMillis());
+                }
             }
         }
         return "map of " + seatCount + " seats: " + latenciesMillis.size() + " reads; latency "
