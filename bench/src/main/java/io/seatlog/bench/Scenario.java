@@ -17,13 +17,19 @@ import org.jspecify.annotations.Nullable;
  * file in the resource directory {@code faults}.
  *
  * @param batchLimit null for the cluster's default
+ * @param lookahead null for the cluster's default
  * @param faultsName empty for a scenario without faults
  */
 public record Scenario(
-        String name, LoadSource.Generated load, @Nullable Long batchLimit, String faultsName, String description) {
+        String name,
+        LoadSource.Generated load,
+        @Nullable Long batchLimit,
+        @Nullable String lookahead,
+        String faultsName,
+        String description) {
     private static final String INDEX_NAME = "scenarios.csv";
     private static final List<String> COLUMNS =
-            List.of("name", "workload", "rate", "duration_s", "batch_limit", "faults", "description");
+            List.of("name", "workload", "rate", "duration_s", "batch_limit", "lookahead", "faults", "description");
 
     public static List<Scenario> listScenarios() throws IOException {
         List<Scenario> scenarios = new ArrayList<>();
@@ -32,9 +38,11 @@ public record Scenario(
                 var load = new LoadSource.Generated(
                         WorkloadProfile.parseName(row.getText(1)),
                         row.getDouble(2, 1, Integer.MAX_VALUE),
-                        Duration.ofSeconds(row.getLong(3, 1, Integer.MAX_VALUE)));
+                        Duration.ofMillis(Math.round(1000 * row.getDouble(3, 0, Integer.MAX_VALUE))));
                 Long batchLimit = row.getText(4).isEmpty() ? null : row.getLong(4, 1, Integer.MAX_VALUE);
-                scenarios.add(new Scenario(row.getText(0), load, batchLimit, row.getText(5), row.getText(6)));
+                String lookahead = row.getText(5).isEmpty() ? null : row.getText(5);
+                scenarios.add(
+                        new Scenario(row.getText(0), load, batchLimit, lookahead, row.getText(6), row.getText(7)));
             }
         }
         return scenarios;

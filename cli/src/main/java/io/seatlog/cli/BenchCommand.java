@@ -127,7 +127,7 @@ final class BenchCommand implements Callable<Integer> {
         if (isScenarioListRequested) {
             var table = new TextTable("SCENARIO", "SECONDS", "DESCRIPTION");
             for (Scenario scenario : Scenario.listScenarios()) {
-                table.addRow(scenario.name(), scenario.load().duration().toSeconds(), scenario.description());
+                table.addRow(scenario.name(), scenario.load().duration().toMillis() / 1000.0, scenario.description());
             }
             output.println(table);
             return ExitCode.OK;
@@ -144,7 +144,7 @@ final class BenchCommand implements Callable<Integer> {
         rejectCombination("--trace", "--workload", "--rate", "--duration", "--seed");
         rejectCombination("--config", "--data-dir", "--replicas", "--wan", "--loss", "--batch-limit", "--lookahead");
         Scenario scenario = scenarioName == null
-                ? new Scenario("", DEFAULT_LOAD, null, "", "")
+                ? new Scenario("", DEFAULT_LOAD, null, null, "", "")
                 : Scenario.findScenario(scenarioName);
         LoadSource load = traceFile != null
                 ? new LoadSource.Trace(traceFile)
@@ -158,11 +158,13 @@ final class BenchCommand implements Callable<Integer> {
 
     private ClusterSource selectCluster(Scenario scenario) {
         Long limit = batchLimit == null ? scenario.batchLimit() : batchLimit;
+        String policy = lookahead == null ? scenario.lookahead() : lookahead;
         if (configFile != null) {
-            if (limit != null) {
+            if (limit != null || policy != null) {
                 throw new ParameterException(
                         spec.commandLine(),
-                        "the scenario " + scenario.name() + " sets a batch limit, so it cannot use --config");
+                        "the scenario " + scenario.name()
+                                + " changes the cluster's settings, so it cannot use --config");
             }
             return new ClusterSource.Existing(configFile);
         }
@@ -170,8 +172,8 @@ final class BenchCommand implements Callable<Integer> {
                 .withReplicaCount(replicaCount)
                 .withWan(wan)
                 .withLossRatio(lossRatio);
-        if (lookahead != null) {
-            options = options.withSetting(Setting.LOOKAHEAD, Setting.LOOKAHEAD.parseChoice(lookahead));
+        if (policy != null) {
+            options = options.withSetting(Setting.LOOKAHEAD, Setting.LOOKAHEAD.parseChoice(policy));
         }
         return new ClusterSource.Owned(
                 limit == null ? options : options.withSetting(Setting.MAX_BATCH_COMMANDS, limit), dataDirectory);
