@@ -23,9 +23,14 @@ const filterSuccessful = (requests, operation) =>
 
 /** @param {Request[]} requests @returns {Violations} */
 function* checkLinearizability(requests) {
-  const relevant = requests.filter(
-    (request) =>
-      request.startMs < Infinity && !isConflict(request) && (request.reply || request.command.operation !== 'get'),
+  const executedIds = new Set(
+    requests.filter((request) => request.reply && !isConflict(request)).map(({ requestId }) => requestId),
+  );
+  // A command without a reply must have no effect if another command has executed under its ID.
+  const relevant = requests.filter((request) =>
+    request.reply
+      ? !isConflict(request)
+      : request.startMs < Infinity && request.command.operation !== 'get' && !executedIds.has(request.requestId),
   );
   for (const group of groupByKeys(relevant, ({ command }) => [Math.floor(command.seats[0] / GROUP_SIZE)]).values()) {
     const failure = findImpossibleReply(group, CLOCK_TOLERANCE_MS);

@@ -116,6 +116,15 @@ const CASES = [
     ['REQUEST_ID_REUSED'],
     [recordHold(1, 0, [0], SHARED_ID), recordHold(2, 0, [3], SHARED_ID)],
   ],
+  [
+    'an unknown command that executes under a used ID',
+    ['NOT_LINEARIZABLE'],
+    [
+      recordHold(2, 0, [3], SHARED_ID),
+      createCall(createHold(1), 300, 'unknown', SHARED_ID),
+      recordRead(600, { ...HELD, expiresAtMs: 10_300 }),
+    ],
+  ],
   ['a conflict with nothing', ['FALSE_CONFLICT'], [createCall(createHold(1), 0, CONFLICT)]],
   [
     'a new ID that has expired',

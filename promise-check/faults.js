@@ -50,6 +50,24 @@ async function emptyDirectory(directory) {
   await fs.mkdir(directory);
 }
 
+/**
+ * Copies the directory of a paused replica, then lets it run for 3 s. Returns a function that restores the copy.
+ * @param {Cluster} cluster @param {Endpoint} replica
+ */
+async function copyDataDirectory(cluster, replica) {
+  const directory = cluster.getDataDirectory(replica);
+  cluster.signalReplicas([replica], 'SIGSTOP');
+  await sleep(200);
+  await fs.cp(directory, `${directory}-copy`, { recursive: true });
+  cluster.signalReplicas([replica], 'SIGCONT');
+  await cluster.awaitReadiness();
+  await sleep(3000);
+  return async () => {
+    await fs.rm(directory, { recursive: true });
+    await fs.rename(`${directory}-copy`, directory);
+  };
+}
+
 /** @param {Context} context @param {Endpoint[]} minority @param {Endpoint[]} majority @param {number} clockOffsetMs Of the first in `minority`. */
 async function partitionReplicas({ cluster, intervals }, minority, majority, clockOffsetMs) {
   await Promise.all([
@@ -115,17 +133,33 @@ export const FAULTS = {
     cluster.startReplicas([a, b]);
   },
   async 'roll-back'({ cluster }, [a]) {
-    const directory = cluster.getDataDirectory(a);
-    cluster.signalReplicas([a], 'SIGSTOP');
-    await sleep(200);
-    await fs.cp(directory, `${directory}-copy`, { recursive: true });
-    cluster.signalReplicas([a], 'SIGCONT');
-    await cluster.awaitReadiness();
-    await sleep(3000);
+    const restoreCopy = await copyDataDirectory(cluster, a);
     await cluster.stopReplicas([a]);
-    await fs.rm(directory, { recursive: true });
-    await fs.rename(`${directory}-copy`, directory);
+    await restoreCopy();
     cluster.startReplicas([a]);
+  },
+  async 'kill-all-and-lose-disks'({ cluster, intervals }, replicas) {
+    const restoreCopy = await copyDataDirectory(cluster, replicas[0]);
+    await recordInterval(intervals, 'no-quorum', 'kill-all-and-lose-disks', replicas, async () => {
+      await cluster.stopReplicas(replicas);
+      await restoreCopy();
+      await emptyDirectory(cluster.getDataDirectory(replicas[1]));
+      cluster.startReplicas(replicas);
+      await cluster.awaitReadiness(3);
+    });
+  },
+  async 'random-cuts'({ cluster, random, intervals }, replicas) {
+    await recordInterval(intervals, 'no-quorum', 'random-cuts', replicas, async () => {
+      for (let round = 0; round < 14; round++) {
+        const drawSenders = (/** @type {Endpoint} */ receiver) =>
+          replicas.filter((sender) => sender !== receiver && random.drawInteger(3) === 0);
+        await Promise.all(
+          replicas.map((replica) => cluster.setFaults([replica], { blockedSenders: drawSenders(replica) })),
+        );
+        await sleep(100 + random.drawInteger(800));
+      }
+      await cluster.setFaults(replicas, {});
+    });
   },
   'partition-two': (context, [a, b, ...majority]) => partitionReplicas(context, [a, b], majority, 0),
   'partition-with-wrong-clock': (context, [a, b, ...majority]) => partitionReplicas(context, [a, b], majority, HOUR_MS),
