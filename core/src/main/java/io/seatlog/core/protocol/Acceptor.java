@@ -97,11 +97,12 @@ final class Acceptor {
         }
     }
 
-    void onRecover(int sender, Recover recover) {
+    /** Returns the size in bytes of the proposals in the answer. */
+    long onRecover(int sender, Recover recover) {
         long through = Ledger.getEnd(recover.intervals());
         if (replyIfTruncated(sender, recover.intervals())
                 || !promiseBallot(sender, recover.coordinator(), recover.ballot(), through)) {
-            return;
+            return 0;
         }
         CoordinatorLog log = ledger.getLog(recover.coordinator());
         List<InstanceReport> reports = new ArrayList<>();
@@ -129,6 +130,7 @@ final class Acceptor {
         outbox.send(
                 sender,
                 new RecoverOk(recover.coordinator(), recover.ballot(), through, reports, committedNops, acceptedNops));
+        return byteCount;
     }
 
     void onValidate(int sender, Validate validate) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts, repeats and abandons this replica's recovery ballots, at most one per coordinator. */
 final class Recovery {
+    private static final long LARGE_ANSWER_BYTES = 64 << 10;
+
     private static final class Slot {
         @Nullable
         RecoveryBallot ballot;
@@ -119,6 +121,13 @@ final class Recovery {
         }
         if (Ballots.getOwner(ballot, config.getReplicaCount()) != config.self()) {
             slot.rivalSeenAt = clock.getMonotonicMicros();
+        }
+    }
+
+    /** A repeated Recover shows that its ballot has stalled, unless a large answer may still be on its way. */
+    void onRecover(Recover recover, long answerBytes) {
+        if (recover.ballot() > slots.get(recover.coordinator()).highestBallot || answerBytes > LARGE_ANSWER_BYTES) {
+            onBallotSeen(recover.coordinator(), recover.ballot());
         }
     }
 

@@ -362,10 +362,7 @@ public final class ReplicaCore {
                 onPeerClosed(sender, abstain.coordinator(), abstain.interval().through());
                 abstentions.onAbstain(sender, abstain);
             }
-            case Recover recover -> {
-                recovery.onBallotSeen(recover.coordinator(), recover.ballot());
-                acceptor.onRecover(sender, recover);
-            }
+            case Recover recover -> recovery.onRecover(recover, acceptor.onRecover(sender, recover));
             case RecoverOk reply -> onRecoverOk(sender, reply);
             case Promise promise -> {
                 onPeerClosed(sender, promise.coordinator(), promise.through());
