@@ -9,11 +9,13 @@ import java.util.Arrays;
 /** Passes the gap-free prefix of each coordinator's proposals, and their decisions, from the ledger to the executor. */
 final class ExecutorFeed {
     private final Ledger ledger;
+    private final ClusterClock clock;
     private final Outbox outbox;
     private final long[] fedThrough;
     private Progress progress = new Progress(0, 0, 0, 0, 0);
 
-    ExecutorFeed(Ledger ledger, Outbox outbox) {
+    ExecutorFeed(Ledger ledger, ClusterClock clock, Outbox outbox) {
+        this.clock = clock;
         this.ledger = ledger;
         this.outbox = outbox;
         fedThrough = new long[ledger.getReplicaCount()];
@@ -37,14 +39,21 @@ final class ExecutorFeed {
     /** The ledger must hold everything that it has learned above the snapshot's watermark. */
     void restoreSnapshot(Snapshot snapshot) {
         outbox.sendToExecutor(new ExecutorInput.RestoreSnapshot(snapshot));
+        // The ledger may already be dropping what was fed before, so all of that is fed again now.
+        long highestFed = Arrays.stream(fedThrough).max().orElseThrow();
         Arrays.fill(fedThrough, snapshot.watermark());
-        feedProposals();
+        feedProposals(Math.max(highestFed, clock.getClusterMicros()));
     }
 
+    /** An instance stamped ahead waits for the clock. Otherwise its commands would see holds expire early. */
     void feedProposals() {
+        feedProposals(clock.getClusterMicros());
+    }
+
+    private void feedProposals(long limit) {
         boolean hasAdvanced = false;
         for (int coordinator = 0; coordinator < fedThrough.length; coordinator++) {
-            long knownThrough = ledger.getKnownThrough(coordinator);
+            long knownThrough = Math.min(ledger.getKnownThrough(coordinator), limit);
             if (knownThrough <= fedThrough[coordinator]) {
                 continue;
             }

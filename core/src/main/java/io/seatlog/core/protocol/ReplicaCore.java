@@ -111,7 +111,7 @@ public final class ReplicaCore {
         snapshotFetcher = new SnapshotFetcher(detector, clock, outbox);
         snapshotSender = new SnapshotSender(detector, clock, outbox, random);
         catchUp = new CatchUp(ledger, detector, snapshotFetcher, clock, outbox);
-        feed = new ExecutorFeed(ledger, outbox);
+        feed = new ExecutorFeed(ledger, clock, outbox);
         compaction = new Compaction(config, ledger, feed, snapshotSender, clock, outbox);
         submissions = new Submissions(config.maxBatchCommands(), clock, counters);
         admission = new Admission(config, membership, detector, stamper, feed, submissions, clock);
@@ -295,7 +295,7 @@ public final class ReplicaCore {
         catchUp.runChecks();
         snapshotFetcher.runChecks();
         compaction.runChecks();
-        admission.updateState(ledger.getDecidedWatermark());
+        admission.updateState(Math.min(ledger.getDecidedWatermark(), clock.getClusterMicros()));
         if (feed.getProgress().graphInstanceCount() > 0) {
             policy.onExecutionLag(admission.getExecutionLagMicros());
         }

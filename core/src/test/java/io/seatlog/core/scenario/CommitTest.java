@@ -11,6 +11,7 @@ import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.RecoveryBranch;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +145,18 @@ class CommitTest extends Scenario {
         assertThat(x.getTimestamp()).isGreaterThan(through);
         commitFast(x, R1, R2);
         settleCluster();
+    }
+
+    @Test
+    void executesInstanceStampedAheadOnlyOnceTheClockReachesIt() {
+        startBallot(R1, R0, cluster.getTime() + 500 * MILLISECOND);
+        deliverMessages(Recover.class, R1, R0);
+        Proposed x = propose(R0, "x", KEY);
+        commitFast(x, R1, R2);
+
+        runUntilAnswered(List.of(x.attempt()));
+
+        assertThat(cluster.getTime()).isGreaterThanOrEqualTo(x.getTimestamp());
     }
 
     @Test
