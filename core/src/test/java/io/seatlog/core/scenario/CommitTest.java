@@ -11,7 +11,6 @@ import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.RecoveryBranch;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -154,7 +153,7 @@ class CommitTest extends Scenario {
         Proposed x = propose(R0, "x", KEY);
         commitFast(x, R1, R2);
 
-        runUntilAnswered(List.of(x.attempt()));
+        runUntil(() -> x.attempt().outcome != null);
 
         assertThat(cluster.getTime()).isGreaterThanOrEqualTo(x.getTimestamp());
     }
