@@ -26,7 +26,7 @@ public record ReplicaOptions(
         Lookahead lookahead) {
     private static final long SNAPSHOT_INTERVAL_MICROS = 10_000_000;
     private static final long RETENTION_BYTES = 256L << 20;
-    private static final int MIN_IN_FLIGHT_COMMANDS_PER_CORE = 16_384;
+    private static final int MIN_IN_FLIGHT_COMMANDS_PER_CORE = 8_192;
     private static final int EARLY_EXECUTION_FILTER_BITS = 21;
 
     /** Uses the most tolerant thresholds, a retry window of 60 s and batches of up to 8,192 commands. */
@@ -77,7 +77,7 @@ public record ReplicaOptions(
                 SNAPSHOT_INTERVAL_MICROS,
                 Math.min(RETENTION_BYTES, runtime.maxMemory() / 8),
                 // Tiny batches have a much lower capacity.
-                MIN_IN_FLIGHT_COMMANDS_PER_CORE * runtime.availableProcessors() / (1 + 8 / maxBatchCommands),
+                MIN_IN_FLIGHT_COMMANDS_PER_CORE * runtime.availableProcessors() / (1 + 3 / maxBatchCommands),
                 runtime.maxMemory() / 2,
                 EARLY_EXECUTION_FILTER_BITS);
     }

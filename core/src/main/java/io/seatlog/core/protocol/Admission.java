@@ -108,7 +108,7 @@ final class Admission {
         return backlog.isEmpty() ? 0 : now - backlog.element().monotonicMicros();
     }
 
-    /** Allows one second of the recent peak throughput in flight, which bounds the queueing delay at any capacity. */
+    /** Allows half a second of the recent peak throughput in flight, which bounds the queueing delay at any capacity. */
     private void updateWindow() {
         long second = clock.getMonotonicMicros() / SECOND;
         if (second != currentSecond) {
@@ -118,6 +118,6 @@ final class Admission {
         executedPerSecond[(int) (second % executedPerSecond.length)] =
                 submissions.getExecutedCommandCount() - executedBeforeCurrentSecond;
         maxInFlightCommands = config.minInFlightCommands()
-                + Arrays.stream(executedPerSecond).max().orElseThrow();
+                + Arrays.stream(executedPerSecond).max().orElseThrow() / 2;
     }
 }
