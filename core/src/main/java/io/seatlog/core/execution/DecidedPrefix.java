@@ -1,5 +1,6 @@
 package io.seatlog.core.execution;
 
+import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package io.seatlog.core.execution;
 
 import io.seatlog.command.BatchReader;
+import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.ConflictKeys;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;

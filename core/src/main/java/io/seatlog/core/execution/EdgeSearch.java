@@ -1,5 +1,6 @@
 package io.seatlog.core.execution;
 
+import io.seatlog.core.model.ConflictIndex;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

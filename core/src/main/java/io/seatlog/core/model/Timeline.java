@@ -74,6 +74,10 @@ public final class Timeline<T extends Timeline.Entry> {
         return (List<T>) Arrays.asList(Arrays.copyOfRange(entries, findIndexAfter(after), findIndexAfter(through)));
     }
 
+    public int countEntries(long after, long through) {
+        return through <= after ? 0 : findIndexAfter(through) - findIndexAfter(after);
+    }
+
     public void add(T entry) {
         if (end == entries.length) {
             entries = Arrays.copyOfRange(entries, start, start + 2 * getSize() + 2);

@@ -1,19 +1,25 @@
 package io.seatlog.core.protocol;
 
 import io.seatlog.command.BatchReader;
+import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.ConflictKeys;
 import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.LongHashSet;
 
 /**
  * Finds known instances that conflict with an instance, where the initial dependencies of neither cover the other.
  *
  * <p>Only concurrent instances qualify: none with lookahead, and never more than the staleness bound on either side.
- * Comparing them pairwise, latest first, is much cheaper than an index of all keys; see journal/conflict-detection.md.
+ * Large batches are compared pairwise, latest first; many small ones are indexed. See journal/conflict-detection.md.
  */
 final class ConflictFinder {
+    /** With more candidates than this per command of the instance, the index is cheaper. */
+    private static final int CANDIDATES_PER_COMMAND = 8;
+
     private final Ledger ledger;
     private final BatchReader reader = new BatchReader();
 
@@ -35,22 +41,47 @@ final class ConflictFinder {
         return listConflicts(instance, false);
     }
 
-    private List<Instance> listConflicts(Instance instance, boolean onlyLatestPerCoordinator) {
+    private List<Instance> listConflicts(Instance instance, boolean isLatestEnough) {
         List<Instance> conflicts = new ArrayList<>(0);
         LongHashSet keys = null;
         for (int coordinator = 0; coordinator < ledger.getReplicaCount(); coordinator++) {
-            var instances = ledger.getLog(coordinator).instances;
+            CoordinatorLog log = ledger.getLog(coordinator);
             long after = instance.proposal.initialDeps().get(coordinator);
-            for (Instance candidate : instances
-                    .listEntries(after, instances.findLastNotCovering(instance.id))
-                    .reversed()) {
+            long through = log.instances.findLastNotCovering(instance.id);
+            int candidateCount = log.instances.countEntries(after, through);
+            if (candidateCount
+                    > CANDIDATES_PER_COMMAND * instance.proposal.batch().commandCount()) {
+                conflicts.addAll(searchIndex(log.conflicts, getKeys(instance), after, through, isLatestEnough));
+            } else if (candidateCount > 0) {
                 keys = keys != null ? keys : createKeySet(instance);
-                if (containsAny(keys, getKeys(candidate))) {
-                    conflicts.add(candidate);
-                    if (onlyLatestPerCoordinator) {
-                        break;
-                    }
+                conflicts.addAll(compareCandidates(log.instances.listEntries(after, through), keys, isLatestEnough));
+            }
+        }
+        return conflicts;
+    }
+
+    private List<Instance> compareCandidates(List<Instance> candidates, LongHashSet keys, boolean isLatestEnough) {
+        List<Instance> conflicts = new ArrayList<>(0);
+        for (Instance candidate : candidates.reversed()) {
+            if (containsAny(keys, getKeys(candidate))) {
+                conflicts.add(candidate);
+                if (isLatestEnough) {
+                    break;
                 }
+            }
+        }
+        return conflicts;
+    }
+
+    private static Set<Instance> searchIndex(
+            ConflictIndex<Instance> index, long[] keys, long after, long through, boolean isLatestEnough) {
+        index.indexEntries(after, through);
+        Set<Instance> conflicts = new LinkedHashSet<>();
+        for (long key : keys) {
+            Instance conflict = index.findLatest(key, through);
+            while (conflict != null && conflict.timestamp > after) {
+                conflicts.add(conflict);
+                conflict = isLatestEnough ? null : index.findLatest(key, conflict.timestamp - 1);
             }
         }
         return conflicts;

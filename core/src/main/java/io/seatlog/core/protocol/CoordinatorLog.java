@@ -3,6 +3,7 @@ package io.seatlog.core.protocol;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
+import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
 import io.seatlog.core.model.Timeline;
@@ -13,6 +14,8 @@ import java.util.List;
 final class CoordinatorLog {
     /** Every proposal that this replica has seen, even those committed as Nop: votes must still report them. */
     final Timeline<Instance> instances = new Timeline<>();
+
+    final ConflictIndex<Instance> conflicts = new ConflictIndex<>();
 
     /** Timestamps that are committed, with their proposal here, or committed as Nop, unused or truncated. */
     final IntervalSet decided = new IntervalSet();

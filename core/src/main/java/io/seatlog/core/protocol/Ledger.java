@@ -173,10 +173,13 @@ final class Ledger {
         truncate(watermark - Proposal.STALENESS_BOUND_MICROS);
     }
 
-    /** Frees the decoded keys of instances up to {@code through}, which few further votes need. */
+    /** Frees the decoded and indexed keys up to {@code through}, which every undecided instance must cover. */
     void dropCachedKeys(long through) {
         for (CoordinatorLog log : logs) {
-            log.instances.listEntries(uncachedThrough, through).forEach(instance -> instance.cachedKeys = null);
+            for (Instance instance : log.instances.listEntries(uncachedThrough, through)) {
+                instance.cachedKeys = null;
+                log.conflicts.remove(instance);
+            }
         }
         uncachedThrough = Math.max(uncachedThrough, through);
     }
@@ -187,6 +190,7 @@ final class Ledger {
             return;
         }
 
+        dropCachedKeys(through);
         truncatedThrough = through;
         for (CoordinatorLog log : logs) {
             for (Instance instance : log.instances.listEntries(0, through)) {
@@ -215,6 +219,9 @@ final class Ledger {
             var instance = new Instance(proposal);
             instance.isNop = log.decided.contains(timestamp);
             log.instances.add(instance);
+            if (timestamp > uncachedThrough) {
+                log.conflicts.add(instance);
+            }
 
             log.known.add(Interval.createSingleton(timestamp));
             applyNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));

@@ -1,8 +1,6 @@
-package io.seatlog.core.execution;
+package io.seatlog.core.model;
 
 import io.seatlog.command.BatchReader;
-import io.seatlog.core.model.ConflictKeys;
-import io.seatlog.core.model.Timeline;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -14,17 +12,17 @@ import org.jspecify.annotations.Nullable;
  * <p>The index is lazy: the keys of an instance are read only once a query includes its timestamp. Instances that
  * cover each other are never queried, and cost nothing per command.
  */
-final class ConflictIndex<T extends Timeline.Entry> {
+public final class ConflictIndex<T extends Timeline.Entry> {
     private final BatchReader reader = new BatchReader();
     private final Timeline<T> unindexedEntries = new Timeline<>();
     private final IdentityHashMap<T, long[]> keysByEntry = new IdentityHashMap<>();
     private final Long2ObjectHashMap<Timeline<T>> entriesByKey = new Long2ObjectHashMap<>();
 
-    void add(T entry) {
+    public void add(T entry) {
         unindexedEntries.add(entry);
     }
 
-    void remove(T entry) {
+    public void remove(T entry) {
         long[] keys = keysByEntry.remove(entry);
         if (keys == null) {
             unindexedEntries.remove(entry);
@@ -42,7 +40,7 @@ final class ConflictIndex<T extends Timeline.Entry> {
     }
 
     /** Makes the instances above {@code after} and at most {@code through} visible to queries. */
-    void indexEntries(long after, long through) {
+    public void indexEntries(long after, long through) {
         List<T> entries = unindexedEntries.listEntries(after, through);
         unindexedEntries.removeEntries(after, through);
         for (T entry : entries) {
@@ -58,15 +56,13 @@ final class ConflictIndex<T extends Timeline.Entry> {
     }
 
     /** Returns the earliest indexed instance that touches {@code key} and has a timestamp above {@code after}. */
-    @Nullable
-    T findNext(long key, long after) {
+    public @Nullable T findNext(long key, long after) {
         Timeline<T> entries = entriesByKey.get(key);
         return entries == null ? null : entries.getHigher(after);
     }
 
     /** Returns the latest indexed instance that touches {@code key} and has a timestamp of at most {@code through}. */
-    @Nullable
-    T findLatest(long key, long through) {
+    public @Nullable T findLatest(long key, long through) {
         Timeline<T> entries = entriesByKey.get(key);
         return entries == null ? null : entries.getFloor(through);
     }
