@@ -31,5 +31,5 @@ is reachable but unreliable.
 **Speed.** A seed simulates about 11 s and takes about 0.35 s of one core.
 
 **One check was wrong.** It compared the retained bytes with the limit at an arbitrary instant, and three seeds exceeded
-it by one or two proposals, stored since the replica's last periodic check. It now takes the minimum over 50 ms, against
+it by about one proposal, stored since the replica's last periodic check. It now takes the minimum over 50 ms, against
 the same limit.

@@ -14,7 +14,7 @@ for each peer.
 
 | Bug | Fix |
 |---|---|
-| With n=3, a replica that knew one peer's clock trusted its own. An hour ahead, it announced timestamps and a limit an hour ahead, which blocked it and any rejoin for that hour. 10 of the first 2,500 seeds failed with one wrong clock. | Of two clocks, use the one nearer to the last logged time. Always taking the earlier one would stop the cluster when a clock is behind. |
+| With n=3, a replica that knew one peer's clock trusted its own. An hour ahead, it announced timestamps and a limit an hour ahead, which blocked it and any rejoin for that hour. 11 of the first 2,500 seeds failed with one wrong clock. | Of two clocks, use the one nearer to the last logged time. Always taking the earlier one would stop the cluster when a clock is behind. |
 | A laggard pulled forever from the only peer that retained the instances, although its answers were lost. | Remember failures per peer, and fetch a snapshot from another one. |
 | Introduced by a fix below: recoverers that regarded each other as lagging had no backoff, and preempted each other every 20 ms. | Always pause after a preempted ballot. |
 | Introduced by ignoring overtaken heartbeats: two replicas that restarted with earlier monotonic times ignored each other for good. | Ignore them only for 120 ms. |
