@@ -60,7 +60,8 @@ final class Abstentions {
         }
     }
 
-    void onAbstain(int sender, Abstain abstain) {
+    /** Returns the interval that n-1 replicas have fenced, which anyone may commit as Nop. */
+    List<Interval> onAbstain(int sender, Abstain abstain) {
         int coordinator = abstain.coordinator();
         Map<Integer, Interval> intervals = reports.get(coordinator);
         intervals.merge(sender, abstain.interval(), (old, next) -> next.through() >= old.through() ? next : old);
@@ -75,5 +76,10 @@ final class Abstentions {
                 quorumIntervals.set(coordinator, interval);
             }
         }
+        Interval fenced = abstain.interval();
+        for (Interval interval : intervals.values()) {
+            fenced = fenced.intersect(interval.after(), interval.through());
+        }
+        return intervals.size() == config.getReplicaCount() - 1 && !fenced.isEmpty() ? List.of(fenced) : List.of();
     }
 }

@@ -51,7 +51,7 @@ final class Acceptor {
             vote = conflictFinder.computeVote(instance);
             ledger.write(new Vote(instance.id, vote));
         }
-        outbox.send(sender, new Vote(instance.id, vote));
+        outbox.sendToAll(new Vote(instance.id, vote));
     }
 
     void onAccept(int sender, Accept accept) {

@@ -3,6 +3,7 @@ package io.seatlog.core.protocol;
 import io.seatlog.command.Metric;
 import io.seatlog.core.message.Message.AcceptNopOk;
 import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
@@ -19,6 +20,7 @@ final class Learner {
     private final Ledger ledger;
     private final Counters counters;
     private final Map<InstanceId, BallotTally> tallies = new HashMap<>();
+    private final Map<Vote, Integer> voterMasks = new HashMap<>();
     private final List<IntervalTally> nopTallies = new ArrayList<>();
 
     /** Decisions that arrived before their proposal. */
@@ -30,6 +32,16 @@ final class Learner {
         this.counters = counters;
         for (int coordinator = 0; coordinator < thresholds.replicaCount(); coordinator++) {
             nopTallies.add(new IntervalTally());
+        }
+    }
+
+    /** n equal votes include the coordinator's, so they all match, and any replica may commit. */
+    void onVote(int sender, Vote vote) {
+        if (!ledger.isDecided(vote.id())
+                && Integer.bitCount(voterMasks.merge(vote, 1 << sender, (a, b) -> a | b))
+                        == thresholds.replicaCount()) {
+            voterMasks.remove(vote);
+            onCommit(vote.id(), vote.deps());
         }
     }
 
@@ -87,6 +99,7 @@ final class Learner {
     /** Drops the tallies of instances that were decided in another way. */
     void removeDecided() {
         tallies.keySet().removeIf(ledger::isDecided);
+        voterMasks.keySet().removeIf(vote -> ledger.isDecided(vote.id()));
         earlyDecisions.keySet().removeIf(ledger::isDecided);
     }
 

@@ -163,6 +163,9 @@ final class RecoveryBallot {
                 proposeNop(id, RecoveryBranch.ACCEPTED_NOP);
             } else if (candidate.acceptedDeps != null) {
                 proposeDeps(candidate.proposal, candidate.acceptedDeps, RecoveryBranch.ACCEPTED_DEPS);
+            } else if (candidate.matchCount == Integer.bitCount(quorumMask)) {
+                // All n may have matched, and then anyone may have committed.
+                proposeDeps(candidate.proposal, candidate.proposal.initialDeps(), RecoveryBranch.NO_SUSPECTS);
             } else if ((quorumMask >> coordinator & 1) != 0) {
                 proposeNop(id, RecoveryBranch.COORDINATOR_IN_QUORUM);
             } else if (candidate.matchCount < thresholds.getMinimumWitnessCount()) {

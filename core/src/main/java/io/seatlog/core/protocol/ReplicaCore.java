@@ -314,7 +314,8 @@ public final class ReplicaCore {
             proposedAt = now;
             Proposal proposal = stamper.createProposal(timestamp, submissions.takeBatch(timestamp));
             policy.onProposal(proposal);
-            proposer.propose(proposal, stamper.isLatestProposalLeased());
+            // Fences and leases are unsafe together, so no proposal uses a lease.
+            proposer.propose(proposal, false);
             finishStep();
         }
     }
@@ -343,7 +344,10 @@ public final class ReplicaCore {
                 acceptor.onPreAccept(sender, proposal);
                 onProposalReceived(sender, proposal.id());
             }
-            case Vote vote -> proposer.onVote(sender, vote);
+            case Vote vote -> {
+                proposer.onVote(sender, vote);
+                learner.onVote(sender, vote);
+            }
             case Accept accept -> {
                 recovery.onBallotSeen(accept.id().coordinator(), accept.ballot());
                 if (accept.proposal() != null) {
@@ -360,7 +364,7 @@ public final class ReplicaCore {
             case Payload(Proposal proposal) -> storeProposal(proposal);
             case Abstain abstain -> {
                 onPeerClosed(sender, abstain.coordinator(), abstain.interval().through());
-                abstentions.onAbstain(sender, abstain);
+                ledger.commitNops(abstain.coordinator(), abstentions.onAbstain(sender, abstain));
             }
             case Recover recover -> recovery.onRecover(recover, acceptor.onRecover(sender, recover));
             case RecoverOk reply -> onRecoverOk(sender, reply);
