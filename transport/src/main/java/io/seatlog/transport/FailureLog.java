@@ -29,7 +29,10 @@ final class FailureLog {
         if (cause instanceof Error) {
             Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
         } else if (!isDisconnect) {
-            logOnce("Closed the peer connection " + description + ": " + cause.getMessage());
+            // The JDK wraps some TLS alerts in an exception that says only "Unexpected exception".
+            String detail =
+                    cause.getCause() == null ? "" : " (" + cause.getCause().getMessage() + ")";
+            logOnce("Closed the peer connection " + description + ": " + cause.getMessage() + detail);
         }
         var _ = channel.close();
     }

@@ -23,6 +23,7 @@ final class RateController {
     private final RatePolicy policy;
     private double bytesPerSecond;
     private double increase;
+    private boolean isBackingOff;
     private long queuedNanos;
     private long congestedNanos;
     private double lossRatio;
@@ -117,11 +118,14 @@ final class RateController {
     private boolean decreaseRate(double deliveryRate) {
         double target = policy.decreaseFactor() * Math.min(deliveryRate, bytesPerSecond);
         bytesPerSecond = Math.max(target, Math.max(bytesPerSecond / 3, MIN_BYTES_PER_SECOND));
-        increase = MIN_INCREASE;
+        // Only congestion that recurs makes the steps small. One episode is often just a busy receiver.
+        increase = isBackingOff ? increase : Math.max(MIN_INCREASE, increase * policy.increaseRetention());
+        isBackingOff = true;
         return true;
     }
 
     private boolean increaseRate(double sendRate) {
+        isBackingOff = false;
         double ceiling = Math.max(policy.initialBytesPerSecond(), 3 * sendRate);
         if (bytesPerSecond >= ceiling) {
             return false;

@@ -5,17 +5,22 @@ package io.seatlog.transport.datagram;
  *
  * @param maxIncrease the largest step, as a fraction of the rate limit
  * @param increaseGrowth after congestion, each step is this many times the one before
+ * @param increaseRetention the fraction of the step that remains after an episode of congestion
  * @param decreaseFactor the limit after congestion, as a fraction of the delivered rate
  * @param graceNanos how long congestion must last before the stream backs off
+ * @param maxCoveredCount the most source symbols per repair symbol; more repair longer bursts, and cost both ends CPU
  */
 public record RatePolicy(
         double initialBytesPerSecond,
         double maxIncrease,
         double increaseGrowth,
+        double increaseRetention,
         double decreaseFactor,
         long maxQueueNanos,
         double maxLossRatio,
-        long graceNanos) {
-    public static final RatePolicy URGENT = new RatePolicy(12e6, 1, 1.4, 0.85, 100_000_000, 0.15, 800_000_000);
-    public static final RatePolicy BACKGROUND = new RatePolicy(2e6, 0.25, 1.05, 0.6, 15_000_000, 0.08, 0);
+        long graceNanos,
+        int maxCoveredCount) {
+    public static final RatePolicy URGENT =
+            new RatePolicy(12e6, 1, 1.4, 0, 0.85, 100_000_000, 0.15, 800_000_000, Datagram.MAX_COVERED_COUNT);
+    public static final RatePolicy BACKGROUND = new RatePolicy(2e6, 0.5, 1.05, 0.5, 0.6, 15_000_000, 0.08, 0, 32);
 }

@@ -31,6 +31,7 @@ final class StreamSender {
     private final Input input;
     private final Consumer<Datagram> output;
     private final RateController rate;
+    private final int maxCoveredCount;
     private final byte[][] symbols = new byte[WINDOW_SYMBOLS][];
     private final long[] firstSendNanos = new long[WINDOW_SYMBOLS];
     private final long[] lastSendNanos = new long[WINDOW_SYMBOLS];
@@ -52,6 +53,7 @@ final class StreamSender {
         this.output = output;
         this.nowNanos = nowNanos;
         rate = new RateController(policy, nowNanos);
+        maxCoveredCount = policy.maxCoveredCount();
         repairNanos = nowNanos;
         transmitNanos = nowNanos;
     }
@@ -143,7 +145,7 @@ final class StreamSender {
         symbols[getSlot(nextSequence)] = symbol;
         firstSendNanos[getSlot(nextSequence)] = nowNanos;
         sendSource(nextSequence++);
-        coveredSequence = Math.max(coveredSequence, nextSequence - Datagram.MAX_COVERED_COUNT);
+        coveredSequence = Math.max(coveredSequence, nextSequence - maxCoveredCount);
         repairCredit += RepairSchedule.getRepairRatio(rate.getLossRatio());
         tailCount = RepairSchedule.getTailCount((int) (nextSequence - coveredSequence));
     }

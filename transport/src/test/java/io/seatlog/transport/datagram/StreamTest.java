@@ -107,6 +107,20 @@ class StreamTest {
     }
 
     @Test
+    void backgroundStreamRegainsItsRateAfterOneCongestionEpisode() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(7);
+        path.delayNanos = 100 * MILLISECOND;
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.BACKGROUND);
+        stream.writeMessage(27_000_000);
+        path.runMillis(200);
+        path.lossRatio = 0.5;
+        path.runMillis(800);
+        path.lossRatio = 0.01;
+        path.runMillis(7_000);
+        assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
+    }
+
+    @Test
     void resumesAfterOutageThatFillsWindow() throws ProtocolException {
         SimulatedPath path = new SimulatedPath(5);
         SimulatedPath.Stream stream = path.new Stream(RatePolicy.URGENT);
