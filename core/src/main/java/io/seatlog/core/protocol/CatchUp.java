@@ -21,6 +21,9 @@ final class CatchUp {
     /** How long a prefix may trail what a peer has reported; the direct message may be on a slower path. */
     private static final long GRACE = 30_000;
 
+    /** A source's answers to other pulls extend a large pull up to this age, since its own answer may be lost. */
+    private static final long MAX_PULL_DURATION = 5_000_000;
+
     /** A prefix that a peer has reported, and when this replica first trailed it. */
     private static final class Target {
         long through;
@@ -46,6 +49,10 @@ final class CatchUp {
         boolean isAnswered;
         boolean isLarge;
         long pulledAt;
+
+        /** When the pull was sent, or its source last delivered a proposal. */
+        long progressAt;
+
         long pulledKnownThrough;
         long pulledDecidedThrough;
     }
@@ -76,6 +83,15 @@ final class CatchUp {
     void runChecks() {
         for (int coordinator = 0; coordinator < cursors.size(); coordinator++) {
             pullIfBehind(coordinator);
+        }
+    }
+
+    /** All large answers of a source share one queue, so any proposal from it shows that the queue advances. */
+    void onPayload(int sender) {
+        for (Cursor cursor : cursors) {
+            if (cursor.isLarge && cursor.source != null && cursor.source.index == sender) {
+                cursor.progressAt = Math.min(clock.getMonotonicMicros(), cursor.pulledAt + MAX_PULL_DURATION);
+            }
         }
     }
 
@@ -176,13 +192,14 @@ final class CatchUp {
         cursor.pulledDecidedThrough = decidedThrough;
         cursor.isLarge = reportedKnown - knownThrough > Timeouts.STUCK_LAG;
         cursor.pulledAt = now;
+        cursor.progressAt = now;
     }
 
     /** Uses the current round trips, since those at the time of the pull may reflect a fault that has ended. */
     private boolean isTimedOut(Cursor cursor, Peer source) {
         long timeout = Math.min(source.getRetransmissionTimeout(), detector.getRetransmissionTimeout());
         boolean mayBeSending = cursor.isLarge && source.failedAt <= cursor.pulledAt;
-        return clock.getMonotonicMicros() - cursor.pulledAt >= timeout * (mayBeSending ? 3 : 1);
+        return clock.getMonotonicMicros() - cursor.progressAt >= timeout * (mayBeSending ? 3 : 1);
     }
 
     private long findHighest(ToLongFunction<Peer> getReported) {
@@ -194,14 +211,24 @@ final class CatchUp {
         return highest;
     }
 
-    /** Returns the nearest candidate without a recent failure, or else the one whose failure is longest ago. */
+    /**
+     * Returns the nearest of the least busy candidates without a recent failure, or else the one whose failure is longest
+     * ago. Large pulls thus use several links at once.
+     */
     private @Nullable Peer chooseSource(int candidateMask) {
         long now = clock.getMonotonicMicros();
         return detector.getPeers().stream()
                 .filter(peer -> (candidateMask >> peer.index & 1) != 0)
                 .min(Comparator.<Peer>comparingLong(peer -> peer.getRecentFailureTime(now))
+                        .thenComparingLong(this::countLargePulls)
                         .thenComparingLong(peer -> peer.roundTripMicros))
                 .orElse(null);
+    }
+
+    private long countLargePulls(Peer peer) {
+        return cursors.stream()
+                .filter(cursor -> cursor.isLarge && peer.equals(cursor.source))
+                .count();
     }
 
     private static List<Interval> limitIntervals(List<Interval> intervals) {

@@ -357,7 +357,10 @@ public final class ReplicaCore {
                 learner.onAcceptOk(sender, ok);
             }
             case Commit commit -> learner.onCommit(commit.id(), commit.deps());
-            case Payload(Proposal proposal) -> storeProposal(proposal);
+            case Payload(Proposal proposal) -> {
+                storeProposal(proposal);
+                catchUp.onPayload(sender);
+            }
             case Abstain abstain -> {
                 onPeerClosed(sender, abstain.coordinator(), abstain.interval().through());
                 abstentions.onAbstain(sender, abstain);

@@ -3,10 +3,10 @@ package io.seatlog.core.protocol;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +21,19 @@ final class SnapshotFetcher {
     /** A source that sends nothing for this long is replaced. It may have restarted, and lost the snapshot. */
     private static final long TRANSFER_TIMEOUT = 1_200_000;
 
+    /** Replacing a source discards its parts, so each extends the timeout, while the source is in contact. */
+    private static final long TIMEOUT_PER_PART = 250_000;
+
+    private static final long MAX_TRANSFER_TIMEOUT = 8_000_000;
+
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
     private final Map<Integer, List<byte[]>> parts = new TreeMap<>();
-    private final Map<Integer, Long> requestTimes = new LinkedHashMap<>();
+
+    /** The outstanding requests, in the order of sending. */
+    private final SequencedMap<Integer, Long> requestTimes = new LinkedHashMap<>();
+
     private int source = -1;
     private long snapshotId;
     private int nextIndex;
@@ -60,9 +68,11 @@ final class SnapshotFetcher {
         }
         if (sender != source
                 || (snapshotId != 0 && part.snapshotId() != snapshotId)
-                || requestTimes.remove(part.partIndex()) == null) {
+                || !requestTimes.containsKey(part.partIndex())) {
             return null;
         }
+        repeatOvertakenRequests(part.partIndex());
+        requestTimes.remove(part.partIndex());
         snapshotId = part.snapshotId();
         progressAt = clock.getMonotonicMicros();
         parts.put(part.partIndex(), SnapshotPacks.decodePack(part.data()));
@@ -85,24 +95,39 @@ final class SnapshotFetcher {
     }
 
     void runChecks() {
+        if (source < 0) {
+            return;
+        }
         long now = clock.getMonotonicMicros();
-        if (source >= 0 && now - progressAt > TRANSFER_TIMEOUT) {
+        long timeout = detector.getPeer(source).isInContact(now)
+                ? Math.min(TRANSFER_TIMEOUT + TIMEOUT_PER_PART * parts.size(), MAX_TRANSFER_TIMEOUT)
+                : TRANSFER_TIMEOUT;
+        if (now - progressAt > timeout) {
             detector.getPeer(source).failedAt = now;
             endTransfer();
+            return;
         }
-        // While parts keep arriving, the others are queued rather than lost. Repeating the first request would
-        // replace the snapshot at the source.
-        if (source >= 0 && snapshotId != 0 && now - progressAt > PART_TIMEOUT / 2) {
-            for (var request : new ArrayList<>(requestTimes.entrySet())) {
-                if (now - request.getValue() > PART_TIMEOUT) {
-                    requestPart(request.getKey());
-                }
-            }
+        // After a silence the parts may be lost or only queued. The answer to the last request shows which, without
+        // doubling the queue. Repeating the first request would replace the snapshot at the source.
+        Map.Entry<Integer, Long> last = requestTimes.lastEntry();
+        if (snapshotId != 0 && now - progressAt > PART_TIMEOUT / 2 && now - last.getValue() > PART_TIMEOUT) {
+            requestPart(last.getKey());
         }
     }
 
+    /** Parts arrive in the order of their requests, so those requested before {@code receivedIndex} are lost. */
+    private void repeatOvertakenRequests(int receivedIndex) {
+        long now = clock.getMonotonicMicros();
+        requestTimes.entrySet().stream()
+                .takeWhile(request -> request.getKey() != receivedIndex)
+                .filter(request -> now - request.getValue() > PART_TIMEOUT)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::requestPart);
+    }
+
     private void requestPart(int index) {
-        requestTimes.put(index, clock.getMonotonicMicros());
+        requestTimes.putLast(index, clock.getMonotonicMicros());
         outbox.send(source, new SnapshotRequest(snapshotId, index));
     }
 
