@@ -75,7 +75,8 @@ public final class SeatServer implements AutoCloseable {
                 : null;
         Optional<NetworkEmulation> network = config.emulation().map(SeatServer::createNetworkEmulation);
         var inventory = new SeatInventory(config.getSeatCount());
-        var history = new HistoryRecorder(inventory, config.emulation().isPresent());
+        var history = new HistoryRecorder(
+                inventory, config.emulation().isPresent() || config.getSetting(Setting.STARTUP_HISTORY) != 0);
         List<BindableService> services = new ArrayList<>(List.of(new HistoryService(history)));
         var readSide = new ReadSide(config, name, inventory);
         services.addAll(readSide.listServices());

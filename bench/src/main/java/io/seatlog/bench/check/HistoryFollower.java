@@ -4,6 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
+import io.seatlog.api.GetStatusRequest;
+import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.history.HistoryChunk;
 import io.seatlog.api.history.HistoryEvent;
 import io.seatlog.api.history.HistoryGrpc;
@@ -29,6 +31,7 @@ final class HistoryFollower implements AutoCloseable {
     private static final int MAX_CHUNK_BYTES = 64 << 20;
     private static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
     private static final long POLL_INTERVAL_MILLIS = 50;
+    private static final int POLLS_PER_PROBE = 20;
 
     /** A history that is silent for this long no longer keeps others from extending the model. */
     private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
@@ -112,6 +115,7 @@ final class HistoryFollower implements AutoCloseable {
     private void readCall(BlockingClientCall<StateRequest, HistoryChunk> call)
             throws InterruptedException, StatusException {
         StateRequest sentRequest = null;
+        int silentPollCount = 0;
         while (true) {
             StateRequest request = stateRequest;
             if (request != null && request != sentRequest && call.write(request)) {
@@ -121,8 +125,12 @@ final class HistoryFollower implements AutoCloseable {
             try {
                 chunk = call.read(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
             } catch (TimeoutException _) {
+                if (++silentPollCount % POLLS_PER_PROBE == 0) {
+                    probeConnection();
+                }
                 continue;
             }
+            silentPollCount = 0;
             if (chunk == null) {
                 return;
             }
@@ -137,6 +145,13 @@ final class HistoryFollower implements AutoCloseable {
             freeBytes.acquire(countPermits(chunk));
             chunks.add(chunk);
         }
+    }
+
+    /** A machine that has lost power resets a connection only when it receives data, which the stream does not send. */
+    private void probeConnection() {
+        var _ = SeatLogGrpc.newFutureStub(channel)
+                .withDeadlineAfter(SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .getStatus(GetStatusRequest.getDefaultInstance());
     }
 
     private static int countPermits(HistoryChunk chunk) {
