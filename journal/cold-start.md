@@ -1,0 +1,34 @@
+# The opening second on a cold JVM
+
+## Problem
+
+A sale opens at its peak rate, on replicas that have been idle since they started. In three 60 s runs at 400,000 commands/s
+(5f8a0c3), the first three to six seconds had a p99 of 1.0 to 2.0 s, which made the p99 of the whole run 1.1 to 1.6 s. In a
+profile of those seconds the compiler threads had over half of the samples.
+
+## Options
+
+All are single runs. The machine's load from other work differed, so the rows rank the options only roughly.
+
+| Option | p99 of seconds 1, 2 and 3, ms | Load average |
+|---|---|---|
+| No warm-up | 998, 1,426, 1,390 | own machine, contended host |
+| 5 s of synthetic load before joining (0291af9) | 1,072, 1,274, 1,034 | 44 |
+| The same with G1, huge pages and a pre-touched heap | 899, 1,990, 2,951 | 87 |
+| Until the compiler is idle, in the background; it failed on one replica | 574, 333, 215 | 74 |
+| The same on all five (a67b760) | 436, 211, 210 | 25 |
+
+The last is on main. The replica starts a disposable three-replica cluster in its own process and loads it through gRPC, so
+the code that gets compiled is the real code. It took about 7.5 s with five replicas starting at once.
+
+It runs in the background and stops when real load arrives, because a replica that restarts during a sale should vote at
+once. `cluster` and `bench` wait for `seatlog_warming_up` to reach 0, as an operator should before a sale. The published
+figures are therefore those of a freshly started process after its warm-up, not of interpreted code.
+
+## Wrong guesses
+
+- **A fixed time is enough.** What matters is compiler time, which a busy machine does not grant.
+- **A port that was just free is free.** Five processes reserving 45 ports collided in the first run, hence the retries.
+
+JDK 25's ahead-of-time cache stores profiles but no compiled code, so the compiler would still start at the opening. It was
+not tried.
