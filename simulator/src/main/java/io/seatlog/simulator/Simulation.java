@@ -124,16 +124,13 @@ final class Simulation {
                 Clients.PROGRESS_TIMEOUT,
                 Property.SINGLE_REPORT,
                 "a command has no reply");
-        long timestamp = cluster.consensus.getProposals().stream()
-                .mapToLong(proposal -> proposal.id().timestamp())
-                .max()
-                .orElse(0);
+        // A proposal can be answered as unknown before it is synced. It is known once the watermarks pass this time.
+        long answeredAt = cluster.getMedianWallMicros();
         waitUntil(
-                () -> cluster.allProcessesMatch(
-                        allMask, process -> process.getMetric(Metric.EXECUTED_WATERMARK_MICROS) >= timestamp),
+                () -> haveAllExecutedThrough(answeredAt) && haveAllExecutedThrough(findLastProposalTimestamp()),
                 Clients.PROGRESS_TIMEOUT,
                 Property.CONVERGENCE,
-                "not every replica has executed through " + timestamp);
+                "not every replica has executed every proposal, and through " + answeredAt);
         int committedCount = cluster.consensus.countCommittedCommands();
         for (Host host : cluster.hosts) {
             ReplicaProcess process = Objects.requireNonNull(host.getProcess());
@@ -151,6 +148,18 @@ final class Simulation {
             }
             cluster.executions.checkFinalState(host.index, process.inventory);
         }
+    }
+
+    private long findLastProposalTimestamp() {
+        return cluster.consensus.getProposals().stream()
+                .mapToLong(proposal -> proposal.id().timestamp())
+                .max()
+                .orElse(0);
+    }
+
+    private boolean haveAllExecutedThrough(long timestamp) {
+        return cluster.allProcessesMatch(
+                allMask, process -> process.getMetric(Metric.EXECUTED_WATERMARK_MICROS) >= timestamp);
     }
 
     private void waitUntil(BooleanSupplier condition, long timeoutMicros, Property property, String problem) {
