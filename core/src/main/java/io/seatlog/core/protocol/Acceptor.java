@@ -72,7 +72,12 @@ final class Acceptor {
         int coordinator = accept.coordinator();
         if (!replyIfTruncated(sender, accept.intervals())
                 && promiseBallot(sender, coordinator, accept.ballot(), Ledger.getEnd(accept.intervals()))) {
-            acceptNops(new AcceptNopOk(coordinator, accept.ballot(), accept.intervals()));
+            // Up to the rejoin point, this replica may have forgotten a promise of a higher ballot.
+            List<Interval> intervals = accept.intervals().stream()
+                    .map(interval -> interval.intersect(membership.getRejoinThrough(), Long.MAX_VALUE))
+                    .filter(interval -> !interval.isEmpty())
+                    .toList();
+            acceptNops(new AcceptNopOk(coordinator, accept.ballot(), intervals));
         }
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.AcceptNopOk;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Recover;
@@ -66,6 +68,33 @@ class MembershipTest extends Scenario {
         assertThat(listSent(Vote.class, R2))
                 .isNotEmpty()
                 .allMatch(vote -> vote.id().timestamp() > firstSafeTimestamp);
+        settleCluster();
+    }
+
+    @Test
+    void rejectsLateAcceptNopAfterForgettingHigherPromise() {
+        startCluster();
+        Proposed x = propose(R0, "x", KEY);
+        dropHeldMessages();
+        long oldBallot = startBallot(R1, R0, x.getTimestamp());
+        deliverMessages(Recover.class, R1, R2, R3);
+        deliverReplies(RecoverOk.class, R1, R2, R3);
+        Packet lateAccept = cluster.heldPackets.stream()
+                .filter(packet -> packet.receiver() == R3 && packet.hasType(AcceptNop.class))
+                .findFirst()
+                .orElseThrow();
+        dropHeldMessages();
+        // The higher ballot may choose another value, so R3 must never accept in the old one.
+        collectPromises(R4, x, R0, R3);
+        restartWithEmptyDisk(R3);
+        runUntilServing(R3);
+        cluster.sentPackets.clear();
+
+        cluster.heldPackets.add(lateAccept);
+        deliverMessages(AcceptNop.class, R1, R3);
+
+        assertThat(listSent(AcceptNopOk.class, R3))
+                .noneMatch(ok -> ok.ballot() == oldBallot && !ok.intervals().isEmpty());
         settleCluster();
     }
 
