@@ -17,6 +17,9 @@ final class StateBoundsChecker {
     private static final long SETTLING_MICROS = 6 * SECOND;
 
     private static final long WINDOW_MICROS = 5 * SECOND;
+    /** Bounds the age of a proposal that has arrived since the last periodic check, clock skew included. */
+    private static final long ARRIVAL_MICROS = 500 * MILLISECOND;
+
     private static final long MAX_INSTANCE_OVERHEAD_BYTES = 400;
 
     private StateBoundsChecker() {}
@@ -29,23 +32,11 @@ final class StateBoundsChecker {
                 .map(host -> readLog(host, scenario).lastKey())
                 .toList();
         scheduler.advanceTime(WINDOW_MICROS + scenario.snapshotIntervalMicros());
-        long windowStart = cluster.getMedianWallMicros() - WINDOW_MICROS;
-        long recentBytes = cluster.consensus.getProposals().stream()
-                .filter(proposal -> proposal.id().timestamp() > windowStart)
-                .mapToLong(proposal ->
-                        MAX_INSTANCE_OVERHEAD_BYTES + proposal.batch().getByteCount())
-                .sum();
+        long maxBytes = Math.max(scenario.retentionBytes(), countRecentBytes(cluster, WINDOW_MICROS));
+        // A replica applies the limit in its periodic check, and stores new proposals in between.
+        long maxPeakBytes = Math.max(maxBytes, scenario.retentionBytes() + countRecentBytes(cluster, ARRIVAL_MICROS));
         for (Host host : cluster.hosts) {
-            long retainedBytes = findMinRetainedBytes(Objects.requireNonNull(host.getProcess()), scheduler);
-            long maxBytes = Math.max(scenario.retentionBytes(), recentBytes);
-            if (retainedBytes > maxBytes) {
-                throw new Violation(
-                        Property.BOUNDED_STATE,
-                        "R%d retains %d bytes; expected at most %d",
-                        host.index,
-                        retainedBytes,
-                        maxBytes);
-            }
+            requireAtMost(host, getRetainedBytes(host), maxPeakBytes);
             // Only whole segments are deleted, so one may hold both obsolete and recent records.
             long obsoleteBytes = readLog(host, scenario).headMap(startPositions.get(host.index), true).values().stream()
                     .mapToLong(Integer::longValue)
@@ -59,16 +50,39 @@ final class StateBoundsChecker {
                         scenario.segmentBytes());
             }
         }
+        long[] minBytes = cluster.hosts.stream()
+                .mapToLong(StateBoundsChecker::getRetainedBytes)
+                .toArray();
+        for (int sample = 0; sample < 50; sample++) {
+            scheduler.advanceTime(MILLISECOND);
+            cluster.hosts.forEach(
+                    host -> minBytes[host.index] = Math.min(minBytes[host.index], getRetainedBytes(host)));
+        }
+        cluster.hosts.forEach(host -> requireAtMost(host, minBytes[host.index], maxBytes));
     }
 
-    /** A replica applies the retention limit in its periodic check, and stores new proposals in between. */
-    private static long findMinRetainedBytes(ReplicaProcess process, Scheduler scheduler) {
-        long minBytes = Long.MAX_VALUE;
-        for (int sample = 0; sample < 50; sample++) {
-            minBytes = Math.min(minBytes, process.getMetric(Metric.RETAINED_BYTES));
-            scheduler.advanceTime(MILLISECOND);
+    private static long countRecentBytes(Cluster cluster, long windowMicros) {
+        long windowStart = cluster.getMedianWallMicros() - windowMicros;
+        return cluster.consensus.getProposals().stream()
+                .filter(proposal -> proposal.id().timestamp() > windowStart)
+                .mapToLong(proposal ->
+                        MAX_INSTANCE_OVERHEAD_BYTES + proposal.batch().getByteCount())
+                .sum();
+    }
+
+    private static long getRetainedBytes(Host host) {
+        return Objects.requireNonNull(host.getProcess()).getMetric(Metric.RETAINED_BYTES);
+    }
+
+    private static void requireAtMost(Host host, long retainedBytes, long maxBytes) {
+        if (retainedBytes > maxBytes) {
+            throw new Violation(
+                    Property.BOUNDED_STATE,
+                    "R%d retains %d bytes; expected at most %d",
+                    host.index,
+                    retainedBytes,
+                    maxBytes);
         }
-        return minBytes;
     }
 
     /** Returns the size in bytes of each retained record, by position. */
