@@ -43,8 +43,7 @@ public final class RaftServer implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ClusterConfig config = ClusterConfig.load(configFile);
-        // Compiles the per-command code, which the two systems share.
-        Warmup.warmUpProcess(config, dataDirectory);
+
         int self = config.getReplicaIndex(name);
         var inventory = new SeatInventory(config.getSeatCount());
         var recorder = new HistoryRecorder(inventory, true);
@@ -57,7 +56,10 @@ public final class RaftServer implements Callable<Integer> {
                 replica.getGrpcAddress(),
                 replica.getHttpAddress(),
                 List.of(new HistoryService(recorder)));
-        try (var _ = FrontEnd.start(log, options)) {
+        // Compiles the per-command code, which the two systems share.
+        var warmup = new Warmup(log, config, dataDirectory.resolve("warmup"));
+        warmup.start();
+        try (var _ = FrontEnd.start(warmup, options)) {
             LoggerFactory.getLogger(RaftServer.class).error("The replica has failed and stops", log.awaitFailure());
         }
         return 1;

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The real replica serves meanwhile. This class passes calls on to it, and adds {@link Metric#WARMING_UP}.
  */
-final class Warmup implements CommandLog {
+public final class Warmup implements CommandLog {
     private static final Logger LOGGER = LoggerFactory.getLogger(Warmup.class);
 
     /** With fewer cores the compiler cannot finish in time, and the peak rate is out of reach anyway. */
@@ -65,13 +65,13 @@ final class Warmup implements CommandLog {
     private final Thread thread = Thread.ofPlatform().name("warmup").daemon().unstarted(this::runWarmup);
     private volatile boolean isStopped;
 
-    Warmup(CommandLog log, ClusterConfig realConfig, Path directory) {
+    public Warmup(CommandLog log, ClusterConfig realConfig, Path directory) {
         this.log = log;
         this.realConfig = realConfig;
         this.directory = directory;
     }
 
-    void start() {
+    public void start() {
         if (realConfig.getSetting(Setting.WARMUP_MS) > 0
                 && Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT) {
             thread.start();
@@ -91,7 +91,8 @@ final class Warmup implements CommandLog {
     @Override
     public LogStatus getStatus() {
         LogStatus status = log.getStatus();
-        Map<Metric, Long> metrics = new EnumMap<>(status.metrics());
+        Map<Metric, Long> metrics = new EnumMap<>(Metric.class);
+        metrics.putAll(status.metrics());
         metrics.put(Metric.WARMING_UP, thread.isAlive() ? 1L : 0L);
         return new LogStatus(status.state(), status.suspectedReplicas(), metrics);
     }
