@@ -1,0 +1,110 @@
+# The whole system on separate machines
+
+## Problem
+
+Until these runs, the replicas had only met on loopback, which uses TCP, and no disk had lost power.
+[docs/sizing.md](../docs/sizing.md) has the machines, the method and the current figures. Everything here is one run per
+figure, at 400,000 commands/s unless stated. Nothing was run three times, and no change was timed by alternation.
+The runs at 0, 1 and 5% loss and with jitter used commit b98cda7 with temporary logging in the transport.
+
+## Latency spikes without any loss
+
+The first three runs had a p99 of 743, 599 and 859 ms, with false suspicions.
+
+| Guess | Test | Result |
+|---|---|---|
+| The tunnel, the disk or the scheduler stalls | A separate process timed sleeps, fsyncs and datagrams | Wrong: no sleep or fsync over 40 ms, no gap over 60 ms |
+| The datagram stream loses bursts | Counters per stream and second | Wrong: no loss and no retransmission, but the receiving thread ran up to 200 ms late |
+| Cold code | The warm-up used neither TLS nor UDP, and the first seconds were the worst | It now uses both. The gain alone was not measured |
+| First use of memory | Touching 5 GiB took 0.7 s per GiB at first, then 4 s | Right: safepoints took up to 40 ms to reach |
+
+Pre-touching the replicas' heaps ended the suspicions, but the p99 stayed at 829 ms while the replicas' own histograms had
+almost nothing above 500 ms. Pre-touching the generator's heap too gave 216 ms. With the new warm-up and default options on
+the replicas, the p99 is 720 ms over the first 30 s, and 217-309 ms per second from the eighth second on. Pre-touching is not the
+default, because the right heap size depends on the rate.
+
+## Catch-up
+
+All fault runs had 1% loss, jitter and reordering. Times are seconds until the replica serves.
+
+| Build | Pause of 10 s | Partition of 10 s | Restart that needs a snapshot |
+|---|---|---|---|
+| Start | 11.1 | 13, 19 | 74, after the load had ended |
+| Pull timeouts count from the last delivery; pulls use several peers; `BULK` starts at 8 MB/s; snapshot packs | 8.3 | 8, 10 | 61, after the load had ended; 52; two at once: **never** |
+| `BULK` starts at 2 MB/s again, but recovers faster; snapshot transfers survive stalls | 7.4 | not repeated | 40 with an empty disk; two at once: 44, 62 |
+
+The rows change several things at once, so they do not show what each gains.
+
+- **Pulls were repeated while they were arriving.** A gap of about 130 MB on the wire cost the peers about 300 MB. The timeout of
+  0.8-1.2 s was shorter than an 8 MiB answer takes on a new stream.
+- **One stall of a cold receiver cut `BULK` to 0.3 MB/s.** Steps of 2% then needed 14 s to get from 2.9 to 50 MB/s. An episode of
+  congestion now halves the step, so only repeated episodes make it small.
+- **Two restarted replicas fetched snapshots for over 3 minutes and finished none.** A silence of 1.2 s discarded all parts, and
+  a silence of 250 ms requested the whole 32 MiB window again, behind the copy that was still queued. Each received part now
+  extends the timeout, and a silence repeats only the last request.
+- **The receiver's socket overflowed,** by 13,000 to 90,000 datagrams per run. Repair symbols on `BULK` now cover 32 source symbols
+  instead of 255, which is less work at both ends. The overflow in a pause run was still 30,000 datagrams.
+
+`BULK` policies in the simulated path. Delays are the consensus p99 in ms beside unlimited catch-up, for two seeds. Times are
+for 27 MB at a 200 ms round trip, without and with 0.8 s of 50% loss at the start.
+
+| Initial MB/s, largest step, step after congestion | 5 MB/s link | 10 MB/s link, 1% loss | Time, s |
+|---|---|---|---|
+| 2, 25%, 2% (before) | 49, 173 | 95, 118 | 3.8, 16.9 |
+| 2, 25%, half | 115, 173 | 116, 145 | 3.8, 8.6 |
+| **2, 50%, half** | 128, 173 | 247, 661 | 2.6, 6.2 |
+| 2, 100%, a third | 169, 176 | 1,202, 743 | 1.9, 5.3 |
+| 4, 50%, half | 199, 1,857 | 1,159, 101 | 2.1, 5.6 |
+| 8, 25%, half | 1,909, 1,926 | 49, 105 | 2.1, 6.5 |
+
+The choice trades consensus delay on a narrow link for catch-up time. Starting at 8 MB/s, the first attempt, failed the test that
+catch-up yields to consensus. Keeping half the step on `CONSENSUS` too failed the test against flooding.
+
+### Still open
+
+- The goals of 5 s after a pause and 30 s after a long outage are missed on this network. One thread and one socket receive both
+  lanes of all peers, so catch-up can overflow the buffer that consensus needs. A socket and a thread per lane is the next step.
+- One replica lost power 2 s after a peer had finished catching up. Its replay ended at a decided watermark 11 s before the power
+  loss, so it needed a snapshot. The likely cause, unconfirmed, is that a peer's unused timestamps are not logged.
+- With two replicas failing to catch up, and default heap options on a third, 700,000 commands were refused within 17 s. The run after
+  the fixes, with pre-touched heaps, refused none.
+
+## Power loss on all five
+
+The first two checks were incomplete. The first guess was that the replicas kept no history of their replay without
+`[emulation]`, hence `startup_history`. That was not enough: a history stream only reads, so it never noticed that its machine had
+lost power. It now sends a status request after each second of silence. The third check was clean, with 27.6 million commands.
+The runs with a power loss on one and on two replicas ended in those incomplete checks. Their replies up to the
+loss of all five replayed without a violation, but no final state was compared.
+
+## Throughput
+
+| Cores | Commands/s | Histories checked | p99, ms | Refused | Load machine's tunnel, % of a core |
+|---|---|---|---|---|---|
+| 2 | 400,000 | 5 | 267 | 0 | 72 |
+| 2 | 700,000 | 5 | 361 | 0 | 88 |
+| 2 | 900,000 | 5 | 1,329 | 0.9% | 97 |
+| 4 | 1,000,000 | 5 | 810 | 0 | 98 |
+| 8 | 1,000,000, 25 s | 5 | 389 | 0 | 99 |
+| 8 | 1,000,000, 70 s | 5 | 2,425 | 0.6% | 99 |
+| 8 | 1,200,000 | 5 | 3,562 | 0.9% | 98 |
+| 8 | 1,500,000 | 5 | 4,239 | 9.5% | 99 |
+| 8 | 1,000,000, 70 s | 1 | 250 | 0 | 69 |
+| 8 | 1,250,000 | 1 | at most 357 in any second | 0 | 74 |
+
+The first run at 1,000,000/s passed and the longer one did not. The load machine received 190 MB/s, nearly all of it history. Following
+one history, by a temporary change to `BenchRun`, removed the problem. The 2-core limit may partly be that tunnel too. The check at
+1,250,000/s had not finished when the machines were returned. A larger MTU was not tried.
+
+## Is one replica group enough?
+
+Yes, for this sale: 400,000/s takes 2 of a replica's 8 cores, and three times that rate still ran. Sharding by event would have to
+begin at the first of these limits. Both are extrapolated, not measured.
+
+1. **Catch-up, at about 1,000,000/s.** A snapshot holds the retry window, 20 bytes per command, so it has 1.2 GB there. At the 50 MB/s
+   that `BULK` reached, that is 24 s, and 256 MiB of retained instances then cover a pause of only about 8 s. A shorter retry window
+   moves this limit.
+2. **Single threads, at about 1,700,000 to 2,500,000/s on these processors.** The executor and the datagram receiver each took 50-70%
+   of a core at 1,250,000/s. Every replica runs both for every command.
+
+Commands of different events share no seats, so separate clusters need no coordination.
