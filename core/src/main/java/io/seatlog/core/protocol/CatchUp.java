@@ -86,11 +86,15 @@ final class CatchUp {
         }
     }
 
-    /** All large answers of a source share one queue, so any proposal from it shows that the queue advances. */
-    void onPayload(int sender) {
+    /**
+     * All large answers of a source share one queue, so any proposal from it shows that the queue advances. It extends
+     * the timeout by its size, so that a trickle from a faulty source does not.
+     */
+    void onPayload(int sender, int byteCount) {
         for (Cursor cursor : cursors) {
             if (cursor.isLarge && cursor.source != null && cursor.source.index == sender) {
-                cursor.progressAt = Math.min(clock.getMonotonicMicros(), cursor.pulledAt + MAX_PULL_DURATION);
+                long latest = Math.min(clock.getMonotonicMicros(), cursor.pulledAt + MAX_PULL_DURATION);
+                cursor.progressAt = Math.min(latest, cursor.progressAt + byteCount * Timeouts.TRANSFER_PER_BYTE);
             }
         }
     }

@@ -359,7 +359,7 @@ public final class ReplicaCore {
             case Commit commit -> learner.onCommit(commit.id(), commit.deps());
             case Payload(Proposal proposal) -> {
                 storeProposal(proposal);
-                catchUp.onPayload(sender);
+                catchUp.onPayload(sender, proposal.batch().getByteCount());
             }
             case Abstain abstain -> {
                 onPeerClosed(sender, abstain.coordinator(), abstain.interval().through());

@@ -21,9 +21,10 @@ final class SnapshotFetcher {
     /** A source that sends nothing for this long is replaced. It may have restarted, and lost the snapshot. */
     private static final long TRANSFER_TIMEOUT = 1_200_000;
 
-    /** Replacing a source discards its parts, so each extends the timeout, while the source is in contact. */
-    private static final long TIMEOUT_PER_PART = 250_000;
+    /** Parts this small cannot fill a queue, so a silence means that all outstanding ones are lost. */
+    private static final int SMALL_PART_BYTES = 16 << 10;
 
+    /** Replacing a source discards its parts, so they extend the timeout up to here, while it is in contact. */
     private static final long MAX_TRANSFER_TIMEOUT = 8_000_000;
 
     private final FailureDetector detector;
@@ -38,6 +39,7 @@ final class SnapshotFetcher {
     private long snapshotId;
     private int nextIndex;
     private long progressAt;
+    private long receivedBytes;
     private boolean isInstalling;
 
     SnapshotFetcher(FailureDetector detector, ClusterClock clock, Outbox outbox) {
@@ -55,6 +57,7 @@ final class SnapshotFetcher {
         source = peer;
         snapshotId = 0;
         nextIndex = 1;
+        receivedBytes = 0;
         progressAt = clock.getMonotonicMicros();
         requestPart(0);
     }
@@ -73,6 +76,7 @@ final class SnapshotFetcher {
         }
         repeatOvertakenRequests(part.partIndex());
         requestTimes.remove(part.partIndex());
+        receivedBytes += part.data().length;
         snapshotId = part.snapshotId();
         progressAt = clock.getMonotonicMicros();
         parts.put(part.partIndex(), SnapshotPacks.decodePack(part.data()));
@@ -100,7 +104,7 @@ final class SnapshotFetcher {
         }
         long now = clock.getMonotonicMicros();
         long timeout = detector.getPeer(source).isInContact(now)
-                ? Math.min(TRANSFER_TIMEOUT + TIMEOUT_PER_PART * parts.size(), MAX_TRANSFER_TIMEOUT)
+                ? Math.min(TRANSFER_TIMEOUT + Timeouts.TRANSFER_PER_BYTE * receivedBytes, MAX_TRANSFER_TIMEOUT)
                 : TRANSFER_TIMEOUT;
         if (now - progressAt > timeout) {
             detector.getPeer(source).failedAt = now;
@@ -111,7 +115,8 @@ final class SnapshotFetcher {
         // doubling the queue. Repeating the first request would replace the snapshot at the source.
         Map.Entry<Integer, Long> last = requestTimes.lastEntry();
         if (snapshotId != 0 && now - progressAt > PART_TIMEOUT / 2 && now - last.getValue() > PART_TIMEOUT) {
-            requestPart(last.getKey());
+            boolean isSmall = receivedBytes < (long) SMALL_PART_BYTES * parts.size();
+            (isSmall ? List.copyOf(requestTimes.keySet()) : List.of(last.getKey())).forEach(this::requestPart);
         }
     }
 

@@ -26,6 +26,9 @@ final class Timeouts {
     /** Added to a round trip before a request is sent again. */
     static final long RETRANSMISSION_MARGIN = 150_000;
 
+    /** Each byte that a catch-up transfer delivers extends its timeout by this much: enough for 250 KB/s. */
+    static final long TRANSFER_PER_BYTE = 4;
+
     /** A prefix that lags this far is stuck if it has stopped advancing, or if it lags twice as far. */
     static final long STUCK_LAG = 1_000_000;
 

@@ -15,12 +15,19 @@ import org.junit.jupiter.api.Test;
 
 /** R4 has missed seconds of instances, and the answers to its requests are slow. */
 class CatchUpTest extends Scenario {
+    /** Only a transfer that delivers a real volume is waited for. */
+    private static final String PADDING = "-".repeat(30_000);
+
     private void startLargePulls() {
+        startLargePulls(PADDING);
+    }
+
+    private void startLargePulls(String padding) {
         startCluster();
         partitionReplicas(R4);
         for (int index = 0; index < 15; index++) {
-            submitRequest(R0, createRequest("x" + index, KEY));
-            submitRequest(R1, createRequest("y" + index, OTHER_KEY));
+            submitRequest(R0, createRequest("x" + index + padding, KEY));
+            submitRequest(R1, createRequest("y" + index + padding, OTHER_KEY));
             runFor(200 * MILLISECOND);
         }
         cluster.clearDropRules();
@@ -50,11 +57,27 @@ class CatchUpTest extends Scenario {
     }
 
     @Test
+    void repeatsPullWhoseSourceDeliversOnlyATrickle() {
+        startLargePulls("");
+        int source = listPulls(R0).getLast().receiver();
+        cluster.sentPackets.clear();
+        for (Packet payload : cluster.heldPackets.stream()
+                .filter(packet -> packet.sender() == source && packet.hasType(Payload.class))
+                .limit(10)
+                .toList()) {
+            cluster.deliverPacket(payload);
+            runFor(100 * MILLISECOND, CatchUpTest::isDataForR4);
+        }
+        assertThat(listPulls(R0)).isNotEmpty();
+        settleCluster();
+    }
+
+    @Test
     void keepsSnapshotPartsThroughStallAndRepeatsOnlyLastRequest() {
         startCluster(new Settings().enableEagerCompaction());
         partitionReplicas(R4);
         // Each key is a part of the snapshot.
-        submitRequest(R0, createRequest("x", LongStream.range(0, 60).toArray()));
+        submitRequest(R0, createRequest(PADDING, LongStream.range(0, 60).toArray()));
         runFor(3 * SECOND);
         cluster.clearDropRules();
         Predicate<Packet> isLaterPart = packet -> packet.message() instanceof SnapshotPart part && part.partIndex() > 0;
