@@ -92,6 +92,11 @@ final class Compaction {
 
     private void truncateLedger() {
 
+        // An installed snapshot can reflect an instance whose decision never arrives here. It must not pin the prefix.
+        long executedThrough = feed.getProgress().watermark() - Proposal.STALENESS_BOUND_MICROS;
+        if (ledger.getDecidedWatermark() < executedThrough) {
+            ledger.truncate(executedThrough);
+        }
         long watermark = Math.min(feed.getProgress().watermark(), ledger.getDecidedWatermark());
         ledger.dropCachedKeys(watermark - Proposal.STALENESS_BOUND_MICROS);
         // Every undecided instance covers all up to here, so no vote or validation needs them.

@@ -27,6 +27,8 @@ final class SnapshotFetcher {
     /** Replacing a source discards its parts, so they extend the timeout up to here, while it is in contact. */
     private static final long MAX_TRANSFER_TIMEOUT = 8_000_000;
 
+    private static final long MAX_TIMEOUT_PER_PART = 250_000;
+
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
@@ -103,8 +105,9 @@ final class SnapshotFetcher {
             return;
         }
         long now = clock.getMonotonicMicros();
+        long extension = Math.min(Timeouts.TRANSFER_PER_BYTE * receivedBytes, MAX_TIMEOUT_PER_PART * parts.size());
         long timeout = detector.getPeer(source).isInContact(now)
-                ? Math.min(TRANSFER_TIMEOUT + Timeouts.TRANSFER_PER_BYTE * receivedBytes, MAX_TRANSFER_TIMEOUT)
+                ? Math.min(TRANSFER_TIMEOUT + extension, MAX_TRANSFER_TIMEOUT)
                 : TRANSFER_TIMEOUT;
         if (now - progressAt > timeout) {
             detector.getPeer(source).failedAt = now;

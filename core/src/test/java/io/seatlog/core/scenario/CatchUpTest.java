@@ -61,10 +61,12 @@ class CatchUpTest extends Scenario {
         startLargePulls("");
         int source = listPulls(R0).getLast().receiver();
         cluster.sentPackets.clear();
-        for (Packet payload : cluster.heldPackets.stream()
+        List<Packet> payloads = cluster.heldPackets.stream()
                 .filter(packet -> packet.sender() == source && packet.hasType(Payload.class))
                 .limit(10)
-                .toList()) {
+                .toList();
+        assertThat(payloads).hasSize(10);
+        for (Packet payload : payloads) {
             cluster.deliverPacket(payload);
             runFor(100 * MILLISECOND, CatchUpTest::isDataForR4);
         }
