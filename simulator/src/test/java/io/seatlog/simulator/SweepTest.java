@@ -7,6 +7,8 @@ import io.seatlog.command.Outcome;
 import io.seatlog.core.protocol.RecoveryBranch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SweepTest {
     /** The other branches need hundreds to thousands of seeds. */
@@ -26,6 +28,15 @@ class SweepTest {
             Outcome.OUTCOME_UNKNOWN,
             Metric.SNAPSHOTS_INSTALLED_TOTAL,
             Coverage.Event.LEASED_PROPOSAL);
+
+    /** Seeds that have failed. A change to the core can give them another schedule, so the others have scripts. */
+    @ParameterizedTest
+    @ValueSource(longs = {890, 71_569})
+    void formerlyFailingSeedPasses(long seed) {
+        assertThat(Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures())
+                .map(Simulation.Result::describeOutcome)
+                .isEmpty();
+    }
 
     @Test
     void firstSeedsPassAndReachTheCommonBranches() {
