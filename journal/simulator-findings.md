@@ -52,7 +52,7 @@ These were too rare to tune against: 15 of 40,000 seeds. A temporary variant dre
 The last two differences are within the noise. The restart was a wrong guess: the traces showed that those ballots had
 never got past Recover. The last change was kept because it removes the wait that these traces showed.
 
-**Not fixed:** seeds 84090 (n=8) and 86226 (n=7) on c2b99e4. In both, the replicas outside the quorum keep failing, and the
+**Not fixed:** seeds 84090 (n=8) and 86226 (n=7) on fcf7e23, the only failures among its 100,000. In both, the replicas outside the quorum keep failing, and the
 prefixes of several of them get stuck one after another. Each costs 1 s before it counts as stuck, and more if its first
 ballot fails; the sum passes 5 s for a command that was first refused. Abstaining from a coordinator as soon as it
 lags, rather than only when it is silent, is the next thing to try.
