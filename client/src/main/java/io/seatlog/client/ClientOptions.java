@@ -11,11 +11,14 @@ import java.util.List;
  *
  * @param endpoints the replicas, nearest first
  * @param requestTimeout the time after which a command gets its final status, executed or not
- * @param silenceTimeout a replica that executes none of the outstanding commands for this long is suspected
+ * @param silenceTimeout a replica that executes none of the outstanding commands for this long is suspected. A
+ *     quarter of it is the longest time that a command waits to be sent to a saturated replica.
  * @param attemptTimeout a command that has no answer for this long is also sent to the next replica
  * @param maxAttempts how often one command is sent at most
  * @param maxInFlight the limit on commands that the client holds; a batch counts in full until its last result
  * @param credentials required by every cluster beyond loopback
+ * @param eagerRetries retries without backoff or budget. Off by default, because it multiplies an overload by up to
+ *     {@code maxAttempts} and executes nothing more; turn it on to test a cluster. See journal/overload.md.
  */
 public record ClientOptions(
         List<Endpoint> endpoints,
@@ -24,7 +27,8 @@ public record ClientOptions(
         Duration attemptTimeout,
         int maxAttempts,
         int maxInFlight,
-        ClientCredentials credentials) {
+        ClientCredentials credentials,
+        boolean eagerRetries) {
 
     public ClientOptions {
         endpoints = List.copyOf(endpoints);
@@ -34,6 +38,17 @@ public record ClientOptions(
         checkTimeout("attemptTimeout", attemptTimeout);
         checkRange("maxAttempts", maxAttempts, 100);
         checkRange("maxInFlight", maxInFlight, Integer.MAX_VALUE);
+    }
+
+    public ClientOptions(
+            List<Endpoint> endpoints,
+            Duration requestTimeout,
+            Duration silenceTimeout,
+            Duration attemptTimeout,
+            int maxAttempts,
+            int maxInFlight,
+            ClientCredentials credentials) {
+        this(endpoints, requestTimeout, silenceTimeout, attemptTimeout, maxAttempts, maxInFlight, credentials, false);
     }
 
     /** Creates the default settings for {@code endpoints}, nearest first. */
@@ -50,32 +65,86 @@ public record ClientOptions(
 
     public ClientOptions withRequestTimeout(Duration timeout) {
         return new ClientOptions(
-                endpoints, timeout, silenceTimeout, attemptTimeout, maxAttempts, maxInFlight, credentials);
+                endpoints,
+                timeout,
+                silenceTimeout,
+                attemptTimeout,
+                maxAttempts,
+                maxInFlight,
+                credentials,
+                eagerRetries);
     }
 
     public ClientOptions withSilenceTimeout(Duration timeout) {
         return new ClientOptions(
-                endpoints, requestTimeout, timeout, attemptTimeout, maxAttempts, maxInFlight, credentials);
+                endpoints,
+                requestTimeout,
+                timeout,
+                attemptTimeout,
+                maxAttempts,
+                maxInFlight,
+                credentials,
+                eagerRetries);
     }
 
     public ClientOptions withAttemptTimeout(Duration timeout) {
         return new ClientOptions(
-                endpoints, requestTimeout, silenceTimeout, timeout, maxAttempts, maxInFlight, credentials);
+                endpoints,
+                requestTimeout,
+                silenceTimeout,
+                timeout,
+                maxAttempts,
+                maxInFlight,
+                credentials,
+                eagerRetries);
     }
 
     public ClientOptions withMaxAttempts(int count) {
         return new ClientOptions(
-                endpoints, requestTimeout, silenceTimeout, attemptTimeout, count, maxInFlight, credentials);
+                endpoints,
+                requestTimeout,
+                silenceTimeout,
+                attemptTimeout,
+                count,
+                maxInFlight,
+                credentials,
+                eagerRetries);
     }
 
     public ClientOptions withMaxInFlight(int count) {
         return new ClientOptions(
-                endpoints, requestTimeout, silenceTimeout, attemptTimeout, maxAttempts, count, credentials);
+                endpoints,
+                requestTimeout,
+                silenceTimeout,
+                attemptTimeout,
+                maxAttempts,
+                count,
+                credentials,
+                eagerRetries);
     }
 
     public ClientOptions withCredentials(ClientCredentials newCredentials) {
         return new ClientOptions(
-                endpoints, requestTimeout, silenceTimeout, attemptTimeout, maxAttempts, maxInFlight, newCredentials);
+                endpoints,
+                requestTimeout,
+                silenceTimeout,
+                attemptTimeout,
+                maxAttempts,
+                maxInFlight,
+                newCredentials,
+                eagerRetries);
+    }
+
+    public ClientOptions withEagerRetries(boolean isEager) {
+        return new ClientOptions(
+                endpoints,
+                requestTimeout,
+                silenceTimeout,
+                attemptTimeout,
+                maxAttempts,
+                maxInFlight,
+                credentials,
+                isEager);
     }
 
     private static void checkRange(String name, int value, int max) {

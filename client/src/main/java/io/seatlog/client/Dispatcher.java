@@ -22,6 +22,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long LOCAL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long READINESS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long CONGESTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     final ReplicaSet replicas;
     final CountDownLatch connected = new CountDownLatch(1);
@@ -29,6 +30,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private final ClientOptions options;
     private final ResultHandler handler;
     private final InFlightLimit inFlightLimit;
+    private final long maxSendDelayNanos;
     private final RetryBudget retryBudget = new RetryBudget();
     /** The incomplete batches, in order of their deadlines. */
     private final Set<PendingBatch> batches = new LinkedHashSet<>();
@@ -54,6 +56,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         this.options = options;
         this.handler = handler;
         this.inFlightLimit = inFlightLimit;
+        maxSendDelayNanos = options.silenceTimeout().toNanos() / 4;
         replicas = new ReplicaSet(options, order, loop, this);
     }
 
@@ -63,13 +66,13 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     void submitBatch(PendingBatch batch) {
-        long nowNanos = System.nanoTime();
+        long flushNanos = batch.deadlineNanos - options.requestTimeout().toNanos();
         batches.add(batch);
         retryBudget.recordSubmissions(batch.getCommandCount());
-        Transmission transmission = new Transmission(batch, 0, nowNanos);
+        Transmission transmission = new Transmission(batch, 0, flushNanos);
         transmission.indexes.set(0, batch.getCommandCount());
         queue.add(transmission);
-        sendDueTransmissions(nowNanos);
+        sendDueTransmissions(System.nanoTime());
     }
 
     void runTick() {
@@ -178,7 +181,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
         if (Statuses.isRefused(status)) {
             batch.recordRefusal(index, status, detail);
         }
-        boolean withinBudget = status != Status.OVERLOADED || retryBudget.recordOverload(attemptCount > 1, nowNanos);
+        boolean withinBudget = status != Status.OVERLOADED
+                || options.eagerRetries()
+                || retryBudget.recordOverload(attemptCount > 1, nowNanos);
         boolean mayRetry = attemptCount < options.maxAttempts()
                 && TimeUnit.MILLISECONDS.toNanos(status == Status.OVERLOADED ? detail : 0)
                         < batch.deadlineNanos - nowNanos;
@@ -198,7 +203,8 @@ final class Dispatcher implements ReplicaConnection.Listener {
             openRetryAttempt = attempt;
             openRetryStatus = status;
         }
-        if (status == Status.OVERLOADED || !replicas.hasReadyUntriedReplica(attempt.triedReplicas)) {
+        if (!options.eagerRetries()
+                && (status == Status.OVERLOADED || !replicas.hasReadyUntriedReplica(attempt.triedReplicas))) {
             // One jitter sample per retry, unless a later answer asks for a longer delay.
             if (retry.indexes.isEmpty() || retry.dueNanos - nowNanos < TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
                 retry.dueNanos =
@@ -263,14 +269,45 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 return;
             }
             queue.remove();
-            int[] indexes = next.getIncompleteIndexes();
-            if (!replica.health.isReady() && hasUnresolvedCommand(next.batch, indexes)) {
-                // A refusal cannot settle these commands, so it would only use up their attempts.
-                next.dueNanos = nowNanos + READINESS_POLL_NANOS;
-                queue.add(next);
-            } else if (indexes.length > 0) {
-                sendAttempt(new Attempt(
-                        nextAttemptId++, next.batch, replica, indexes, next.triedReplicas | replica.bit, nowNanos));
+            dispatchTransmission(next, replica, nowNanos);
+        }
+    }
+
+    /** Sends the commands, queues them again, or refuses those that would only add to a backlog. */
+    private void dispatchTransmission(Transmission transmission, ReplicaConnection replica, long nowNanos) {
+        PendingBatch batch = transmission.batch;
+        long triedReplicas = transmission.triedReplicas | replica.bit;
+        boolean isCongested = replica.isCongested();
+        if (transmission.getWaitNanos(nowNanos) >= maxSendDelayNanos) {
+            if (replica.isOverloaded(nowNanos) || (isCongested && !replicas.hasReadyUntriedReplica(triedReplicas))) {
+                refuseResolvedCommands(transmission);
+            }
+            transmission.triedReplicas = isCongested ? triedReplicas : transmission.triedReplicas;
+        }
+        if (isCongested) {
+            deferTransmission(transmission, nowNanos + CONGESTION_POLL_NANOS);
+            return;
+        }
+        int[] indexes = transmission.getIncompleteIndexes();
+        if (!replica.health.isReady() && hasUnresolvedCommand(batch, indexes)) {
+            // A refusal cannot settle these commands, so it would only use up their attempts.
+            deferTransmission(transmission, nowNanos + READINESS_POLL_NANOS);
+        } else if (indexes.length > 0) {
+            sendAttempt(new Attempt(nextAttemptId++, batch, replica, indexes, triedReplicas, nowNanos));
+        }
+    }
+
+    private void deferTransmission(Transmission transmission, long dueNanos) {
+        transmission.deferUntil(dueNanos);
+        queue.add(transmission);
+    }
+
+    private void refuseResolvedCommands(Transmission transmission) {
+        PendingBatch batch = transmission.batch;
+        for (int index : transmission.getIncompleteIndexes()) {
+            if (!batch.isUnresolved(index)) {
+                batch.recordLocalRefusal(index);
+                failCommand(batch, index);
             }
         }
     }

@@ -88,6 +88,11 @@ final class PendingBatch {
         retryDelayMillis = delayMillis;
     }
 
+    /** Makes OVERLOADED the final status of a command that has no unresolved attempt. */
+    void recordLocalRefusal(int index) {
+        overloaded[index] = true;
+    }
+
     void markCompleted(int index) {
         completed[index] = true;
         remainingCount--;

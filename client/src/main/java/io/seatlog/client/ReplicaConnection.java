@@ -45,6 +45,9 @@ final class ReplicaConnection {
     /** The first probe includes connection setup, so the next ones follow at once to measure the round trip. */
     private static final int INITIAL_PROBE_COUNT = 3;
 
+    /** The stream takes no further batch while this much waits for the socket or the flow control window. */
+    private static final int MAX_UNSENT_BYTES = 4 << 20;
+
     /** This replica's bit in a set of tried replicas. */
     final long bit;
 
@@ -64,6 +67,7 @@ final class ReplicaConnection {
     private long lastProbeAnswerNanos;
     private long lastProbeEndNanos;
     private int initialProbesLeft = INITIAL_PROBE_COUNT;
+    private boolean streamEstablished;
     private boolean probing;
     private boolean credentialFailureLogged;
 
@@ -93,6 +97,10 @@ final class ReplicaConnection {
 
     boolean isOverloaded(long nowNanos) {
         return nowNanos - lastOverloadedNanos < options.silenceTimeout().toNanos();
+    }
+
+    boolean isCongested() {
+        return stream != null && streamEstablished && !stream.isReady();
     }
 
     void recordExecuted(long nowNanos) {
@@ -153,7 +161,7 @@ final class ReplicaConnection {
             if (stream.isReady()) {
                 lastWritableNanos = nowNanos;
             }
-            // Bounds the outbound buffer, and ends a TCP connection whose peer has lost power.
+            // Ends a stream that the replica does not read, and a TCP connection whose peer has lost power.
             long timeoutNanos = Math.max(options.requestTimeout().toNanos(), 3 * PROBE_TIMEOUT_NANOS);
             boolean unresponsive = nowNanos - lastProbeAnswerNanos > timeoutNanos && !isExecuting(nowNanos);
             if (unresponsive || nowNanos - lastWritableNanos > timeoutNanos) {
@@ -227,8 +235,10 @@ final class ReplicaConnection {
     }
 
     private void openStream(long nowNanos) {
-        ClientCall<ByteString, ResultBatch> call = channel.newCall(SUBMIT_STREAM, CallOptions.DEFAULT);
+        ClientCall<ByteString, ResultBatch> call =
+                channel.newCall(SUBMIT_STREAM, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
         stream = call;
+        streamEstablished = false;
         lastWritableNanos = nowNanos;
         call.start(
                 new ClientCall.Listener<>() {
@@ -241,6 +251,7 @@ final class ReplicaConnection {
                     @Override
                     public void onReady() {
                         lastWritableNanos = System.nanoTime();
+                        streamEstablished |= call == stream;
                     }
 
                     @Override

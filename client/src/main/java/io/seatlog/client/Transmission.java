@@ -6,15 +6,26 @@ import java.util.BitSet;
 final class Transmission {
     final PendingBatch batch;
     final BitSet indexes = new BitSet();
-    /** One bit per replica that these commands were sent to before. */
-    final long triedReplicas;
+    /** One bit per replica that these commands were sent to before, or have waited for in vain. */
+    long triedReplicas;
 
     long dueNanos;
+    private long deferredNanos;
 
     Transmission(PendingBatch batch, long triedReplicas, long dueNanos) {
         this.batch = batch;
         this.triedReplicas = triedReplicas;
         this.dueNanos = dueNanos;
+    }
+
+    /** Moves the due time, while {@link #getWaitNanos} keeps counting from the first one. */
+    void deferUntil(long newDueNanos) {
+        deferredNanos += newDueNanos - dueNanos;
+        dueNanos = newDueNanos;
+    }
+
+    long getWaitNanos(long nowNanos) {
+        return nowNanos - dueNanos + deferredNanos;
     }
 
     /** Returns the ascending indexes of the commands that still have no final status. */

@@ -66,6 +66,7 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
         response.onNext(Seat.newBuilder().setSeat(seat).setState(SeatState.FREE).build());
         response.onCompleted();
     };
+    volatile boolean readsCommands = true;
     volatile boolean ready = true;
     volatile boolean answersProbes = true;
 
@@ -124,6 +125,9 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
     @Override
     public StreamObserver<CommandBatch> submitStream(StreamObserver<ResultBatch> results) {
         ((ServerCallStreamObserver<ResultBatch>) results).setOnCancelHandler(() -> {});
+        if (!readsCommands) {
+            ((ServerCallStreamObserver<ResultBatch>) results).disableAutoRequest();
+        }
         streamCount.incrementAndGet();
         return new StreamObserver<>() {
             @Override

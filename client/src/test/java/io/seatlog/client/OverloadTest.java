@@ -1,0 +1,57 @@
+package io.seatlog.client;
+
+import static io.seatlog.client.ClientFixture.waitUntil;
+import static io.seatlog.client.ScriptedReplica.answerWith;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.api.Operation;
+import io.seatlog.api.Status;
+import io.seatlog.client.ClientFixture.Result;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class OverloadTest {
+    private static final int[] WIDE_SEATS =
+            IntStream.range(1 << 28, (1 << 28) + 64).toArray();
+
+    @AutoClose
+    private final ClientFixture fixture = new ClientFixture();
+
+    @Test
+    void refusesWhatItCannotSendToAReplicaThatDoesNotRead() throws Exception {
+        fixture.first.readsCommands = false;
+        fixture.client = new BatchClient(
+                new ClientOptions(List.of(fixture.first.getEndpoint()))
+                        .withRequestTimeout(ClientFixture.TIMEOUT.multipliedBy(2))
+                        .withAttemptTimeout(ClientFixture.TIMEOUT.multipliedBy(2))
+                        .withSilenceTimeout(Duration.ofSeconds(8)),
+                fixture);
+        waitUntil(() -> fixture.first.streamCount.get() > 0);
+        // 20 MB, of which the flow control window and the send buffer take about 6.
+        long tag = 0;
+        for (int index = 0; index < 60_000; index++) {
+            tag = fixture.allocateTag();
+            fixture.client.submit(tag, tag, tag, Operation.RELEASE, WIDE_SEATS, WIDE_SEATS.length, tag, 0);
+        }
+        fixture.client.flush();
+
+        assertThat(fixture.awaitResult(tag)).isEqualTo(new Result(Status.OVERLOADED, 100, 0));
+        fixture.client.close();
+        assertThat(fixture.results.get(1L).status()).isEqualTo(Status.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void eagerRetriesIgnoreTheBudgetAndTheRetryDelay() throws Exception {
+        // With the delay, the second attempt alone would take most of the test's timeout.
+        fixture.replicas.forEach(replica -> replica.script = answerWith(Status.OVERLOADED, 25_000));
+        fixture.connectClient(options -> options.withEagerRetries(true).withMaxAttempts(4));
+        fixture.sendCommands(2_000);
+        fixture.awaitAllResults();
+
+        assertThat(fixture.results.values()).containsOnly(new Result(Status.OVERLOADED, 25_000, 4));
+        assertThat(fixture.countRequests()).isEqualTo(8_000);
+    }
+}
