@@ -10,5 +10,13 @@ public interface CommandLog {
      */
     void submit(Batch commands, Consumer<Results> listener);
 
+    /**
+     * Returns true, and counts {@code commandCount} commands as refused, if {@link #submit} would now answer OVERLOADED.
+     * The caller then refuses them without decoding them.
+     */
+    default boolean refuseIfOverloaded(int commandCount) {
+        return false;
+    }
+
     LogStatus getStatus();
 }

@@ -76,6 +76,8 @@ public final class Replica implements CommandLog, AutoCloseable {
     private final AtomicLong inputBacklogBytes = new AtomicLong();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final AtomicLong uncountedRefusals = new AtomicLong();
+    private volatile boolean isOverloaded;
     private volatile LogStatus status;
     private long statusPublishedAt;
 
@@ -166,8 +168,18 @@ public final class Replica implements CommandLog, AutoCloseable {
         if (isClosed.get() || termination.isDone()) {
             refuseCommands(commands, listener, Outcome.NO_QUORUM);
         } else if (!offerInput(commands.getByteCount(), () -> core.submit(commands, listener))) {
+            uncountedRefusals.addAndGet(commands.commandCount());
             refuseCommands(commands, listener, Outcome.OVERLOADED);
         }
+    }
+
+    @Override
+    public boolean refuseIfOverloaded(int commandCount) {
+        if (!isOverloaded || isClosed.get() || termination.isDone()) {
+            return false;
+        }
+        uncountedRefusals.addAndGet(commandCount);
+        return true;
     }
 
     /**
@@ -283,6 +295,7 @@ public final class Replica implements CommandLog, AutoCloseable {
             logWriter.addOutput(output);
         }
         long now = getMonotonicMicros();
+        isOverloaded = core.isOverloaded();
         if (now - statusPublishedAt >= STATUS_INTERVAL_MICROS) {
             statusPublishedAt = now;
             publishStatus();
@@ -292,6 +305,7 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     private void publishStatus() {
         LogStatus previous = status;
+        core.countRefusedCommands(uncountedRefusals.getAndSet(0));
         status = core.getStatus();
         // Under overload the state alternates many times a second.
         if (status.state() != previous.state()

@@ -86,17 +86,20 @@ final class CommandEncoder {
         if (seatCount < 1 || seatCount > keys.length) {
             throw new InvalidInputException("seats", "has " + seatCount + " elements; expected 1 to " + keys.length);
         }
+        int highestSeat = -1;
         for (int index = 0; index < seatCount; index++) {
             int seat = seats.applyAsInt(seatOffset + index);
             if (!isSeat(seat)) {
                 throw createSeatError("seats[" + index + "]", seat);
             }
-            for (int earlier = 0; earlier < index; earlier++) {
+            // Ascending seats, the usual case, need no search.
+            for (int earlier = 0; seat <= highestSeat && earlier < index; earlier++) {
                 if (keys[earlier] == seat) {
                     throw new InvalidInputException("seats", "has the duplicate " + seat + "; expected distinct seats");
                 }
             }
             keys[index] = seat;
+            highestSeat = Math.max(highestSeat, seat);
         }
     }
 

@@ -7,19 +7,23 @@ import io.netty.channel.Channel;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.command.Results;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One SubmitStream call, confined to its event loop. It reads no commands while unsent results are queued. */
-final class CommandStream extends ServerCall.Listener<CommandBatch> {
-    private final ServerCall<CommandBatch, ResultBatch> call;
+final class CommandStream extends ServerCall.Listener<InputStream> {
+    private final ServerCall<InputStream, InputStream> call;
     private final Dispatcher dispatcher;
     private final ClientConnections connections;
     private final Channel channel;
     private final Set<CommandStream> openStreams;
     private final CommandEncoder encoder;
+    private final StreamCodec codec;
     private final ResultDecoder decoder = new ResultDecoder();
     private long pendingCommandCount;
     private boolean readingPaused;
@@ -28,18 +32,18 @@ final class CommandStream extends ServerCall.Listener<CommandBatch> {
     private @Nullable Status finalStatus;
 
     CommandStream(
-            ServerCall<CommandBatch, ResultBatch> call,
+            ServerCall<InputStream, InputStream> call,
             Dispatcher dispatcher,
             ClientConnections connections,
             Channel channel,
-            Set<CommandStream> openStreams,
-            int seatCount) {
+            Set<CommandStream> openStreams) {
         this.call = call;
         this.dispatcher = dispatcher;
         this.connections = connections;
         this.channel = channel;
         this.openStreams = openStreams;
-        encoder = new CommandEncoder(seatCount);
+        encoder = dispatcher.streamEncoder;
+        codec = dispatcher.streamCodec;
     }
 
     void startStream() {
@@ -56,10 +60,41 @@ final class CommandStream extends ServerCall.Listener<CommandBatch> {
     }
 
     @Override
-    public void onMessage(CommandBatch batch) {
+    public void onMessage(InputStream message) {
         if (finalStatus != null) {
             return;
         }
+        try {
+            StreamCodec.BatchHeader header = codec.readBatch(message);
+            if (header.commandCount() > 0 && dispatcher.refuseIfOverloaded(header.commandCount())) {
+                sendRefusals(header);
+            } else {
+                submitBatch(codec.decodeBatch());
+            }
+        } catch (IOException exception) {
+            finishStream(Status.INVALID_ARGUMENT.withDescription(
+                    "a message is not a CommandBatch: " + exception.getMessage()));
+        }
+        readingPaused = finalStatus == null;
+        if (call.isReady()) {
+            onReady();
+        }
+    }
+
+    private void sendRefusals(StreamCodec.BatchHeader header) {
+        for (int start = 0; start < header.commandCount(); start += Dispatcher.MAX_SUBMISSION_COMMANDS) {
+            int end = Math.min(header.commandCount(), start + Dispatcher.MAX_SUBMISSION_COMMANDS);
+            for (int index = start; index < end; index++) {
+                codec.addResult(
+                        header.firstSequence() + index,
+                        io.seatlog.api.Status.OVERLOADED,
+                        ResultDecoder.OVERLOADED_RETRY_MILLIS);
+            }
+            sendMessage(codec.takeResults());
+        }
+    }
+
+    private void submitBatch(CommandBatch batch) {
         try {
             checkColumns(batch);
         } catch (InvalidInputException exception) {
@@ -72,10 +107,6 @@ final class CommandStream extends ServerCall.Listener<CommandBatch> {
         for (int start = 0; start < commandCount; start += Dispatcher.MAX_SUBMISSION_COMMANDS) {
             int end = Math.min(commandCount, start + Dispatcher.MAX_SUBMISSION_COMMANDS);
             seatOffset = submitCommands(batch, start, end, seatOffset);
-        }
-        readingPaused = true;
-        if (call.isReady()) {
-            onReady();
         }
     }
 
@@ -131,13 +162,13 @@ final class CommandStream extends ServerCall.Listener<CommandBatch> {
             }
             seatOffset += Math.max(0, seatCount);
         }
-        if (rejections.getSequencesCount() > 0) {
-            sendMessage(rejections.build());
-        }
         if (encoder.getCommandCount() > 0) {
             pendingCommandCount += encoder.getCommandCount();
             dispatcher.submitBatch(
                     encoder.buildBatch(), results -> sendResults(results, firstSequence, messageIndexes));
+        }
+        if (rejections.getSequencesCount() > 0) {
+            sendMessage(new ByteArrayInputStream(rejections.build().toByteArray()));
         }
         return seatOffset;
     }
@@ -146,19 +177,19 @@ final class CommandStream extends ServerCall.Listener<CommandBatch> {
         if (closed || results.getCount() == 0) {
             return;
         }
-        ResultBatch.Builder message = ResultBatch.newBuilder();
         for (int entry = 0; entry < results.getCount(); entry++) {
             decoder.decodeEntry(results, entry);
-            message.addSequences(firstSequence + messageIndexes[results.getCommandIndex(entry)])
-                    .addStatuses(decoder.getStatus())
-                    .addDetails(decoder.getDetail());
+            codec.addResult(
+                    firstSequence + messageIndexes[results.getCommandIndex(entry)],
+                    decoder.getStatus(),
+                    decoder.getDetail());
         }
-        sendMessage(message.build());
+        sendMessage(codec.takeResults());
         pendingCommandCount -= results.getCount();
         closeIfFinished();
     }
 
-    private void sendMessage(ResultBatch message) {
+    private void sendMessage(InputStream message) {
         call.sendMessage(message);
         if (!call.isReady()) {
             connections.addSlowReader(this, channel);

@@ -25,6 +25,11 @@ final class Dispatcher {
     /** Bounds a submission, and therefore a result message. */
     static final int MAX_SUBMISSION_COMMANDS = 4096;
 
+    /** Shared by the streams of this loop, each of which leaves them empty. */
+    final CommandEncoder streamEncoder;
+
+    final StreamCodec streamCodec = new StreamCodec();
+
     private final CommandLog log;
     private final EventExecutor eventLoop;
     private final LatencyHistogram latencies;
@@ -39,6 +44,7 @@ final class Dispatcher {
         this.eventLoop = eventLoop;
         this.latencies = latencies;
         encoder = new CommandEncoder(seatCount);
+        streamEncoder = new CommandEncoder(seatCount);
     }
 
     EventExecutor getEventLoop() {
@@ -110,6 +116,15 @@ final class Dispatcher {
                 batchCallbacks.get(results.getCommandIndex(entry)).accept(decoder.decodeEntry(results, entry));
             }
         });
+    }
+
+    /** See {@link CommandLog#refuseIfOverloaded}. */
+    boolean refuseIfOverloaded(int commandCount) {
+        boolean isRefused = log.refuseIfOverloaded(commandCount);
+        if (isRefused) {
+            latencies.recordImmediateRefusals(commandCount);
+        }
+        return isRefused;
     }
 
     /** Results move to the event loop undecoded, so the log's threads do no work per command. */

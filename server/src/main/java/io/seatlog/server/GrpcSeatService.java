@@ -2,8 +2,10 @@ package io.seatlog.server;
 
 import io.grpc.Grpc;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -11,16 +13,15 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
 import io.seatlog.api.Command;
-import io.seatlog.api.CommandBatch;
 import io.seatlog.api.GetSeatRequest;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.Result;
-import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Seat;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
+import java.io.InputStream;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -48,9 +49,18 @@ final class GrpcSeatService {
     }
 
     ServerServiceDefinition createDefinition() {
-        return ServerServiceDefinition.builder(SeatLogGrpc.getServiceDescriptor())
+        MethodDescriptor<InputStream, InputStream> streamMethod = SeatLogGrpc.getSubmitStreamMethod().toBuilder(
+                        StreamCodec.RAW_MARSHALLER, StreamCodec.RAW_MARSHALLER)
+                .build();
+        ServiceDescriptor generatedService = SeatLogGrpc.getServiceDescriptor();
+        ServiceDescriptor.Builder service = ServiceDescriptor.newBuilder(generatedService.getName())
+                .setSchemaDescriptor(generatedService.getSchemaDescriptor());
+        for (MethodDescriptor<?, ?> method : generatedService.getMethods()) {
+            service.addMethod(method.equals(SeatLogGrpc.getSubmitStreamMethod()) ? streamMethod : method);
+        }
+        return ServerServiceDefinition.builder(service.build())
                 .addMethod(SeatLogGrpc.getSubmitMethod(), ServerCalls.asyncUnaryCall(this::submitCommand))
-                .addMethod(SeatLogGrpc.getSubmitStreamMethod(), (call, _) -> openStream(call))
+                .addMethod(streamMethod, (call, _) -> openStream(call))
                 .addMethod(SeatLogGrpc.getGetSeatMethod(), ServerCalls.asyncUnaryCall(this::getSeat))
                 .addMethod(SeatLogGrpc.getGetStatusMethod(), ServerCalls.asyncUnaryCall(this::getStatus))
                 .build();
@@ -68,14 +78,13 @@ final class GrpcSeatService {
         }
     }
 
-    private ServerCall.Listener<CommandBatch> openStream(ServerCall<CommandBatch, ResultBatch> call) {
+    private ServerCall.Listener<InputStream> openStream(ServerCall<InputStream, InputStream> call) {
         Channel channel = connections.findChannel(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
         if (channel == null) {
             call.close(Status.UNAVAILABLE.withDescription("the connection is closed"), new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        var stream = new CommandStream(
-                call, currentDispatcher.get(), connections, channel, openStreams, options.seatCount());
+        var stream = new CommandStream(call, currentDispatcher.get(), connections, channel, openStreams);
         stream.startStream();
         return stream;
     }

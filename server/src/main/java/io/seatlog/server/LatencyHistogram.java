@@ -56,6 +56,10 @@ final class LatencyHistogram implements Collector {
         addCounts(latencyNanos / 1e9, results.getCount() - refusedCount - unknownCount, refusedCount, unknownCount);
     }
 
+    void recordImmediateRefusals(int commandCount) {
+        addCounts(0, 0, commandCount, 0);
+    }
+
     private synchronized void addCounts(double latencySeconds, int... countsByOutcome) {
         int searchResult = Arrays.binarySearch(UPPER_BOUNDS_SECONDS, latencySeconds);
         int bucket = searchResult >= 0 ? searchResult : -searchResult - 1;

@@ -11,7 +11,7 @@ import io.seatlog.seats.SeatResult;
 /** Maps the log's results to those of the API, one entry at a time. Reusable, and not thread-safe. */
 public final class ResultDecoder {
     // Admission capacity returns as commands execute; a quorum takes several round trips to return.
-    private static final int OVERLOADED_RETRY_MILLIS = 100;
+    static final int OVERLOADED_RETRY_MILLIS = 100;
     private static final int NO_QUORUM_RETRY_MILLIS = 500;
 
     private final ByteReader reader = new ByteReader();

@@ -89,6 +89,11 @@ public final class Warmup implements CommandLog {
     }
 
     @Override
+    public boolean refuseIfOverloaded(int commandCount) {
+        return log.refuseIfOverloaded(commandCount);
+    }
+
+    @Override
     public LogStatus getStatus() {
         LogStatus status = log.getStatus();
         Map<Metric, Long> metrics = new EnumMap<>(Metric.class);

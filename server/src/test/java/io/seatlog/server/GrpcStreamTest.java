@@ -11,12 +11,15 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.ClientCalls;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.Operation;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.Status;
+import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
+import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +96,37 @@ class GrpcStreamTest extends FrontEndFixture {
             assertThat(results.get(102L + index)).isEqualTo(new StreamResult(Status.SEAT_UNAVAILABLE, 100 + index, ""));
         }
         assertThat(call.read()).isNull();
+    }
+
+    @Test
+    void refusesWithoutSubmittingWhileOverloaded() throws Exception {
+        int count = Dispatcher.MAX_SUBMISSION_COMMANDS + 10;
+        log.state = LogStatus.State.OVERLOADED;
+        var call = openStream();
+        call.write(createHolds(0, count).setFirstSequence(-5).build());
+        Map<Long, StreamResult> results = readResults(call, count);
+        assertThat(List.copyOf(results.keySet()))
+                .isEqualTo(LongStream.range(-5, count - 5).boxed().toList());
+        assertThat(results.values()).containsOnly(new StreamResult(Status.OVERLOADED, 100, ""));
+        assertThat(log.getSubmittedCount()).isZero();
+
+        log.state = LogStatus.State.SERVING;
+        call.write(createHolds(0, 1).build());
+        assertThat(readResults(call, 1).get(0L).status()).isEqualTo(Status.OK);
+
+        log.state = LogStatus.State.OVERLOADED;
+        call.write(createHolds(0, 2).clearRequestIds().build());
+        assertThatThrownBy(call::read).hasMessageContainingAll("INVALID_ARGUMENT", "request_ids has length 0");
+    }
+
+    @Test
+    void failsStreamOnATruncatedMessage() throws Exception {
+        var method = SeatLogGrpc.getSubmitStreamMethod().toBuilder(
+                        StreamCodec.RAW_MARSHALLER, StreamCodec.RAW_MARSHALLER)
+                .build();
+        var call = ClientCalls.blockingBidiStreamingCall(channel, method, CallOptions.DEFAULT);
+        call.write(new ByteArrayInputStream(createHolds(0, 3).build().toByteArray(), 0, 20));
+        assertThatThrownBy(call::read).hasMessageContainingAll("INVALID_ARGUMENT", "not a CommandBatch", "truncated");
     }
 
     @Test

@@ -48,6 +48,11 @@ final class InProcessLog implements CommandLog {
         }
     }
 
+    @Override
+    public boolean refuseIfOverloaded(int commandCount) {
+        return state == LogStatus.State.OVERLOADED;
+    }
+
     synchronized void deferResults() {
         deferredReports = new ArrayList<>();
     }

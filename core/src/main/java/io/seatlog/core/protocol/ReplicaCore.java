@@ -175,6 +175,15 @@ public final class ReplicaCore {
         }
     }
 
+    public boolean isOverloaded() {
+        return admission.getState() == LogStatus.State.OVERLOADED;
+    }
+
+    /** Counts commands that were refused before they reached {@link #submit}. */
+    public void countRefusedCommands(long commandCount) {
+        counters.add(Metric.REFUSED_COMMANDS_TOTAL, commandCount);
+    }
+
     public void receive(int sender, Envelope envelope) {
         boolean isCurrent = membership.onEnvelope(sender, envelope);
         for (Message message : envelope.messages()) {
