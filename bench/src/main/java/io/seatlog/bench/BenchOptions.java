@@ -1,5 +1,6 @@
 package io.seatlog.bench;
 
+import io.seatlog.bench.client.ClientSetup;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalClusterOptions;
 import java.time.Duration;
@@ -13,11 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param seed determines the arrivals and commands of a generated workload
  */
 public record BenchOptions(
-        LoadSource load, ClusterSource cluster, @Nullable FaultSchedule faults, Duration warmup, long seed) {
+        LoadSource load,
+        ClusterSource cluster,
+        @Nullable FaultSchedule faults,
+        Duration warmup,
+        long seed,
+        ClientSetup clients) {
     public BenchOptions {
         if (warmup.isNegative() || warmup.compareTo(Duration.ofDays(1)) > 0) {
             throw new IllegalArgumentException("warmup is " + warmup.toMillis() + " ms; expected 0 to 24 h");
         }
+    }
+
+    /** Creates the options for load through the client library. */
+    public BenchOptions(
+            LoadSource load, ClusterSource cluster, @Nullable FaultSchedule faults, Duration warmup, long seed) {
+        this(load, cluster, faults, warmup, seed, ClientSetup.LIBRARY);
     }
 
     /** Creates the options for {@code load} on a temporary five-region cluster, without faults or warm-up. */
@@ -26,10 +38,10 @@ public record BenchOptions(
     }
 
     public BenchOptions withCluster(ClusterSource newCluster) {
-        return new BenchOptions(load, newCluster, faults, warmup, seed);
+        return new BenchOptions(load, newCluster, faults, warmup, seed, clients);
     }
 
     public BenchOptions withFaults(FaultSchedule newFaults) {
-        return new BenchOptions(load, cluster, newFaults, warmup, seed);
+        return new BenchOptions(load, cluster, newFaults, warmup, seed, clients);
     }
 }

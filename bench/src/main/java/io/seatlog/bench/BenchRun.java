@@ -4,10 +4,18 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.bench.check.CheckedRun;
 import io.seatlog.bench.check.OnlineChecker;
+import io.seatlog.bench.client.ClientSetup;
+import io.seatlog.bench.client.CommandSender;
+import io.seatlog.bench.client.Connector;
+import io.seatlog.bench.client.DirectSender;
+import io.seatlog.bench.client.LibrarySender;
+import io.seatlog.bench.client.NonReadingClient;
 import io.seatlog.bench.load.GeneratorWarmup;
+import io.seatlog.bench.load.HeapReservation;
 import io.seatlog.bench.load.RegionLoad;
 import io.seatlog.bench.load.RunClock;
 import io.seatlog.bench.report.BenchReport;
+import io.seatlog.bench.report.Disturbance;
 import io.seatlog.bench.report.Measurement;
 import io.seatlog.bench.workload.GeneratedWorkload;
 import io.seatlog.bench.workload.RequestIds;
@@ -15,7 +23,9 @@ import io.seatlog.bench.workload.TraceWorkload;
 import io.seatlog.bench.workload.Workload;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.client.ClientCredentials;
+import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
+import io.seatlog.client.ResultHandler;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalCluster;
@@ -32,7 +42,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One run on a cluster that is up. */
 final class BenchRun {
@@ -85,7 +97,10 @@ final class BenchRun {
             var plan = new RegionLoad.Plan(
                     workload, requestIds, checker.getLedger(), options.warmup().toNanos() / 1_000);
             for (int region = 0; region < config.replicas().size(); region++) {
-                loads.add(new RegionLoad(plan, region, listEndpoints(region), credentials));
+                loads.add(new RegionLoad(plan, region, createSenderFactory(region, credentials)));
+            }
+            if (options.load() instanceof LoadSource.Generated generated) {
+                HeapReservation.reserveHeap(checker.getLedger(), workload, generated.rate());
             }
             checker.loadInitialState(awaitReadyReplicas(loads));
             return runLoad(plan, loads, checker, threads);
@@ -98,16 +113,21 @@ final class BenchRun {
 
     private Workload prepareWorkload() throws IOException, InterruptedException {
         return switch (options.load()) {
-            case LoadSource.Generated(WorkloadProfile profile, double rate, Duration duration) -> {
+            case LoadSource.Generated(
+                    WorkloadProfile profile,
+                    double rate,
+                    Duration duration,
+                    Duration recoveryDuration) -> {
                 var workload = new GeneratedWorkload(
                         profile,
                         options.seed(),
                         rate,
                         options.warmup(),
                         duration,
+                        recoveryDuration,
                         config.replicas().size(),
                         config.getSeatCount());
-                checkHeapSize(rate * workload.getDurationMicros() / 1e6);
+                checkHeapSize(workload.streamBlockIndexes().count() << Workload.BLOCK_BITS);
                 listener.onPhase("Warming up the load generator");
                 GeneratorWarmup.warmUpGenerator(profile, rate);
                 yield workload;
@@ -125,14 +145,28 @@ final class BenchRun {
         };
     }
 
-    private static void checkHeapSize(double commandCount) {
+    private static void checkHeapSize(long commandCount) {
         long neededMib = (long) (commandCount * 2 * Long.BYTES * 1.5) >> 20;
         long heapMib = Runtime.getRuntime().maxMemory() >> 20;
         if (neededMib > heapMib) {
             throw new IllegalArgumentException(
-                    "checking %.0f commands needs a heap of %d MiB, but the limit is %d MiB: lower the rate or the duration, or set -Xmx in SEATLOG_JAVA_OPTS"
+                    "checking %d commands needs a heap of %d MiB, but the limit is %d MiB: lower the rate or the duration, or set -Xmx in SEATLOG_JAVA_OPTS"
                             .formatted(commandCount, neededMib, heapMib));
         }
+    }
+
+    private Function<ResultHandler, CommandSender> createSenderFactory(int region, ClientCredentials credentials)
+            throws IOException {
+        ClientSetup clients = options.clients();
+        int connectionCount = clients.countConnections(region, config.replicas().size());
+        if (connectionCount > 0) {
+            var connector = new Connector(config, region);
+            return handler -> new DirectSender(connector, clients.listInterfaces(region), connectionCount, handler);
+        }
+        ClientOptions clientOptions = new ClientOptions(listEndpoints(region))
+                .withCredentials(credentials)
+                .withEagerRetries(clients.stress() == ClientSetup.Stress.EAGER_RETRIES);
+        return handler -> new LibrarySender(clientOptions, handler);
     }
 
     /** A client is in its replica's region, so another replica is one emulated round trip away. */
@@ -186,7 +220,10 @@ final class BenchRun {
             return null;
         }));
         clock.sleepUntil(plan.warmupMicros() - START_DELAY.toNanos() / 1_000);
-        try (var measurement = new Measurement(cluster, loads)) {
+        try (var measurement = new Measurement(cluster, loads);
+                NonReadingClient nonReader = options.clients().stress() == ClientSetup.Stress.NON_READING
+                        ? new NonReadingClient(new Connector(config, 0))
+                        : null) {
             boolean isDone = false;
             for (long endMicros = plan.warmupMicros() + SECOND_MICROS; !isDone; endMicros += SECOND_MICROS) {
                 while (!isDone && clock.getOffsetMicros() < endMicros) {
@@ -196,7 +233,10 @@ final class BenchRun {
                 listener.onSecond(measurement.recordSecond(
                         checker.countCheckedCommands(), checker.countViolations(), faultInjector.takeAppliedFaults()));
             }
-            measurement.finishMeasurement();
+            measurement.finishMeasurement(describeDisturbance(clock, plan, nonReader));
+            if (nonReader != null) {
+                nonReader.close();
+            }
             listener.onPhase("Checking the final state and the replies");
             faultInjector.endFaults();
             String workloadName = switch (options.load()) {
@@ -206,6 +246,20 @@ final class BenchRun {
             return measurement.createReport(
                     workloadName, options.seed(), plan, checker.finishCheck(listLiveReplicas(checker)));
         }
+    }
+
+    private Disturbance describeDisturbance(
+            RunClock clock, RegionLoad.Plan plan, @Nullable NonReadingClient nonReader) {
+        long startUnixMillis = clock.startUnixMillis() + plan.warmupMicros() / 1_000;
+        long overloadMillis = options.load() instanceof LoadSource.Generated load
+                        && load.recoveryDuration().isPositive()
+                ? load.duration().toMillis()
+                : 0;
+        return new Disturbance(
+                startUnixMillis,
+                faultInjector.getFirstKillUnixMillis(),
+                Math.max(faultInjector.getLastFaultUnixMillis(), startUnixMillis + overloadMillis),
+                nonReader == null ? 0 : nonReader.getDisconnectCount());
     }
 
     /** Throws the exception of a task that has failed. */

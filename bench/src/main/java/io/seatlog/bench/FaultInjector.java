@@ -19,6 +19,8 @@ final class FaultInjector {
     private final Set<String> stoppedReplicas = new HashSet<>();
     private final Set<String> pausedReplicas = new HashSet<>();
     private final Set<String> restartedReplicas = new HashSet<>();
+    private long firstKillUnixMillis;
+    private long lastFaultUnixMillis;
 
     FaultInjector(LocalCluster cluster, List<Fault> faults) {
         this.cluster = cluster;
@@ -29,6 +31,10 @@ final class FaultInjector {
         for (Fault fault : faults) {
             clock.sleepUntil(startMicros + fault.offsetMs() * 1_000);
             appliedFaults.add(fault.toString());
+            lastFaultUnixMillis = System.currentTimeMillis();
+            if (firstKillUnixMillis == 0 && fault.action() == Fault.Action.KILL) {
+                firstKillUnixMillis = lastFaultUnixMillis;
+            }
             cluster.applyFault(fault);
             trackFault(fault.action(), fault.targets());
         }
@@ -45,6 +51,16 @@ final class FaultInjector {
             case RESUME -> targets.forEach(pausedReplicas::remove);
             default -> {}
         }
+    }
+
+    /** Returns 0 if the schedule has killed no replica. */
+    long getFirstKillUnixMillis() {
+        return firstKillUnixMillis;
+    }
+
+    /** Returns when the last row of the schedule was applied, or 0. */
+    long getLastFaultUnixMillis() {
+        return lastFaultUnixMillis;
     }
 
     /** Returns the faults applied since the previous call. Thread-safe. */

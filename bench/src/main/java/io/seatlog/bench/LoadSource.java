@@ -7,10 +7,18 @@ import java.time.Duration;
 
 /** Where the requests of a run come from. */
 public sealed interface LoadSource {
-    /** @param rate commands per second, in all regions together */
-    record Generated(WorkloadProfile profile, double rate, Duration duration) implements LoadSource {
+    /**
+     * @param rate commands per second, in all regions together
+     * @param recoveryDuration load at the reference rate that follows {@code duration}, as after an overload
+     */
+    record Generated(WorkloadProfile profile, double rate, Duration duration, Duration recoveryDuration)
+            implements LoadSource {
         public Generated {
             GeneratedWorkload.checkLimits(rate, duration);
+        }
+
+        public Generated(WorkloadProfile profile, double rate, Duration duration) {
+            this(profile, rate, duration, Duration.ZERO);
         }
     }
 

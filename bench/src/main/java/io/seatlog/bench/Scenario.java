@@ -2,7 +2,11 @@ package io.seatlog.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import io.seatlog.bench.client.ClientSetup;
+import io.seatlog.bench.report.Measure;
+import io.seatlog.bench.report.Requirement;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.CsvRowReader;
 import io.seatlog.cluster.FaultSchedule;
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A named workload with a fault schedule. The resource {@code scenarios.csv} has a row for each, which names its fault
- * file in the resource directory {@code faults}.
+ * file in the resource directory {@code faults}, and {@code requirements.csv} has the limits that it must meet.
  *
  * @param batchLimit null for the cluster's default
  * @param lookahead null for the cluster's default
@@ -25,11 +29,24 @@ public record Scenario(
         LoadSource.Generated load,
         @Nullable Long batchLimit,
         @Nullable String lookahead,
+        ClientSetup.Stress stress,
         String faultsName,
         String description) {
     private static final String INDEX_NAME = "scenarios.csv";
-    private static final List<String> COLUMNS =
-            List.of("name", "workload", "rate", "duration_s", "batch_limit", "lookahead", "faults", "description");
+    private static final List<String> COLUMNS = List.of(
+            "name",
+            "workload",
+            "rate",
+            "duration_s",
+            "recovery_s",
+            "batch_limit",
+            "lookahead",
+            "clients",
+            "faults",
+            "description");
+    private static final String REQUIREMENTS_NAME = "requirements.csv";
+    private static final List<String> REQUIREMENT_COLUMNS = List.of("scenarios", "measure", "bound", "limit", "except");
+    private static final Splitter NAME_SPLITTER = Splitter.on(';').omitEmptyStrings();
 
     public static List<Scenario> listScenarios() throws IOException {
         List<Scenario> scenarios = new ArrayList<>();
@@ -38,11 +55,18 @@ public record Scenario(
                 var load = new LoadSource.Generated(
                         WorkloadProfile.parseName(row.getText(1)),
                         row.getDouble(2, 1, Integer.MAX_VALUE),
-                        Duration.ofMillis(Math.round(1000 * row.getDouble(3, 0, Integer.MAX_VALUE))));
-                Long batchLimit = row.getText(4).isEmpty() ? null : row.getLong(4, 1, Integer.MAX_VALUE);
-                String lookahead = row.getText(5).isEmpty() ? null : row.getText(5);
-                scenarios.add(
-                        new Scenario(row.getText(0), load, batchLimit, lookahead, row.getText(6), row.getText(7)));
+                        Duration.ofMillis(Math.round(1000 * row.getDouble(3, 0, Integer.MAX_VALUE))),
+                        Duration.ofSeconds(row.getText(4).isEmpty() ? 0 : row.getLong(4, 0, Integer.MAX_VALUE)));
+                scenarios.add(new Scenario(
+                        row.getText(0),
+                        load,
+                        row.getText(5).isEmpty() ? null : row.getLong(5, 1, Integer.MAX_VALUE),
+                        row.getText(6).isEmpty() ? null : row.getText(6),
+                        row.getText(7).isEmpty()
+                                ? ClientSetup.Stress.NONE
+                                : row.getEnum(7, ClientSetup.Stress.values()),
+                        row.getText(8),
+                        row.getText(9)));
             }
         }
         return scenarios;
@@ -59,6 +83,28 @@ public record Scenario(
 
     public @Nullable FaultSchedule loadFaults() throws IOException {
         return faultsName.isEmpty() ? null : FaultSchedule.parse(readResource("faults/" + faultsName));
+    }
+
+    public List<Requirement> loadRequirements() throws IOException {
+        List<Requirement> requirements = new ArrayList<>();
+        List<String> knownNames = listScenarios().stream().map(Scenario::name).toList();
+        try (CsvRowReader row =
+                CsvRowReader.fromText(REQUIREMENTS_NAME, readResource(REQUIREMENTS_NAME), REQUIREMENT_COLUMNS)) {
+            while (row.readNextRow()) {
+                List<String> names = NAME_SPLITTER.splitToList(row.getText(0));
+                if (!knownNames.containsAll(names)) {
+                    throw row.createFieldError(0, "names from " + INDEX_NAME);
+                }
+                if (names.contains(name)) {
+                    requirements.add(new Requirement(
+                            row.getEnum(1, Measure.values()),
+                            row.getEnum(2, Requirement.Bound.values()),
+                            row.getLong(3, 0, Long.MAX_VALUE),
+                            NAME_SPLITTER.splitToList(row.getText(4))));
+                }
+            }
+        }
+        return requirements;
     }
 
     private static String readResource(String name) throws IOException {

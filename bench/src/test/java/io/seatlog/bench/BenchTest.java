@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.bench.check.CheckReport.Verdict;
 import io.seatlog.bench.check.ViolationKind;
+import io.seatlog.bench.client.ClientInterface;
+import io.seatlog.bench.client.ClientSetup;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -75,6 +79,33 @@ class BenchTest {
                 .containsExactly("mean", "p50", "p99", "p999", "max");
     }
 
+    private BenchReport runClients(ClientSetup clients) throws Exception {
+        var source = new ClusterSource.Existing(directory.resolve("cluster.toml"));
+        var load = new LoadSource.Generated(WorkloadProfile.ONSALE, 600, Duration.ofSeconds(1));
+        BenchReport report = Bench.runBenchmark(
+                new BenchOptions(load, source, null, Duration.ZERO, 1, clients), new BenchListener() {});
+        assertThat(report.check().verdict()).as(TextReport.formatReport(report)).isEqualTo(Verdict.CLEAN);
+        assertThat(report.executed())
+                .isEqualTo(report.offered())
+                .isEqualTo(report.check().checkedCommands())
+                .isPositive();
+        return report;
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void checksTheRepliesOfEachInterface(ClientInterface clientInterface) throws Exception {
+        BenchReport report = runClients(new ClientSetup(clientInterface, 10, ClientSetup.Stress.NONE));
+
+        assertThat(report.openConnections()).isEqualTo(10);
+        assertThat(report.replicas().values()).allMatch(replica -> replica.servingAgainMs() != null);
+    }
+
+    @Test
+    void commandsOfTheNonReadingClientChangeNoSeat() throws Exception {
+        runClients(new ClientSetup(ClientInterface.STREAM, 0, ClientSetup.Stress.NON_READING));
+    }
+
     @Test
     void replaysATraceWithARetryAndAConflict() throws Exception {
         Path trace = Files.writeString(directory.resolve("trace.csv"), """
@@ -116,6 +147,7 @@ class BenchTest {
                 .contains("soak")
                 .doesNotHaveDuplicates();
         for (Scenario scenario : Scenario.listScenarios()) {
+            assertThat(scenario.loadRequirements()).as(scenario.name()).isNotEmpty();
             FaultSchedule faults = scenario.loadFaults();
             if (faults != null) {
                 faults.checkTargets(List.of("sydney", "tokyo", "frankfurt", "virginia", "sao-paulo"));

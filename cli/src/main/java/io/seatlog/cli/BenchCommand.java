@@ -6,9 +6,13 @@ import io.seatlog.bench.BenchOptions;
 import io.seatlog.bench.ClusterSource;
 import io.seatlog.bench.LoadSource;
 import io.seatlog.bench.Scenario;
+import io.seatlog.bench.client.ClientInterface;
+import io.seatlog.bench.client.ClientSetup;
 import io.seatlog.bench.report.BenchReport;
+import io.seatlog.bench.report.Requirement;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
+import io.seatlog.bench.workload.GeneratedWorkload;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalClusterOptions;
@@ -17,10 +21,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -31,12 +37,14 @@ import picocli.CommandLine.Spec;
         name = "bench",
         description = {
             "Send open-loop load, measure its latency and check every result.",
-            "Starts its own cluster unless --config is given. Exits with 1 on a violation or an incomplete check."
+            "Starts its own cluster unless --config is given. Exits with 1 on a violation, an incomplete check or a"
+                    + " missed requirement of the scenario."
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class BenchCommand implements Callable<Integer> {
+    private static final int DEFAULT_CONNECTION_COUNT = 10;
     private static final LoadSource.Generated DEFAULT_LOAD =
-            new LoadSource.Generated(WorkloadProfile.ONSALE, 400_000, Duration.ofSeconds(60));
+            new LoadSource.Generated(WorkloadProfile.ONSALE, GeneratedWorkload.REFERENCE_RATE, Duration.ofSeconds(60));
 
     @Spec
     private CommandSpec spec;
@@ -53,7 +61,8 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--workload",
             paramLabel = "NAME",
-            description = "onsale (the default), uniform, hot-1000, one-seat, chain, one-region, moving, step or wide.")
+            description = "onsale (the default), uniform, hot-1000, one-seat, chain, one-region, moving, step,"
+                    + " narrow or wide.")
     private @Nullable String workloadName;
 
     @Option(
@@ -93,20 +102,18 @@ final class BenchCommand implements Callable<Integer> {
             description = "Keep the cluster here. Default: a temporary directory.")
     private @Nullable Path dataDirectory;
 
-    @Option(names = "--replicas", paramLabel = "N", description = "As for the cluster command.")
-    private @Nullable Integer replicaCount;
+    @Mixin
+    private ClusterOptions clusterOptions;
 
-    @Option(names = "--wan", paramLabel = "five-regions|none|FILE", description = "As for the cluster command.")
-    private @Nullable String wan;
+    @Option(names = "--interface", paramLabel = "stream|unary|http", description = "Default: stream.")
+    private ClientInterface clientInterface = ClientInterface.STREAM;
 
-    @Option(names = "--loss", paramLabel = "RATIO", description = "As for the cluster command.")
-    private @Nullable Double lossRatio;
-
-    @Option(names = "--batch-limit", paramLabel = "N", description = "The most commands in one proposal.")
-    private @Nullable Long batchLimit;
-
-    @Option(names = "--lookahead", paramLabel = "auto|on|off", description = "off is plain EPaxos*. Default: auto.")
-    private @Nullable String lookahead;
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description =
+                    "Send on N connections in all, without retries. Default: the client library for stream, else 10.")
+    private @Nullable Integer connectionCount;
 
     /** Prints the phases of a run, and a line per second. */
     record ProgressPrinter(PrintWriter output) implements BenchListener {
@@ -127,56 +134,70 @@ final class BenchCommand implements Callable<Integer> {
         if (isScenarioListRequested) {
             var table = new TextTable("SCENARIO", "SECONDS", "DESCRIPTION");
             for (Scenario scenario : Scenario.listScenarios()) {
-                table.addRow(scenario.name(), scenario.load().duration().toMillis() / 1000.0, scenario.description());
+                table.addRow(
+                        scenario.name(),
+                        scenario.load()
+                                        .duration()
+                                        .plus(scenario.load().recoveryDuration())
+                                        .toMillis()
+                                / 1000.0,
+                        scenario.description());
             }
             output.println(table);
             return ExitCode.OK;
         }
+        Scenario scenario = scenarioName == null
+                ? new Scenario("", DEFAULT_LOAD, null, null, ClientSetup.Stress.NONE, "", "")
+                : Scenario.findScenario(scenarioName);
+        // The requirements describe the scenario's own faults.
+        List<Requirement> requirements = faultFile == null ? scenario.loadRequirements() : List.of();
         SoftHeapLimit.startAdjusting();
         BenchReport report = Bench.runBenchmark(
-                createOptions(), new ProgressPrinter(spec.commandLine().getErr()));
+                createOptions(scenario), new ProgressPrinter(spec.commandLine().getErr()));
+        List<Requirement.Result> results = requirements.stream()
+                .map(requirement -> requirement.evaluateReport(report))
+                .toList();
         output.println(
-                isJson ? report.formatJson() : TextReport.formatReport(report).stripTrailing());
-        return report.isClean() ? ExitCode.OK : ExitCode.ERROR;
+                isJson
+                        ? report.formatJson(results)
+                        : (TextReport.formatReport(report) + TextReport.formatRequirements(results)).stripTrailing());
+        return report.isClean() && results.stream().allMatch(Requirement.Result::passed) ? ExitCode.OK : ExitCode.ERROR;
     }
 
-    private BenchOptions createOptions() throws IOException {
+    private BenchOptions createOptions(Scenario scenario) throws IOException {
         rejectCombination("--trace", "--workload", "--rate", "--duration", "--seed");
         rejectCombination("--config", "--data-dir", "--replicas", "--wan", "--loss", "--batch-limit", "--lookahead");
-        Scenario scenario = scenarioName == null
-                ? new Scenario("", DEFAULT_LOAD, null, null, "", "")
-                : Scenario.findScenario(scenarioName);
         LoadSource load = traceFile != null
                 ? new LoadSource.Trace(traceFile)
                 : new LoadSource.Generated(
                         workloadName == null ? scenario.load().profile() : WorkloadProfile.parseName(workloadName),
                         Objects.requireNonNullElse(rate, scenario.load().rate()),
-                        Objects.requireNonNullElse(duration, scenario.load().duration()));
+                        Objects.requireNonNullElse(duration, scenario.load().duration()),
+                        scenario.load().recoveryDuration());
         FaultSchedule faults = faultFile == null ? scenario.loadFaults() : FaultSchedule.load(faultFile);
-        return new BenchOptions(load, selectCluster(scenario), faults, warmup, seed);
+        int defaultCount = clientInterface == ClientInterface.STREAM ? 0 : DEFAULT_CONNECTION_COUNT;
+        var clients = new ClientSetup(
+                clientInterface, Objects.requireNonNullElse(connectionCount, defaultCount), scenario.stress());
+        return new BenchOptions(load, selectCluster(scenario), faults, warmup, seed, clients);
     }
 
     private ClusterSource selectCluster(Scenario scenario) {
-        Long limit = batchLimit == null ? scenario.batchLimit() : batchLimit;
-        String policy = lookahead == null ? scenario.lookahead() : lookahead;
-        if (configFile != null) {
-            if (limit != null || policy != null) {
-                throw new ParameterException(
-                        spec.commandLine(),
-                        "the scenario " + scenario.name()
-                                + " changes the cluster's settings, so it cannot use --config");
-            }
-            return new ClusterSource.Existing(configFile);
+        LocalClusterOptions options = LocalClusterOptions.DEFAULTS;
+        if (scenario.lookahead() != null) {
+            options = options.withSetting(Setting.LOOKAHEAD, Setting.LOOKAHEAD.parseChoice(scenario.lookahead()));
         }
-        LocalClusterOptions options = LocalClusterOptions.DEFAULTS
-                .withReplicaCount(replicaCount)
-                .withWan(wan)
-                .withLossRatio(lossRatio);
-        if (policy != null) {
-            options = options.withSetting(Setting.LOOKAHEAD, Setting.LOOKAHEAD.parseChoice(policy));
+        if (scenario.batchLimit() != null) {
+            options = options.withSetting(Setting.MAX_BATCH_COMMANDS, scenario.batchLimit());
         }
-        return new ClusterSource.Owned(
-                limit == null ? options : options.withSetting(Setting.MAX_BATCH_COMMANDS, limit), dataDirectory);
+        if (configFile == null) {
+            return new ClusterSource.Owned(clusterOptions.applyOptions(options), dataDirectory);
+        }
+        if (!options.settings().isEmpty()) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "the scenario " + scenario.name() + " changes the cluster's settings, so it cannot use --config");
+        }
+        return new ClusterSource.Existing(configFile);
     }
 
     private void rejectCombination(String option, String... excludedOptions) {

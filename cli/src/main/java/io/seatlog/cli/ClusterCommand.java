@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -39,8 +40,8 @@ final class ClusterCommand implements Callable<Integer> {
             description = "Holds cluster.toml, and a directory and a log per replica.")
     private Path dataDirectory;
 
-    @Option(names = "--replicas", paramLabel = "N", description = "Default: 5, or every region of the WAN file.")
-    private @Nullable Integer replicaCount;
+    @Mixin
+    private ClusterOptions clusterOptions;
 
     @Option(
             names = "--base-port",
@@ -48,23 +49,8 @@ final class ClusterCommand implements Callable<Integer> {
             description = "Replica i serves HTTP on P+i, gRPC on P+100+i and peers on P+200+i. Default: free ports.")
     private @Nullable Integer basePort;
 
-    @Option(
-            names = "--wan",
-            paramLabel = "five-regions|none|FILE",
-            description = "The emulated round-trip times. FILE is CSV: from,to,rtt_ms. Default: five-regions.")
-    private @Nullable String wan;
-
-    @Option(names = "--loss", paramLabel = "RATIO", description = "The share of peer packets that is lost. Default: 0.")
-    private @Nullable Double lossRatio;
-
     @Option(names = "--seats", paramLabel = "N", description = "The number of seats. Default: 3000000.")
     private @Nullable Long seatCount;
-
-    @Option(names = "--max-batch-commands", paramLabel = "N", description = "The most commands in one proposal.")
-    private @Nullable Long maxBatchCommands;
-
-    @Option(names = "--lookahead", paramLabel = "auto|on|off", description = "off is plain EPaxos*. Default: auto.")
-    private @Nullable String lookahead;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -77,18 +63,8 @@ final class ClusterCommand implements Callable<Integer> {
     }
 
     private LocalClusterOptions createOptions() {
-        LocalClusterOptions options = LocalClusterOptions.DEFAULTS
-                .withReplicaCount(replicaCount)
-                .withBasePort(basePort)
-                .withWan(wan)
-                .withLossRatio(lossRatio);
-        if (lookahead != null) {
-            options = options.withSetting(Setting.LOOKAHEAD, Setting.LOOKAHEAD.parseChoice(lookahead));
-        }
-        if (seatCount != null) {
-            options = options.withSetting(Setting.SEAT_COUNT, seatCount);
-        }
-        return maxBatchCommands == null ? options : options.withSetting(Setting.MAX_BATCH_COMMANDS, maxBatchCommands);
+        LocalClusterOptions options = clusterOptions.applyOptions(LocalClusterOptions.DEFAULTS.withBasePort(basePort));
+        return seatCount == null ? options : options.withSetting(Setting.SEAT_COUNT, seatCount);
     }
 
     private void printAddresses(LocalCluster cluster) {

@@ -4,6 +4,7 @@ import io.seatlog.api.Status;
 import io.seatlog.bench.workload.Workload;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.LongStream;
 
@@ -21,7 +22,7 @@ public final class RequestLedger {
     static final int MAX_FOREIGN_COUNT = 1 << 22;
 
     private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
-    private static final int PAGE_BITS = 16;
+    private static final int PAGE_BITS = Workload.BLOCK_BITS;
     private static final int PAGE_SIZE = 1 << PAGE_BITS;
     private static final int DETAIL_BITS = 16;
     private static final int RESULT_BITS = DETAIL_BITS + 6;
@@ -34,6 +35,11 @@ public final class RequestLedger {
     // A page holds its reply words, then its execution words, because different threads write them.
     private final AtomicReferenceArray<long[]> pages =
             new AtomicReferenceArray<>((int) ((FIRST_FOREIGN_INDEX + MAX_FOREIGN_COUNT) >>> PAGE_BITS));
+
+    /** Allocates the pages of {@code indexes} ahead of their first use. */
+    public void allocatePages(LongStream indexes) {
+        Arrays.stream(indexes.toArray()).parallel().forEach(this::getOrCreatePage);
+    }
 
     /** Call before the request is sent. */
     public void recordSubmission(long index) {

@@ -10,10 +10,11 @@ import io.seatlog.api.ResultBatch;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.Status;
 import io.seatlog.bench.check.RequestLedger;
+import io.seatlog.bench.client.LibrarySender;
 import io.seatlog.bench.workload.GeneratedWorkload;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.WorkloadProfile;
-import io.seatlog.client.ClientCredentials;
+import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -43,11 +44,12 @@ public final class GeneratorWarmup {
                 .start();
         try {
             var workload = new GeneratedWorkload(
-                    profile, 0, Math.min(rate, MAX_RATE), Duration.ZERO, ROUND_DURATION, 1, SEAT_COUNT);
+                    profile, 0, Math.min(rate, MAX_RATE), Duration.ZERO, ROUND_DURATION, Duration.ZERO, 1, SEAT_COUNT);
             var plan = new RegionLoad.Plan(workload, new RequestIds(0), new RequestLedger(), 0);
             List<Endpoint> endpoints = List.of(new Endpoint(loopback.getHostAddress(), server.getPort()));
             for (int round = 0; round < ROUND_COUNT; round++) {
-                try (var load = new RegionLoad(plan, 0, endpoints, ClientCredentials.PLAINTEXT)) {
+                try (var load =
+                        new RegionLoad(plan, 0, handler -> new LibrarySender(new ClientOptions(endpoints), handler))) {
                     if (load.awaitConnected(Duration.ofSeconds(10))) {
                         load.runLoad(RunClock.startAfter(Duration.ZERO));
                     }

@@ -16,10 +16,12 @@ public final class RegionCounters {
     public enum Counter {
         /** Commands that were sent more than once. */
         RETRIED,
+        ATTEMPTS,
         SUCCESSFUL_HOLDS,
         SUCCESSFUL_PURCHASES,
         /** The largest latency of any final status, executed or not. */
         SLOWEST_ANSWER_MICROS,
+        SLOWEST_REFUSAL_MICROS,
         LAST_EXECUTION_OFFSET_MICROS
     }
 

@@ -3,17 +3,15 @@ package io.seatlog.bench.load;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.bench.check.RequestLedger;
+import io.seatlog.bench.client.CommandSender;
 import io.seatlog.bench.load.RegionCounters.Counter;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
-import io.seatlog.client.BatchClient;
-import io.seatlog.client.ClientCredentials;
-import io.seatlog.client.ClientOptions;
-import io.seatlog.client.Endpoint;
+import io.seatlog.client.ResultHandler;
 import io.seatlog.client.Statuses;
 import java.time.Duration;
-import java.util.List;
+import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 
 /** The client of one region. It submits each request at its scheduled time, whatever has been answered. */
@@ -29,27 +27,23 @@ public final class RegionLoad implements AutoCloseable {
     /** Above the client's own limit on a request, after which it reports a final status. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
 
-    private static final int MAX_IN_FLIGHT = 16_000_000;
-
     private final Plan plan;
     private final int region;
-    private final BatchClient client;
+    private final CommandSender client;
     private final RegionCounters counters = new RegionCounters();
     private final Histogram submitDelays = RegionCounters.createHistogram();
     private final SeatRequest answeredRequest = new SeatRequest();
     private volatile RunClock clock = RunClock.startAfter(Duration.ZERO);
     private long offeredCount;
+    private int openConnectionCount;
 
     /** What all regions of a run share. Requests scheduled before {@code warmupMicros} are checked but not counted. */
     public record Plan(Workload workload, RequestIds requestIds, RequestLedger ledger, long warmupMicros) {}
 
-    /** @param endpoints the replicas, nearest first */
-    public RegionLoad(Plan plan, int region, List<Endpoint> endpoints, ClientCredentials credentials) {
+    public RegionLoad(Plan plan, int region, Function<ResultHandler, CommandSender> senderFactory) {
         this.plan = plan;
         this.region = region;
-        client = new BatchClient(
-                new ClientOptions(endpoints).withCredentials(credentials).withMaxInFlight(MAX_IN_FLIGHT),
-                this::recordResult);
+        client = senderFactory.apply(this::recordResult);
     }
 
     public boolean awaitConnected(Duration timeout) throws InterruptedException {
@@ -63,6 +57,11 @@ public final class RegionLoad implements AutoCloseable {
     /** Valid after {@link #runLoad}. */
     public long getOfferedCount() {
         return offeredCount;
+    }
+
+    /** Returns the direct connections that were open after the last reply. Valid after {@link #runLoad}. */
+    public int getOpenConnectionCount() {
+        return openConnectionCount;
     }
 
     /** Returns, per batch, the microseconds from its first scheduled time to its flush. Valid after {@link #runLoad}. */
@@ -93,6 +92,7 @@ public final class RegionLoad implements AutoCloseable {
         while (client.getInFlightCount() > 0 && runClock.getOffsetMicros() < deadlineMicros) {
             Thread.sleep(5);
         }
+        openConnectionCount = client.countOpenConnections();
         client.close();
     }
 
@@ -109,11 +109,7 @@ public final class RegionLoad implements AutoCloseable {
                     (index << TAG_TIME_BITS) | (arrivals.getOffsetMicros() & TAG_TIME_MASK),
                     plan.requestIds.encodeHigh(originalIndex, unixMillis),
                     plan.requestIds.encodeLow(originalIndex, unixMillis),
-                    request.operation,
-                    request.seats,
-                    request.seatCount,
-                    request.owner,
-                    request.ttlMillis);
+                    request);
             offeredCount += arrivals.getOffsetMicros() >= plan.warmupMicros ? 1 : 0;
             if (!arrivals.advanceCursor()) {
                 return false;
@@ -132,12 +128,15 @@ public final class RegionLoad implements AutoCloseable {
         }
         counters.countStatus(status);
         counters.raiseCounter(Counter.SLOWEST_ANSWER_MICROS, latencyMicros);
+        counters.raiseCounter(Counter.ATTEMPTS, counters.getValue(Counter.ATTEMPTS) + attemptCount);
         if (attemptCount > 1) {
             counters.incrementCounter(Counter.RETRIED);
         }
         if (Statuses.isExecuted(status)) {
             counters.recordLatency(latencyMicros);
             counters.raiseCounter(Counter.LAST_EXECUTION_OFFSET_MICROS, nowMicros);
+        } else if (Statuses.isRefused(status)) {
+            counters.raiseCounter(Counter.SLOWEST_REFUSAL_MICROS, latencyMicros);
         }
         if (status == Status.OK && plan.workload.getOriginal(index) == index) {
             plan.workload.loadRequest(index, answeredRequest);

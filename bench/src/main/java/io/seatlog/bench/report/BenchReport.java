@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The result of a run. The component names are the JSON keys, which docs/bench.md defines and scripts rely on. */
 public record BenchReport(
@@ -18,6 +19,7 @@ public record BenchReport(
         long unknown,
         long invalid,
         long retried,
+        long attempts,
         long violations,
         double executedPerSecond,
         double successfulHoldsPerSecond,
@@ -26,6 +28,10 @@ public record BenchReport(
         LatencySummary latencyMs,
         double worstSecondP99Ms,
         double slowestAnswerMs,
+        double slowestRefusalMs,
+        double disturbanceEndSeconds,
+        int openConnections,
+        int disconnectedReaders,
         LatencySummary submitDelayMs,
         Map<String, Long> statusCounts,
         Map<String, Region> regions,
@@ -45,8 +51,18 @@ public record BenchReport(
             LatencySummary latencyMs,
             double slowestAnswerMs) {}
 
-    /** @param state null if the replica did not answer at the end; its metrics are then the last that it sent */
-    public record Replica(@Nullable String state, long peakRssMib, double cpuSeconds, Map<String, Long> metrics) {}
+    /**
+     * @param state null if the replica did not answer at the end; its metrics are then the last that it sent
+     * @param servingAgainMs from the end of the disturbance until it was ready for good; null if it was not at the end
+     * @param decidedAfterKillMs from the first kill until every earlier instance was decided here; null if never
+     */
+    public record Replica(
+            @Nullable String state,
+            long peakRssMib,
+            double cpuSeconds,
+            @Nullable Long servingAgainMs,
+            @Nullable Long decidedAfterKillMs,
+            Map<String, Long> metrics) {}
 
     @JsonIgnore
     public boolean isClean() {
@@ -54,6 +70,12 @@ public record BenchReport(
     }
 
     public String formatJson() {
-        return JsonMapper.shared().writeValueAsString(this);
+        return formatJson(List.of());
+    }
+
+    public String formatJson(List<Requirement.Result> requirements) {
+        ObjectNode json = JsonMapper.shared().valueToTree(this);
+        return json.set("requirements", JsonMapper.shared().valueToTree(requirements))
+                .toString();
     }
 }

@@ -31,6 +31,7 @@ public final class Measurement implements AutoCloseable {
     private final List<TimelineSecond> timeline = new ArrayList<>();
     private final Map<String, BenchReport.Replica> replicas = new LinkedHashMap<>();
     private final Duration initialCpuTime = readCpuTime();
+    private Disturbance disturbance = new Disturbance(0, 0, 0, 0);
     private Duration cpuTime = Duration.ZERO;
     private long previousRefusedCount;
     private long previousUnknownCount;
@@ -80,9 +81,10 @@ public final class Measurement implements AutoCloseable {
     }
 
     /** Takes the final CPU times, memory sizes and metrics. Call after the last reply, before the final check. */
-    public void finishMeasurement() {
+    public void finishMeasurement(Disturbance newDisturbance) {
+        disturbance = newDisturbance;
         cpuTime = readCpuTime().minus(initialCpuTime);
-        monitors.forEach(monitor -> replicas.put(monitor.name, monitor.finishMonitoring()));
+        monitors.forEach(monitor -> replicas.put(monitor.name, monitor.finishMonitoring(disturbance)));
     }
 
     public BenchReport createReport(String workloadName, long seed, RegionLoad.Plan plan, CheckReport check) {
@@ -106,6 +108,7 @@ public final class Measurement implements AutoCloseable {
                 countResults(loads, Status.OUTCOME_UNKNOWN::equals),
                 countResults(loads, Status.INVALID::equals),
                 sumValues(Counter.RETRIED),
+                sumValues(Counter.ATTEMPTS),
                 check.countViolations(),
                 executedCount / seconds,
                 sumValues(Counter.SUCCESSFUL_HOLDS) / seconds,
@@ -114,6 +117,10 @@ public final class Measurement implements AutoCloseable {
                 LatencySummary.summarizeMicros(latencies),
                 timeline.stream().mapToDouble(TimelineSecond::p99Ms).max().orElse(0),
                 findLargestValue(Counter.SLOWEST_ANSWER_MICROS) / 1e3,
+                findLargestValue(Counter.SLOWEST_REFUSAL_MICROS) / 1e3,
+                (disturbance.endUnixMillis() - disturbance.startUnixMillis()) / 1e3,
+                loads.stream().mapToInt(RegionLoad::getOpenConnectionCount).sum(),
+                disturbance.disconnectedReaderCount(),
                 LatencySummary.summarizeMicros(submitDelays),
                 countByStatus(),
                 summarizeRegions(),

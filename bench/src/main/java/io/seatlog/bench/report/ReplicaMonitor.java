@@ -4,7 +4,9 @@ import io.seatlog.api.ReplicaStatus;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.command.Metric;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Polls one replica on a thread of its own, so that a paused replica delays no other measurement. Thread-safe. */
 final class ReplicaMonitor implements AutoCloseable {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private record DecidedSample(long unixMillis, long watermarkMicros) {}
 
     final String name;
 
@@ -21,9 +25,14 @@ final class ReplicaMonitor implements AutoCloseable {
     private final Thread poller;
     private final Map<Metric, Long> increases = new EnumMap<>(Metric.class);
     private final Map<Metric, Long> maximums = new EnumMap<>(Metric.class);
+    /** One per answered poll: 20 MB in the longest run. */
+    private final List<DecidedSample> decidedSamples = new ArrayList<>();
+
     private final double initialCpuSeconds;
     private Map<String, Long> metrics = Map.of();
     private @Nullable String state;
+    /** The first of the polls that have all found the replica ready, up to the latest; null if that one did not. */
+    private @Nullable Long readySinceUnixMillis;
 
     ReplicaMonitor(LocalCluster cluster, String name) {
         this.cluster = cluster;
@@ -48,9 +57,17 @@ final class ReplicaMonitor implements AutoCloseable {
 
     private synchronized void recordStatus(Optional<ReplicaStatus> status) {
         state = status.map(ReplicaStatus::getState).orElse(null);
+        long nowMillis = System.currentTimeMillis();
+        if (status.isEmpty() || !status.get().getReady()) {
+            readySinceUnixMillis = null;
+        } else if (readySinceUnixMillis == null) {
+            readySinceUnixMillis = nowMillis;
+        }
         if (status.isEmpty()) {
             return;
         }
+        decidedSamples.add(new DecidedSample(
+                nowMillis, status.get().getMetricsOrDefault(getKey(Metric.DECIDED_WATERMARK_MICROS), 0)));
         // Until a restarted replica has a watermark, its lag is the time since 1970.
         boolean hasWatermark = status.get().getMetricsOrDefault(getKey(Metric.EXECUTED_WATERMARK_MICROS), 0) > 0;
         for (Metric metric : Metric.values()) {
@@ -82,13 +99,30 @@ final class ReplicaMonitor implements AutoCloseable {
     }
 
     /** Stops polling, and returns the replica's last measurements. */
-    BenchReport.Replica finishMonitoring() {
+    BenchReport.Replica finishMonitoring(Disturbance disturbance) {
         close();
         double cpuSeconds = Math.round(1e3 * (cluster.getCpuSeconds(name) - initialCpuSeconds)) / 1e3;
         recordStatus(cluster.fetchStatus(name));
         synchronized (this) {
-            return new BenchReport.Replica(state, cluster.getPeakRssMib(name), cpuSeconds, new TreeMap<>(metrics));
+            return new BenchReport.Replica(
+                    state,
+                    cluster.getPeakRssMib(name),
+                    cpuSeconds,
+                    readySinceUnixMillis == null
+                            ? null
+                            : Math.max(0, readySinceUnixMillis - disturbance.endUnixMillis()),
+                    measureDecisionMillis(disturbance.firstKillUnixMillis()),
+                    new TreeMap<>(metrics));
         }
+    }
+
+    /** Returns the time from the kill to the first poll that found every instance up to the kill decided. */
+    private @Nullable Long measureDecisionMillis(long killUnixMillis) {
+        return decidedSamples.stream()
+                .filter(sample -> killUnixMillis > 0 && sample.watermarkMicros >= killUnixMillis * 1_000)
+                .map(sample -> Math.max(0, sample.unixMillis - killUnixMillis))
+                .findFirst()
+                .orElse(null);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.seatlog.bench.report;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.seatlog.bench.check.CheckReport;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
@@ -49,11 +50,25 @@ public final class TextReport {
         return output.text.toString();
     }
 
+    /** Returns one line for each requirement. */
+    public static String formatRequirements(List<Requirement.Result> results) {
+        var output = new TextReport();
+        for (Requirement.Result result : results) {
+            output.appendText("%-12s %s: ", result.passed() ? "Passed" : "FAILED", result.requirement());
+            if (result.measured() == null) {
+                output.appendText("not reached or not measurable in this run%n");
+            } else {
+                output.appendText("measured %,.0f%n", result.measured());
+            }
+        }
+        return output.text.toString();
+    }
+
     private void appendTotals(BenchReport report) {
         appendText("Workload     %s, seed %d, %.1f s%n", report.workload(), report.seed(), report.durationSeconds());
         appendText(
-                "Commands     %,d offered, %,d executed, %,d refused, %,d unknown%n",
-                report.offered(), report.executed(), report.refused(), report.unknown());
+                "Commands     %,d offered, %,d executed, %,d refused, %,d unknown; %,d attempts%n",
+                report.offered(), report.executed(), report.refused(), report.unknown(), report.attempts());
         appendText(
                 "Per second   %,.0f executed; %,.0f successful holds, %,.0f successful purchases%n",
                 report.executedPerSecond(), report.successfulHoldsPerSecond(), report.successfulPurchasesPerSecond());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Poisson arrivals whose content is a pure function of the seed and the index.
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
  * purchased and abandoned carts follow from the rate and the duration, so that most seats stay available.
  */
 public final class GeneratedWorkload implements Workload {
+    /** The rate of the reference load, in commands per second. */
+    public static final int REFERENCE_RATE = 400_000;
+
     private static final long HOLD_TTL_MILLIS = 5_000;
     private static final int MIN_SEAT_COUNT = 10_000;
     private static final int MAX_RATE = 100_000_000;
@@ -27,9 +31,6 @@ public final class GeneratedWorkload implements Workload {
     /** The sequence of hot and cold carts repeats with this period, of which each cart distance is a multiple. */
     private static final int CART_PERIOD = 100;
 
-    /** Regions take indexes in blocks, so that their threads write to different parts of the ledger. */
-    private static final int BLOCK_BITS = 16;
-
     private static final long BLOCK_MASK = (1L << BLOCK_BITS) - 1;
     private static final int PROBABILITY_BITS = 30;
 
@@ -38,6 +39,7 @@ public final class GeneratedWorkload implements Workload {
     private final int seatCount;
     private final long warmupMicros;
     private final long durationMicros;
+    private final long recoveryMicros;
     private final double rate;
     private final Region[] regions;
 
@@ -47,13 +49,17 @@ public final class GeneratedWorkload implements Workload {
     /** @param hotOrdinals per cart of a period: the number of hot carts before it, or -1 if it is cold */
     private record Region(double rate, int[] hotOrdinals, SeatPool hotPool, SeatPool coldPool, long cartsPerSpot) {}
 
-    /** @param rate commands per second, in all regions together */
+    /**
+     * @param rate commands per second, in all regions together
+     * @param recoveryDuration follows {@code duration}, with at most the reference rate
+     */
     public GeneratedWorkload(
             WorkloadProfile profile,
             long seed,
             double rate,
             Duration warmup,
             Duration duration,
+            Duration recoveryDuration,
             int regionCount,
             int seatCount) {
         this.profile = profile;
@@ -62,6 +68,7 @@ public final class GeneratedWorkload implements Workload {
         this.rate = rate;
         warmupMicros = warmup.toNanos() / 1_000;
         durationMicros = warmupMicros + duration.toNanos() / 1_000;
+        recoveryMicros = recoveryDuration.toNanos() / 1_000;
         checkLimits(rate, warmup.plus(duration));
         if (seatCount < MIN_SEAT_COUNT) {
             throw new IllegalArgumentException(
@@ -130,7 +137,20 @@ public final class GeneratedWorkload implements Workload {
 
     @Override
     public long getDurationMicros() {
-        return durationMicros;
+        return durationMicros + recoveryMicros;
+    }
+
+    @Override
+    public LongStream streamBlockIndexes() {
+        double seconds = (durationMicros + recoveryMicros * getRecoveryRateRatio()) / 1e6;
+        return IntStream.range(0, regions.length)
+                .mapToObj(region -> LongStream.rangeClosed(0, (long) (regions[region].rate * seconds) >> BLOCK_BITS)
+                        .map(block -> (block * regions.length + region) << BLOCK_BITS))
+                .flatMapToLong(indexes -> indexes);
+    }
+
+    private double getRecoveryRateRatio() {
+        return Math.min(1, REFERENCE_RATE / rate);
     }
 
     @Override
@@ -183,6 +203,7 @@ public final class GeneratedWorkload implements Workload {
         long idleMicros =
                 profile == WorkloadProfile.STEP ? Math.min(MAX_IDLE_MICROS, (durationMicros - warmupMicros) / 4) : 0;
         double meanGapMicros = 1e6 / regions[region].rate;
+        double recoveryGapMicros = meanGapMicros / getRecoveryRateRatio();
         var random = new SplittableRandom(Hashes.mixBits(seed + region));
         return new Arrivals() {
             private long sequence = -1;
@@ -191,8 +212,9 @@ public final class GeneratedWorkload implements Workload {
             @Override
             public boolean advanceCursor() {
                 sequence++;
-                activeMicros += meanGapMicros * random.nextExponential();
-                return activeMicros + idleMicros < durationMicros;
+                boolean isRecovery = activeMicros + idleMicros >= durationMicros;
+                activeMicros += (isRecovery ? recoveryGapMicros : meanGapMicros) * random.nextExponential();
+                return activeMicros + idleMicros < durationMicros + recoveryMicros;
             }
 
             @Override

@@ -1,5 +1,7 @@
 package io.seatlog.bench.workload;
 
+import java.util.stream.LongStream;
+
 /**
  * The submissions of a run. Each has an index that determines its content, so the checker can recompute a command
  * instead of storing it. Several submissions can share a request ID. Thread-safe.
@@ -8,10 +10,18 @@ public interface Workload {
     int INDEX_BITS = 34;
     long NO_INDEX = -1;
 
+    /** Regions take indexes in blocks, so that their threads write to different pages of the ledger. */
+    int BLOCK_BITS = 16;
+
     /** Returns the time from the start of the run to its end. */
     long getDurationMicros();
 
     Arrivals openArrivals(int region);
+
+    /** Returns the first index of each block that the run is expected to use, as far as that is known. */
+    default LongStream streamBlockIndexes() {
+        return LongStream.empty();
+    }
 
     void loadRequest(long index, SeatRequest request);
 

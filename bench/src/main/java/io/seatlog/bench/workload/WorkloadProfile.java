@@ -19,6 +19,8 @@ public enum WorkloadProfile {
     MOVING(30, 2_000),
     /** No load, then the full rate. */
     STEP(30, 2_000),
+    /** Every command names one seat. */
+    NARROW(30, 2_000),
     /** Every command names 64 adjacent seats. */
     WIDE(30, 2_000);
 
@@ -55,8 +57,8 @@ public enum WorkloadProfile {
 
     /** Maps {@code decile}, from 0 to 9, to a number of adjacent seats. */
     int getGroupSize(int decile, boolean isHot) {
-        if (this == WIDE) {
-            return SeatRequest.MAX_SEAT_COUNT;
+        if (this == NARROW || this == WIDE) {
+            return this == NARROW ? 1 : SeatRequest.MAX_SEAT_COUNT;
         }
         int size = decile < 8 ? 1 + decile / 4 : decile - 5;
         if (!isHot) {

@@ -29,7 +29,8 @@ class WorkloadTest {
     private static final String HEADER = "offset_us,region,request_id,operation,seats,owner,ttl_ms\n";
 
     private static Workload createWorkload(WorkloadProfile profile, double rate, int seconds) {
-        return new GeneratedWorkload(profile, 1, rate, Duration.ZERO, Duration.ofSeconds(seconds), 5, SEAT_COUNT);
+        return new GeneratedWorkload(
+                profile, 1, rate, Duration.ZERO, Duration.ofSeconds(seconds), Duration.ZERO, 5, SEAT_COUNT);
     }
 
     /** Visits up to {@code maxCount} requests of a region, and returns how many it visited. */
@@ -42,6 +43,25 @@ class WorkloadTest {
             visitor.accept(request);
         }
         return count;
+    }
+
+    @Test
+    void recoveryPhaseHasTheReferenceRateAndItsBlocksAreAnnounced() {
+        Duration second = Duration.ofSeconds(1);
+        Workload workload =
+                new GeneratedWorkload(WorkloadProfile.ONSALE, 1, 2e6, Duration.ZERO, second, second, 5, SEAT_COUNT);
+        int[] countsBySecond = new int[2];
+        Set<Long> blockIndexes = new HashSet<>();
+        for (int region = 0; region < 5; region++) {
+            for (Workload.Arrivals arrivals = workload.openArrivals(region); arrivals.advanceCursor(); ) {
+                countsBySecond[(int) (arrivals.getOffsetMicros() / 1_000_000)]++;
+                blockIndexes.add(arrivals.getIndex() >>> Workload.BLOCK_BITS << Workload.BLOCK_BITS);
+            }
+        }
+
+        assertThat(countsBySecond[0]).isCloseTo(2_000_000, within(10_000));
+        assertThat(countsBySecond[1]).isCloseTo(400_000, within(5_000));
+        assertThat(workload.streamBlockIndexes().boxed()).containsExactlyInAnyOrderElementsOf(blockIndexes);
     }
 
     @Test

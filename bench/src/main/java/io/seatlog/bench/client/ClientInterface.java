@@ -1,0 +1,8 @@
+package io.seatlog.bench.client;
+
+/** The ways to submit a command to a replica. */
+public enum ClientInterface {
+    STREAM,
+    UNARY,
+    HTTP
+}

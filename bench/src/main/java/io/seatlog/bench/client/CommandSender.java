@@ -1,0 +1,25 @@
+package io.seatlog.bench.client;
+
+import io.seatlog.bench.workload.SeatRequest;
+import java.time.Duration;
+
+/** Sends the commands of one region, and reports one final status for each. One thread at a time calls it. */
+public interface CommandSender extends AutoCloseable {
+    boolean awaitConnected(Duration timeout) throws InterruptedException;
+
+    /** Buffers a copy of {@code request}. */
+    void submit(long tag, long requestIdHigh, long requestIdLow, SeatRequest request);
+
+    void flush();
+
+    int getInFlightCount();
+
+    /** Returns the number of direct connections that are open. */
+    default int countOpenConnections() {
+        return 0;
+    }
+
+    /** Gives each incomplete command its final status. */
+    @Override
+    void close();
+}

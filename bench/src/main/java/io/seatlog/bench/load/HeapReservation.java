@@ -1,0 +1,30 @@
+package io.seatlog.bench.load;
+
+import io.seatlog.bench.check.RequestLedger;
+import io.seatlog.bench.workload.Workload;
+import java.util.stream.LongStream;
+
+/**
+ * Has the operating system back the memory of a run before it starts. A heap that grows under load stalls the
+ * allocating threads, which would be measured as latency. See journal/overload.md.
+ */
+public final class HeapReservation {
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final int GARBAGE_BYTES_PER_COMMAND_PER_SECOND = 4_096;
+    private static final long MAX_GARBAGE_BYTES =
+            Math.min(4L << 30, Runtime.getRuntime().maxMemory() / 6);
+
+    private HeapReservation() {}
+
+    /** Allocates the ledger's pages, and touches the space that short-lived objects will take at {@code rate}. */
+    public static void reserveHeap(RequestLedger ledger, Workload workload, double rate) {
+        ledger.allocatePages(workload.streamBlockIndexes());
+        long garbageBytes = Math.min(MAX_GARBAGE_BYTES, (long) (rate * GARBAGE_BYTES_PER_COMMAND_PER_SECOND));
+        // The list keeps each chunk alive until all exist, so that none reuses the memory of another.
+        var _ = LongStream.range(0, garbageBytes / CHUNK_BYTES)
+                .parallel()
+                .mapToObj(_ -> new byte[CHUNK_BYTES])
+                .toList();
+        System.gc();
+    }
+}

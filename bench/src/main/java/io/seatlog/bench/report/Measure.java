@@ -1,0 +1,99 @@
+package io.seatlog.bench.report;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link Requirement} can limit. docs/bench.md defines each. */
+public enum Measure {
+    SLOWEST_ANSWER_MS,
+    SLOWEST_REFUSAL_MS,
+    UNEXECUTED_COMMANDS,
+    UNKNOWN_COMMANDS,
+    EXECUTED_PER_SECOND,
+    SETTLING_MS,
+    SERVING_AGAIN_MS,
+    DECIDED_AFTER_KILL_MS,
+    RECOVERED_COMMANDS,
+    PEAK_RSS_MIB,
+    RSS_GROWTH_MIB,
+    DISK_GROWTH_MIB,
+    LAG_GROWTH_MS,
+    GRAPH_GROWTH_INSTANCES,
+    OPEN_CONNECTIONS,
+    DISCONNECTED_READERS;
+
+    /** A second with a higher p99 is not normal service. */
+    private static final int MAX_SETTLED_P99_MILLIS = 500;
+
+    /** A report, with those of its regions and replicas that count. */
+    record Scope(BenchReport report, List<BenchReport.Region> regions, List<BenchReport.Replica> replicas) {}
+
+    /** Returns NaN if the run gave no value. */
+    double computeValue(Scope scope) {
+        BenchReport report = scope.report;
+        return switch (this) {
+            case SLOWEST_ANSWER_MS -> findMaximum(scope.regions, BenchReport.Region::slowestAnswerMs);
+            case SLOWEST_REFUSAL_MS -> report.slowestRefusalMs();
+            case UNEXECUTED_COMMANDS -> sumValues(scope.regions, region -> region.offered() - region.executed());
+            case UNKNOWN_COMMANDS ->
+                sumValues(scope.regions, region -> region.offered() - region.executed() - region.refused());
+            case EXECUTED_PER_SECOND -> report.executedPerSecond();
+            case SETTLING_MS -> measureSettlingMillis(report);
+            case SERVING_AGAIN_MS -> findMaximum(scope.replicas, BenchReport.Replica::servingAgainMs);
+            case DECIDED_AFTER_KILL_MS -> findMaximum(scope.replicas, BenchReport.Replica::decidedAfterKillMs);
+            case RECOVERED_COMMANDS ->
+                findMaximum(scope.replicas, replica -> replica.metrics().getOrDefault("recovered_commands_total", 0L));
+            // 0 stands for a replica on another machine.
+            case PEAK_RSS_MIB ->
+                findMaximum(scope.replicas, replica -> replica.peakRssMib() == 0 ? null : replica.peakRssMib());
+            case RSS_GROWTH_MIB -> measureGrowth(report.timeline(), TimelineSecond::rssMib);
+            case DISK_GROWTH_MIB -> measureGrowth(report.timeline(), TimelineSecond::diskMib);
+            case LAG_GROWTH_MS -> measureGrowth(report.timeline(), TimelineSecond::executionLagMs);
+            case GRAPH_GROWTH_INSTANCES -> measureGrowth(report.timeline(), TimelineSecond::graphInstances);
+            case OPEN_CONNECTIONS -> report.openConnections();
+            case DISCONNECTED_READERS -> report.disconnectedReaders();
+        };
+    }
+
+    /** Returns NaN if there is no element, or if one has no value. */
+    private static <T> double findMaximum(List<T> elements, Function<T, @Nullable Number> getValue) {
+        double maximum = elements.isEmpty() ? Double.NaN : 0;
+        for (T element : elements) {
+            Number value = getValue.apply(element);
+            maximum = Math.max(maximum, value == null ? Double.NaN : value.doubleValue());
+        }
+        return maximum;
+    }
+
+    private static <T> double sumValues(List<T> elements, ToDoubleFunction<T> getValue) {
+        return elements.stream().mapToDouble(getValue).sum();
+    }
+
+    private static double measureSettlingMillis(BenchReport report) {
+        int lastDisturbedSecond = report.timeline().stream()
+                .filter(second -> second.refused() + second.unknown() > 0 || second.p99Ms() > MAX_SETTLED_P99_MILLIS)
+                .mapToInt(TimelineSecond::second)
+                .max()
+                .orElse(0);
+        return lastDisturbedSecond >= report.durationSeconds()
+                ? Double.NaN
+                : Math.max(0, 1_000 * (lastDisturbedSecond - report.disturbanceEndSeconds()));
+    }
+
+    /** Returns the median of the last third less that of the middle third. Medians ignore the faults themselves. */
+    private static double measureGrowth(List<TimelineSecond> timeline, ToLongFunction<TimelineSecond> gauge) {
+        int third = timeline.size() / 3;
+        int end = timeline.size();
+        return third == 0
+                ? Double.NaN
+                : findMedian(timeline.subList(end - third, end), gauge)
+                        - findMedian(timeline.subList(end - 2 * third, end - third), gauge);
+    }
+
+    private static double findMedian(List<TimelineSecond> seconds, ToLongFunction<TimelineSecond> gauge) {
+        return (double) seconds.stream().mapToLong(gauge).sorted().toArray()[seconds.size() / 2];
+    }
+}

@@ -1,0 +1,44 @@
+package io.seatlog.bench.report;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A limit on one measure of a run.
+ *
+ * @param exceptedRegions the measure omits the clients and replicas of these regions
+ */
+public record Requirement(Measure measure, Bound bound, long limit, List<String> exceptedRegions) {
+    public enum Bound {
+        AT_MOST,
+        AT_LEAST
+    }
+
+    /** @param measured null if the run gave no value, as for a replica that never served again; that is a miss */
+    public record Result(String requirement, @Nullable Double measured, boolean passed) {}
+
+    public Result evaluateReport(BenchReport report) {
+        double value = measure.computeValue(
+                new Measure.Scope(report, selectValues(report.regions()), selectValues(report.replicas())));
+        boolean isMet = bound == Bound.AT_MOST ? value <= limit : value >= limit;
+        return new Result(toString(), Double.isNaN(value) ? null : value, isMet);
+    }
+
+    private <T> List<T> selectValues(Map<String, T> valuesByRegion) {
+        return valuesByRegion.entrySet().stream()
+                .filter(entry -> !exceptedRegions.contains(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    /** Returns a text such as {@code slowest_answer_ms at most 2,000, except in virginia}. */
+    @Override
+    public String toString() {
+        String text = String.format(
+                        Locale.ROOT, "%s %s %,d", measure, bound.name().replace('_', ' '), limit)
+                .toLowerCase(Locale.ROOT);
+        return exceptedRegions.isEmpty() ? text : text + ", except in " + String.join(" and ", exceptedRegions);
+    }
+}

@@ -1,0 +1,145 @@
+package io.seatlog.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.bench.check.CheckReport;
+import io.seatlog.bench.report.Requirement.Bound;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class RequirementTest {
+    private static final LatencySummary LATENCY = new LatencySummary(0, 0, 0, 0, 0);
+
+    /** Nine seconds with a disturbance until second 2, refusals until second 4, and gauges that rise every second. */
+    private static BenchReport createReport(BenchReport.Replica tokyo, int lastRefusalSecond) {
+        List<TimelineSecond> timeline = IntStream.rangeClosed(1, 9)
+                .mapToObj(second -> new TimelineSecond(
+                        second,
+                        10,
+                        second <= lastRefusalSecond ? 1 : 0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        Map.of(),
+                        10L * second,
+                        20L * second,
+                        30L * second,
+                        40L * second,
+                        0,
+                        0,
+                        List.of()))
+                .toList();
+        Map<String, BenchReport.Region> regions = Map.of(
+                "sydney", new BenchReport.Region(100, 100, 0, 0, 0, LATENCY, 300),
+                "tokyo", new BenchReport.Region(100, 90, 6, 4, 0, LATENCY, 900));
+        var sydney = new BenchReport.Replica("SERVING", 2_000, 0, 0L, 700L, Map.of("recovered_commands_total", 55L));
+        var check = new CheckReport(CheckReport.Verdict.CLEAN, 0, List.of(), Map.of(), List.of(), List.of(), List.of());
+        return new BenchReport(
+                "onsale",
+                1,
+                9,
+                200,
+                190,
+                6,
+                4,
+                0,
+                0,
+                200,
+                0,
+                21,
+                0,
+                0,
+                1,
+                LATENCY,
+                0,
+                900,
+                150,
+                2,
+                12,
+                3,
+                LATENCY,
+                Map.of(),
+                regions,
+                0,
+                0,
+                0,
+                Map.of("sydney", sydney, "tokyo", tokyo),
+                check,
+                timeline);
+    }
+
+    private static BenchReport createReport() {
+        return createReport(new BenchReport.Replica("SERVING", 2_500, 0, 1_500L, 1_200L, Map.of()), 4);
+    }
+
+    private static Requirement.Result evaluateLimit(
+            BenchReport report, Measure measure, Bound bound, long limit, String... exceptedRegions) {
+        return new Requirement(measure, bound, limit, List.of(exceptedRegions)).evaluateReport(report);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void eachMeasurePassesAtItsValueAndFailsBeyondIt(Measure measure) {
+        long expectedValue = switch (measure) {
+            case SLOWEST_ANSWER_MS -> 900;
+            case SLOWEST_REFUSAL_MS -> 150;
+            case UNEXECUTED_COMMANDS -> 10;
+            case UNKNOWN_COMMANDS -> 4;
+            case EXECUTED_PER_SECOND -> 21;
+            case SETTLING_MS -> 2_000;
+            case SERVING_AGAIN_MS -> 1_500;
+            case DECIDED_AFTER_KILL_MS -> 1_200;
+            case RECOVERED_COMMANDS -> 55;
+            case PEAK_RSS_MIB -> 2_500;
+            case RSS_GROWTH_MIB -> 90;
+            case DISK_GROWTH_MIB -> 120;
+            case LAG_GROWTH_MS -> 30;
+            case GRAPH_GROWTH_INSTANCES -> 60;
+            case OPEN_CONNECTIONS -> 12;
+            case DISCONNECTED_READERS -> 3;
+        };
+        BenchReport report = createReport();
+
+        assertThat(evaluateLimit(report, measure, Bound.AT_MOST, expectedValue).passed())
+                .isTrue();
+        assertThat(evaluateLimit(report, measure, Bound.AT_LEAST, expectedValue).passed())
+                .isTrue();
+        assertThat(evaluateLimit(report, measure, Bound.AT_MOST, expectedValue - 1)
+                        .passed())
+                .isFalse();
+        assertThat(evaluateLimit(report, measure, Bound.AT_LEAST, expectedValue + 1)
+                        .passed())
+                .isFalse();
+    }
+
+    @Test
+    void omitsExceptedRegions() {
+        assertThat(evaluateLimit(createReport(), Measure.SLOWEST_ANSWER_MS, Bound.AT_MOST, 800, "tokyo"))
+                .isEqualTo(new Requirement.Result("slowest_answer_ms at most 800, except in tokyo", 300.0, true));
+        assertThat(evaluateLimit(createReport(), Measure.DECIDED_AFTER_KILL_MS, Bound.AT_MOST, 800, "tokyo")
+                        .measured())
+                .isEqualTo(700);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SERVING_AGAIN_MS", "DECIDED_AFTER_KILL_MS", "PEAK_RSS_MIB", "SETTLING_MS"})
+    void missingValueFailsAnyLimit(Measure measure) {
+        BenchReport report = createReport(new BenchReport.Replica(null, 0, 0, null, null, Map.of()), 9);
+        Requirement.Result result = evaluateLimit(report, measure, Bound.AT_MOST, Long.MAX_VALUE);
+
+        assertThat(TextReport.formatRequirements(List.of(result)))
+                .startsWith("FAILED")
+                .contains("not reached");
+        JsonNode json =
+                JsonMapper.shared().readTree(report.formatJson(List.of(result))).at("/requirements/0");
+        assertThat(json.get("measured").isNull()).isTrue();
+        assertThat(json.get("passed").booleanValue()).isFalse();
+    }
+}
