@@ -1,16 +1,20 @@
 package io.seatlog.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Doubles;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import io.seatlog.config.FileErrors;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -19,8 +23,9 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * Streams the rows of a CSV file with a header. It accepts a byte order mark, any line ending, spaces around fields,
- * empty rows, columns in any order and letter case, and additional named columns, which it ignores.
+ * Streams the rows of a CSV file with a header. It accepts a byte order mark, any line ending, commas, semicolons or
+ * tabs as separators, spaces around fields, empty rows, columns in any order and letter case, and additional named
+ * columns, which it ignores.
  *
  * <p>A {@code column} parameter is an index into the {@code columnNames} that the reader was opened with. Invalid input
  * throws an {@link IllegalArgumentException} that names the file, the line, the column and the value.
@@ -28,9 +33,11 @@ import java.util.Locale;
 public final class CsvRowReader implements Closeable {
     private static final CharMatcher WHITESPACE = CharMatcher.whitespace();
     private static final int MAX_QUOTED_LENGTH = 200;
+    private static final int MAX_HEADER_BYTES = 4096;
 
     private final String sourceName;
     private final List<String> columnNames;
+    private final char separator;
     private final CsvReader<CsvRecord> csvReader;
     private final Iterator<CsvRecord> records;
     private final int[] fieldIndexes;
@@ -38,11 +45,13 @@ public final class CsvRowReader implements Closeable {
     private List<String> fields = List.of();
     private long lineNumber;
 
-    private CsvRowReader(String sourceName, InputStream input, List<String> columnNames) {
+    private CsvRowReader(String sourceName, InputStream input, char separator, List<String> columnNames) {
         this.sourceName = sourceName;
         this.columnNames = List.copyOf(columnNames);
+        this.separator = separator;
         this.fieldIndexes = new int[columnNames.size()];
         this.csvReader = CsvReader.builder()
+                .fieldSeparator(separator)
                 .detectBomHeader(true)
                 .allowExtraFields(true)
                 .allowMissingFields(true)
@@ -56,10 +65,12 @@ public final class CsvRowReader implements Closeable {
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException(file + " is a directory, expected a CSV file");
         }
-        InputStream input = Files.newInputStream(file);
+        var input = new PushbackInputStream(Files.newInputStream(file), MAX_HEADER_BYTES);
         try {
-            return new CsvRowReader(file.toString(), input, columnNames).readHeader();
-        } catch (RuntimeException e) {
+            byte[] start = input.readNBytes(MAX_HEADER_BYTES);
+            input.unread(start);
+            return new CsvRowReader(file.toString(), input, findSeparator(start), columnNames).readHeader();
+        } catch (IOException | RuntimeException e) {
             input.close();
             throw e;
         }
@@ -67,7 +78,20 @@ public final class CsvRowReader implements Closeable {
 
     /** Like {@link #open}, for {@code text} in memory. Errors name {@code sourceName}. */
     public static CsvRowReader fromText(String sourceName, String text, List<String> columnNames) {
-        return new CsvRowReader(sourceName, new ByteArrayInputStream(text.getBytes(UTF_8)), columnNames).readHeader();
+        byte[] bytes = text.getBytes(UTF_8);
+        return new CsvRowReader(sourceName, new ByteArrayInputStream(bytes), findSeparator(bytes), columnNames)
+                .readHeader();
+    }
+
+    /** No column name contains a separator, so the header is unambiguous. A tab beside another one is white space. */
+    private static char findSeparator(byte[] start) {
+        return new String(start, ISO_8859_1)
+                .lines()
+                .filter(line ->
+                        line.contains(",") || line.contains(";") || line.strip().contains("\t"))
+                .map(line -> line.contains(",") ? ',' : line.contains(";") ? ';' : '\t')
+                .findFirst()
+                .orElse(',');
     }
 
     private CsvRowReader readHeader() {
@@ -80,14 +104,14 @@ public final class CsvRowReader implements Closeable {
             String name = columnNames.get(column);
             fieldIndexes[column] = header.indexOf(name);
             if (fieldIndexes[column] < 0) {
-                throw createRowError("the header %s has no column %s, expected the comma-separated header %s"
-                        .formatted(quote(String.join(",", fields)), name, expectedHeader));
+                throw createRowError("the header %s has no column %s, expected the header %s in the first row"
+                        .formatted(quoteRow(), name, expectedHeader));
             }
             if (fieldIndexes[column] != header.lastIndexOf(name)) {
                 throw createRowError("the header has the column " + name + " twice");
             }
         }
-        headerFieldCount = countFieldsWithoutEmptyTail();
+        headerFieldCount = separator == ';' ? fields.size() : countFieldsWithoutEmptyTail();
         return this;
     }
 
@@ -96,9 +120,14 @@ public final class CsvRowReader implements Closeable {
         if (!readNonEmptyRecord()) {
             return false;
         }
+        // Semicolons also join the values of one field, so an additional empty field may be a shifted one.
+        if (separator == ';' && fields.size() != headerFieldCount) {
+            throw createRowError("the row %s has %d fields, expected %d; put a field that contains ; in quotes"
+                    .formatted(quoteRow(), fields.size(), headerFieldCount));
+        }
         if (fields.size() > headerFieldCount && countFieldsWithoutEmptyTail() > headerFieldCount) {
-            throw createRowError("the row %s has more fields than the header's %d"
-                    .formatted(quote(String.join(",", fields)), headerFieldCount));
+            throw createRowError(
+                    "the row %s has more fields than the header's %d".formatted(quoteRow(), headerFieldCount));
         }
         return true;
     }
@@ -150,7 +179,9 @@ public final class CsvRowReader implements Closeable {
         } catch (NumberFormatException _) {
             // Reported below, with the range.
         }
-        throw createFieldError(column, "an integer from " + min + " to " + max);
+        // A spreadsheet writes the owner 123456789012 as 1.23457E+11.
+        String hint = text.matches("[-+.\\d]+[eE][-+]?\\d+") ? " without an exponent, which may hide lost digits" : "";
+        throw createFieldError(column, "an integer from " + min + " to " + max + hint);
     }
 
     public double getDouble(int column, long min, long max) {
@@ -187,8 +218,12 @@ public final class CsvRowReader implements Closeable {
         return WHITESPACE.trimAndCollapseFrom(name, '_').replace('-', '_').toLowerCase(Locale.ROOT);
     }
 
+    private String quoteRow() {
+        return quote(String.join(String.valueOf(separator), fields));
+    }
+
     private static String quote(String value) {
-        return '"' + (value.length() > MAX_QUOTED_LENGTH ? value.substring(0, MAX_QUOTED_LENGTH) + "..." : value) + '"';
+        return '"' + FileErrors.escapeInvisibleCharacters(Ascii.truncate(value, MAX_QUOTED_LENGTH, "...")) + '"';
     }
 
     @Override

@@ -26,6 +26,8 @@ class FaultScheduleTest {
                 HEADER + "5,cut,tokyo;sydney,\n9,disk_delay,,20\n",
                 HEADER + "9,disk_delay,*,20.0\n5,cut,tokyo;sydney",
                 "\uFEFFOffset_MS, Action ,TARGET,Value\r\n\r\n 5 , CUT , \"Tokyo; Sydney\" ,\r\n,,,\r\n9,Disk Delay,all,20,\r\n",
+                "offset_ms;action;target;value\n5;cut;\"tokyo;sydney\";\n;;;\n9;disk_delay;;20\n",
+                "\t\noffset_ms\taction\ttarget\tvalue\n5\tcut\ttokyo;sydney\t\n9\tdisk_delay\t\t20\n",
                 "value,target,comment,action,offset_ms\n,tokyo;sydney,\"one, way\",cut,5\n20,,,disk_delay,9\n"
             })
     void readsEquivalentSpellings(String text) {
@@ -51,6 +53,8 @@ class FaultScheduleTest {
     @CsvSource(delimiter = '|', textBlock = """
                     -1,kill,tokyo,        | offset_ms is "-1"
                     1s,kill,tokyo,        | offset_ms is "1s"
+                    1E+3,kill,tokyo,      | offset_ms is "1E+3", expected an integer from 0 to 31536000000 without an exponent
+                    1,ki\u200Bll,tokyo,   | action is "ki<U+200B>ll"
                     1,stop,tokyo,         | action is "stop", expected one of kill, restart
                     1,kill,,              | target is ""
                     1,cut,tokyo;tokyo,    | target is "tokyo;tokyo"
@@ -68,8 +72,15 @@ class FaultScheduleTest {
     }
 
     @Test
+    void rejectsUnquotedListBetweenSemicolonSeparators() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> FaultSchedule.parse("offset_ms;action;target;value\n1;loss;tokyo;0;"))
+                .withMessageContaining("has 5 fields, expected 4");
+    }
+
+    @Test
     void namesTheExpectedHeader() {
-        for (String text : List.of("", "offset_ms;action;target;value", "1,kill,tokyo,")) {
+        for (String text : List.of("", "offset_ms|action|target|value", "1,kill,tokyo,")) {
             assertThatIllegalArgumentException()
                     .isThrownBy(() -> FaultSchedule.parse(text))
                     .withMessageContaining("header " + HEADER.strip());

@@ -40,7 +40,8 @@ final class ConfigParser {
         int lineNumber =
                 exception.getLocation() == null ? 0 : exception.getLocation().getLineNr();
         String line = text.lines().skip(Math.max(0, lineNumber - 1)).findFirst().orElse("");
-        return "invalid TOML at line " + lineNumber + " (" + line.strip() + "): " + exception.getOriginalMessage();
+        return "invalid TOML at line " + lineNumber + " (" + FileErrors.escapeInvisibleCharacters(line.strip()) + "): "
+                + exception.getOriginalMessage();
     }
 
     private static ClusterConfig parseCluster(TomlTable table, Path file) {

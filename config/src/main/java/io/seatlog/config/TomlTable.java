@@ -1,6 +1,7 @@
 package io.seatlog.config;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -60,10 +61,18 @@ final class TomlTable {
     void rejectUnknownKeys() {
         for (var property : node.properties()) {
             if (!knownKeys.contains(property.getKey())) {
-                throw new IllegalArgumentException("unknown key " + keyPrefix + property.getKey() + " = "
-                        + property.getValue() + ": expected one of " + knownKeys);
+                throw new IllegalArgumentException(
+                        "unknown key " + keyPrefix + property.getKey() + " = " + property.getValue()
+                                + ": expected one of " + knownKeys + describeMisplacement(property.getKey()));
             }
         }
+    }
+
+    /** TOML assigns a line that is appended to the file to the last table. */
+    private static String describeMisplacement(String key) {
+        boolean isSetting = Arrays.stream(Setting.values())
+                .anyMatch(setting -> setting.getKey().equals(key));
+        return isSetting ? "; move " + key + " above the first [table]" : "";
     }
 
     private Optional<JsonNode> findNode(String key, Predicate<JsonNode> hasType, String expected) {

@@ -125,6 +125,8 @@ class ClusterConfigTest {
             '# settings'      | f = 2                 | n=3, f=2
             '# settings'      | e = 2                 | n=3, f=1, e=2
             '# settings'      | f 1                   | line 2 (f 1)
+            '# settings'      | f =\u00A01            | line 2 (f =<U+00A0>1)
+            loss_ratio = 0.01 | warmup_ms = 0         | move warmup_ms above the first [table]
             9d44"             | 9d4"                  | cluster_id = "0b8f6c1e-52a4-4c57-9d0e-3f1a7b2c9d4"
             peer_port = 7201  | peerport = 7201       | unknown key replicas[1].peerport = 7201
             peer_port = 7201  | ''                    | replicas[1].peer_port is missing
