@@ -22,6 +22,10 @@ public final class AdminConnection implements AutoCloseable {
                 .build();
     }
 
+    public static boolean isWarmingUp(ReplicaStatus status) {
+        return status.getMetricsOrDefault("warming_up", 0) != 0;
+    }
+
     /** Returns the replica's status, or nothing if it is down or does not answer within {@code timeout}. */
     public Optional<ReplicaStatus> fetchStatus(Duration timeout) {
         try {

@@ -19,6 +19,8 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         KILL,
         /** Starts the replica, after killing it if it runs. */
         RESTART,
+        /** For one target after another: sends SIGTERM, starts it after its exit, and waits until it is ready. */
+        ROLLING_RESTART,
         /** Kills the replica if it runs, and empties its directory. */
         WIPE,
         /** Sends SIGSTOP. */
@@ -40,7 +42,10 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
 
         /** Returns true if the action works through the OS, and false if through the replica's fault service. */
         boolean isProcessFault() {
-            return this == KILL || this == RESTART || this == WIPE || this == PAUSE || this == RESUME;
+            return switch (this) {
+                case KILL, RESTART, ROLLING_RESTART, WIPE, PAUSE, RESUME -> true;
+                case PARTITION, CUT, HEAL, LOSS, DISK_DELAY, CLOCK_OFFSET -> false;
+            };
         }
 
         boolean hasValue() {
@@ -56,7 +61,7 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
                             : "two different replica names, as sender;receiver";
                 case KILL, RESTART, WIPE, PAUSE, RESUME, PARTITION ->
                     targets.isEmpty() ? "one or more replica names, joined by ;" : "";
-                case HEAL, LOSS, DISK_DELAY, CLOCK_OFFSET -> "";
+                case ROLLING_RESTART, HEAL, LOSS, DISK_DELAY, CLOCK_OFFSET -> "";
             };
         }
 
@@ -76,6 +81,10 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
     /** Returns a fault without an offset or a value, to apply at once. */
     public static Fault of(Action action, String... targets) {
         return new Fault(0, action, List.of(targets), 0);
+    }
+
+    List<String> resolveTargets(List<String> replicaNames) {
+        return targets.isEmpty() ? replicaNames : targets;
     }
 
     /** Returns the action, targets and value, such as {@code disk_delay tokyo 50}. */

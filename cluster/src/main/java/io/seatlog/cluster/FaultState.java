@@ -19,7 +19,7 @@ final class FaultState {
 
     /** Applies a fault that is not a process fault. */
     void applyFault(Fault fault) {
-        List<String> targets = fault.targets().isEmpty() ? names : fault.targets();
+        List<String> targets = fault.resolveTargets(names);
         for (String target : targets) {
             int index = names.indexOf(target);
             Faults.Builder faults = faultsByReplica.get(index);
@@ -33,7 +33,7 @@ final class FaultState {
                 case LOSS -> faults.setLossRatio(fault.value());
                 case DISK_DELAY -> faults.setDiskDelayMs((int) fault.value());
                 case CLOCK_OFFSET -> faults.setClockOffsetMs((long) fault.value());
-                case KILL, RESTART, WIPE, PAUSE, RESUME -> throw new IllegalArgumentException(fault.toString());
+                default -> throw new IllegalArgumentException(fault.toString());
             }
         }
     }

@@ -7,6 +7,7 @@ import io.seatlog.api.Faults;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.Setting;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +29,9 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
 
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+    /** The TimeoutStopSec of the systemd unit. */
+    private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(30);
+
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
@@ -75,17 +79,13 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster open(Path dataDirectory, LocalClusterOptions options)
             throws IOException, InterruptedException {
         var directory = new ClusterDirectory(dataDirectory);
+        var setup = new ClusterSetup(directory, options);
+        setup.checkOptions();
         Closeable lock = directory.acquireLock();
         LocalCluster cluster = null;
         try {
-            ClusterConfig config = Files.exists(directory.getConfigFile())
-                    ? reopenDirectory(directory, options)
-                    : createDirectory(directory, options);
-            cluster = new LocalCluster(directory.getConfigFile(), config, options, lock);
-            cluster.applyFault(new Fault(0, Fault.Action.RESTART, config.getReplicaNames(), 0));
-            cluster.awaitStatus(
-                    config.getReplicaNames(),
-                    status -> status.getReady() && status.getMetricsOrDefault("warming_up", 0) == 0);
+            cluster = new LocalCluster(directory.getConfigFile(), setup.prepareDirectory(), options, lock);
+            cluster.startReplicas();
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             if (cluster != null) {
@@ -109,32 +109,16 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(configFile, ClusterConfig.load(configFile), options, null);
     }
 
-    private static ClusterConfig createDirectory(ClusterDirectory directory, LocalClusterOptions options)
-            throws IOException, InterruptedException {
-        ClusterConfig config = ConfigResolver.createConfig(options);
-        PortLayout.checkPortsFree(config.replicas());
-        directory.beginCreation(config);
-        new ReplicaLauncher(directory, options, true).initializeReplicas(config.getReplicaNames());
-        directory.finishCreation();
-        return config;
-    }
-
-    private static ClusterConfig reopenDirectory(ClusterDirectory directory, LocalClusterOptions options)
-            throws IOException {
-        ClusterConfig stored = ClusterConfig.load(directory.getConfigFile());
-        for (String name : stored.getReplicaNames()) {
-            Optional<ProcessHandle> process = new PidFile(directory.getReplicaDirectory(name), name).findProcess();
-            if (process.isPresent()) {
-                throw new IOException("replica %s of the cluster in %s is still running as process %d: stop it first"
-                        .formatted(name, directory.path(), process.get().pid()));
-            }
+    private void startReplicas() throws IOException, InterruptedException {
+        List<String> names = config.getReplicaNames();
+        applyFault(new Fault(0, Fault.Action.RESTART, names, 0));
+        awaitReady(names);
+        if (fetchStatus(names.getFirst()).filter(AdminConnection::isWarmingUp).isPresent()) {
+            LOG.info(
+                    "The replicas accept commands; waiting up to {} s for their JIT warm-up",
+                    config.getSetting(Setting.WARMUP_MS) / 1000);
         }
-        ClusterConfig config = ConfigResolver.updateConfig(stored, options);
-        PortLayout.checkPortsFree(config.replicas());
-        if (!config.equals(stored)) {
-            directory.saveConfig(config, directory.getConfigFile());
-        }
-        return config;
+        awaitStatus(names, status -> status.getReady() && !AdminConnection.isWarmingUp(status));
     }
 
     /** Waits until each named replica accepts commands. Fails at once if one that this JVM started has exited. */
@@ -227,7 +211,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void checkFault(Fault fault) {
-        for (String name : fault.targets()) {
+        for (String name : fault.resolveTargets(config.getReplicaNames())) {
             Path replicaDirectory =
                     directory.getReplicaDirectory(getMember(name).name());
             checkArgument(
@@ -244,12 +228,40 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Applies {@code fault} now, whatever its offset. Waits neither for a restarted replica to be ready, nor for
-     * replicas to confirm a network, disk or clock fault: see {@link #awaitReady} and {@link #awaitFaultsDelivered}.
+     * Applies {@code fault} now, whatever its offset. Only a rolling restart waits for the replicas to be ready, and no
+     * network, disk or clock fault waits for their confirmation: see {@link #awaitReady} and
+     * {@link #awaitFaultsDelivered}.
      */
-    public synchronized void applyFault(Fault fault) throws IOException, InterruptedException {
-        checkState(!isClosed, "the cluster was stopped");
+    public void applyFault(Fault fault) throws IOException, InterruptedException {
         checkFault(fault);
+        if (fault.action() != Fault.Action.ROLLING_RESTART) {
+            applyImmediateFault(fault);
+            return;
+        }
+        for (String name : fault.resolveTargets(config.getReplicaNames())) {
+            stopGracefully(name);
+            applyImmediateFault(Fault.of(Fault.Action.RESTART, name));
+            awaitReady(List.of(name));
+        }
+    }
+
+    /** Waits without the lock, so that other threads keep sampling the cluster. */
+    private void stopGracefully(String name) throws IOException, InterruptedException {
+        synchronized (this) {
+            getMember(name).process().requestStop();
+        }
+        long deadlineNanos = System.nanoTime() + GRACEFUL_STOP_TIMEOUT.toNanos();
+        while (isRunning(name)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("replica %s still runs %d s after SIGTERM; see %s"
+                        .formatted(name, GRACEFUL_STOP_TIMEOUT.toSeconds(), getLogFile(name)));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private synchronized void applyImmediateFault(Fault fault) throws IOException, InterruptedException {
+        checkState(!isClosed, "the cluster was stopped");
         if (fault.action().isProcessFault()) {
             applyProcessFault(fault);
         } else {

@@ -2,6 +2,7 @@ package io.seatlog.cluster;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.seatlog.config.FileErrors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,8 +27,14 @@ public final class PidFile {
     public void write(long pid) throws IOException {
         Path temporaryFile =
                 file.resolveSibling("pid." + ProcessHandle.current().pid());
-        Files.writeString(temporaryFile, pid + "\n");
-        Files.move(temporaryFile, file, ATOMIC_MOVE);
+        try {
+            Files.writeString(temporaryFile, pid + "\n");
+            Files.move(temporaryFile, file, ATOMIC_MOVE);
+        } catch (IOException exception) {
+            // A supervisor that keeps restarting a replica on a full disk would otherwise leave a file each time.
+            Files.deleteIfExists(temporaryFile);
+            throw FileErrors.addPath(exception, file);
+        }
     }
 
     /**

@@ -16,6 +16,7 @@ import java.util.List;
 /** A replica program that is always ready, and reports the faults that it has received in its status. */
 final class FakeReplica {
     static final String MARKER_FILE = "initialized";
+    static final String SHUTDOWN_MESSAGE = "the shutdown hook ran";
     static final LocalClusterOptions OPTIONS = createOptions("init", "start");
 
     private static volatile Faults faults = Faults.getDefaultInstance();
@@ -42,6 +43,7 @@ final class FakeReplica {
             System.exit(7);
         }
         if (mode.equals("start")) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> System.err.println(SHUTDOWN_MESSAGE)));
             NettyServerBuilder.forAddress(ClusterConfig.load(Path.of(arguments[2]))
                             .getReplica(arguments[4])
                             .getGrpcAddress())

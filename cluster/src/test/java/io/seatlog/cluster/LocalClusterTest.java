@@ -83,6 +83,19 @@ class LocalClusterTest {
     }
 
     @Test
+    void rollingRestartReplacesEveryProcessAndReturnsWhenAllAreReady() throws Exception {
+        try (LocalCluster cluster = LocalCluster.open(directory, FakeReplica.OPTIONS)) {
+            List<ProcessHandle> processes = List.of(findProcess("sydney"), findProcess("tokyo"));
+            cluster.applyFault(Fault.of(Fault.Action.ROLLING_RESTART));
+            assertThat(processes).noneMatch(ProcessHandle::isAlive);
+            for (String name : List.of("sydney", "tokyo")) {
+                assertThat(cluster.fetchStatus(name)).isPresent();
+                assertThat(cluster.getLogFile(name)).content().containsOnlyOnce(FakeReplica.SHUTDOWN_MESSAGE);
+            }
+        }
+    }
+
+    @Test
     void reportsStartUpFailuresAndRepeatsAnInterruptedCreation() {
         assertThatThrownBy(() -> LocalCluster.open(directory, FakeReplica.createOptions("init-fail", "start")))
                 .hasMessageContainingAll("code 7 during initialization", "simulated failure");
