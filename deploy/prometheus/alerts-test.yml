@@ -179,3 +179,16 @@ tests:
             exp_annotations:
               summary: The replica has restarted three times in 15 minutes.
               runbook: docs/operations.md#full-disk
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_feed_expired_cursors_total{job="seatlog", instance="a"}', values: 0x50 1x9}
+      - {series: 'seatlog_feed_expired_cursors_total{job="seatlog", instance="b"}', values: 3x60}
+    alert_rule_test:
+      - alertname: SeatlogFeedCursorExpired
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: A consumer of the change feed asked for changes that the replica no longer retains.
+              runbook: docs/operations.md#expired-feed-cursor

@@ -106,6 +106,14 @@ groups:
           summary: The deduplication table nears half the heap, where commands are refused.
           runbook: docs/operations.md#overload
 
+      - alert: SeatlogFeedCursorExpired
+        expr: increase(seatlog_feed_expired_cursors_total{job="seatlog"}[5m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: A consumer of the change feed asked for changes that the replica no longer retains.
+          runbook: docs/operations.md#expired-feed-cursor
+
       - alert: SeatlogRestarting
         expr: changes(process_start_time_seconds{job="seatlog"}[15m]) > 2
         labels:

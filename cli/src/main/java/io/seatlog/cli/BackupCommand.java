@@ -8,21 +8,16 @@ import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.cluster.AdminConnection;
+import io.seatlog.config.FileErrors;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.backup.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "backup",
@@ -31,12 +26,9 @@ import picocli.CommandLine.Spec;
             "--timeout limits the wait for each replica, not the download. Restore with 'configure --backup'."
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
-final class BackupCommand implements Callable<Integer> {
+final class BackupCommand extends ClientCommand {
     /** With gRPC's keep-alive timeout of 20 s, this ends a download from a replica that has stalled. */
     private static final int KEEP_ALIVE_SECONDS = 10;
-
-    @Spec
-    private CommandSpec spec;
 
     @Parameters(paramLabel = "FILE", description = "The file to create.")
     private Path file;
@@ -46,12 +38,6 @@ final class BackupCommand implements Callable<Integer> {
             description =
                     "For the loss of a quorum: copy what the replica has executed, which may lack acknowledged commands.")
     private boolean allowStale;
-
-    @Mixin
-    private ConnectionOptions connection;
-
-    @Mixin
-    private OutputOptions output;
 
     @Override
     public Integer call() throws IOException {
@@ -64,9 +50,8 @@ final class BackupCommand implements Callable<Integer> {
                 printSummary(downloadBackup(replica, credentials), replica);
                 return ExitCode.OK;
             } catch (StatusRuntimeException exception) {
-                spec.commandLine()
-                        .getErr()
-                        .printf("seatlog: no backup from %s: %s%n", replica.name(), exception.getMessage());
+                output.printError("no backup from " + replica.name() + ": "
+                        + ReplicaProbe.describeFailure(exception.getStatus()));
             }
         }
         return ExitCode.REFUSED;
@@ -87,22 +72,16 @@ final class BackupCommand implements Callable<Integer> {
                             .download(DownloadRequest.newBuilder()
                                     .setAllowStale(allowStale)
                                     .build()));
+        } catch (IOException exception) {
+            throw FileErrors.addPath(exception, file);
         } finally {
             channel.shutdownNow();
         }
     }
 
     private void printSummary(BackupFile backup, ReplicaConfig replica) throws IOException {
-        Instant watermark = Instant.EPOCH.plus(backup.header().getWatermarkMicros(), ChronoUnit.MICROS);
-        long byteCount = Files.size(file);
         output.printResult(
-                "Wrote %s (%,d bytes) from %s, with every command up to %s"
-                        .formatted(file, byteCount, replica.name(), watermark),
-                OutputOptions.createJsonObject()
-                        .put("file", file.toString())
-                        .put("bytes", byteCount)
-                        .put("replica", replica.name())
-                        .put("watermarkMs", watermark.toEpochMilli())
-                        .put("checksum", backup.checksum()));
+                "Wrote %s from %s: %s".formatted(file, replica.name(), VerifyBackupCommand.formatText(backup)),
+                VerifyBackupCommand.formatJson(backup).put("replica", replica.name()));
     }
 }

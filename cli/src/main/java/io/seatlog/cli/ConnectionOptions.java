@@ -52,8 +52,12 @@ final class ConnectionOptions {
             throw new IllegalArgumentException(
                     "no cluster is given: pass --config with the path of its cluster.toml, or set SEATLOG_CONFIG");
         }
-        return ClusterConfig.load(
-                Files.isDirectory(configPath) ? configPath.resolve(LocalCluster.CONFIG_FILE_NAME) : configPath);
+        return loadConfig(configPath);
+    }
+
+    /** Loads a cluster.toml, or the one in a directory. */
+    static ClusterConfig loadConfig(Path path) throws IOException {
+        return ClusterConfig.load(Files.isDirectory(path) ? path.resolve(LocalCluster.CONFIG_FILE_NAME) : path);
     }
 
     ClientCredentials loadCredentials() throws IOException {

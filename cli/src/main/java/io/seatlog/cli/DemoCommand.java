@@ -14,6 +14,7 @@ import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.Setting;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
@@ -46,6 +47,9 @@ final class DemoCommand implements Callable<Integer> {
     private static final int MEMORY_PER_SOFT_HEAP = 16;
 
     private static final int MIN_CORES_FOR_OPTIMIZING_COMPILER = 8;
+    /** The warm-up load suffices for this rate, which saves a wait of up to 30 s. */
+    private static final long MAX_RATE_WITHOUT_JIT_WARMUP = 30_000;
+
     private static final int BAR_WIDTH = 20;
 
     @Spec
@@ -62,8 +66,7 @@ final class DemoCommand implements Callable<Integer> {
         long offeredRate = rate == null ? chooseRate(coreCount, memoryMib) : rate;
         var options = new BenchOptions(
                 new LoadSource.Generated(WorkloadProfile.ONSALE, (double) offeredRate, DURATION),
-                new ClusterSource.Owned(
-                        LocalClusterOptions.DEFAULTS.withJvmOptions(chooseJvmOptions(coreCount, memoryMib)), null),
+                new ClusterSource.Owned(chooseClusterOptions(offeredRate, coreCount, memoryMib), null),
                 FaultSchedule.parse(FAULTS),
                 WARMUP,
                 1);
@@ -97,6 +100,12 @@ final class DemoCommand implements Callable<Integer> {
         long memoryLimit = RATE_PER_GIB * Math.ceilDiv(memoryMib, 1024);
         return Math.clamp(
                 Math.min(memoryLimit, RATE_PER_SQUARED_CORE * coreCount * coreCount), MIN_RATE, REFERENCE_RATE);
+    }
+
+    private static LocalClusterOptions chooseClusterOptions(long rate, int coreCount, long memoryMib) {
+        LocalClusterOptions options =
+                LocalClusterOptions.DEFAULTS.withJvmOptions(chooseJvmOptions(coreCount, memoryMib));
+        return rate <= MAX_RATE_WITHOUT_JIT_WARMUP ? options.withSetting(Setting.WARMUP_MS, 0) : options;
     }
 
     private static List<String> chooseJvmOptions(int coreCount, long memoryMib) {

@@ -1,31 +1,38 @@
 package io.seatlog.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.seatlog.api.Seat;
 import io.seatlog.client.SeatClient;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.concurrent.Callable;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "get", description = "Read a seat, linearizably.")
+@Command(name = "get", description = "Read seats, each linearizably.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
-final class GetCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "SEAT", description = "The seat number.")
-    private int seatNumber;
+final class GetCommand extends ClientCommand {
+    private static final int MAX_SEAT_COUNT = 1000;
 
-    @Mixin
-    private ConnectionOptions connection;
-
-    @Mixin
-    private OutputOptions output;
+    @Parameters(arity = "1..*", split = ",", paramLabel = "SEAT", description = "Each seat is read separately.")
+    private List<Integer> seats;
 
     @Override
     public Integer call() throws IOException {
+        checkArgument(
+                seats.size() <= MAX_SEAT_COUNT,
+                "%s seats are given, expected at most %s; 'seatlog map' reads a range",
+                seats.size(),
+                MAX_SEAT_COUNT);
         try (SeatClient client = connection.openClient()) {
-            return output.printRead(client.getSeat(seatNumber), this::printSeat);
+            List<CompletableFuture<Seat>> reads =
+                    seats.stream().map(client::getSeat).toList();
+            return printRead(
+                    CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)),
+                    _ -> reads.forEach(read -> printSeat(read.join())));
         }
     }
 

@@ -8,7 +8,9 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "init",
@@ -19,6 +21,9 @@ import picocli.CommandLine.Option;
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class InitCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
     @Mixin
     private ReplicaOptions replica;
 
@@ -33,6 +38,11 @@ final class InitCommand implements Callable<Integer> {
         } else {
             SeatServer.restoreDataDirectory(replica.loadConfig(), replica.name, replica.dataDirectory, backupFile);
         }
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        "Initialized %s for %s. Start it with 'seatlog server'.%n",
+                        replica.dataDirectory, replica.name);
         return ExitCode.OK;
     }
 }

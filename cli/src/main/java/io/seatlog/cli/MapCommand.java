@@ -6,16 +6,14 @@ import io.seatlog.client.SeatMap;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Locale;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "map", description = "Show the states of a range of seats, from one replica's own state.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
-final class MapCommand implements Callable<Integer> {
+final class MapCommand extends ClientCommand {
     private static final int SEATS_PER_LINE = 100;
     private static final int MAX_DRAWN_SEATS = 10_000;
 
@@ -28,16 +26,10 @@ final class MapCommand implements Callable<Integer> {
             description = "Default: all the following seats. Up to " + MAX_DRAWN_SEATS + " are also drawn.")
     private @Nullable Integer seatCount;
 
-    @Mixin
-    private ConnectionOptions connection;
-
-    @Mixin
-    private OutputOptions output;
-
     @Override
     public Integer call() throws IOException {
         try (SeatClient client = connection.openClient()) {
-            return output.printRead(
+            return printRead(
                     seatCount == null ? client.getSeatMap(firstSeat) : client.getSeatMap(firstSeat, seatCount),
                     this::printSeatMap);
         }

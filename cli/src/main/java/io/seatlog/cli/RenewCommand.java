@@ -2,7 +2,6 @@ package io.seatlog.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.server.SecurityFiles;
 import java.io.IOException;
@@ -10,13 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "renew",
         description = "Create a new certificate authority, certificates and client token for an existing cluster.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class RenewCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
     @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml. It is not changed.")
     private Path configFile;
 
@@ -26,7 +30,13 @@ final class RenewCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         checkArgument(Files.notExists(outputDirectory), "%s exists: choose another --output-dir", outputDirectory);
-        SecurityFiles.generateFiles(ClusterConfig.load(configFile).withSecurity(new SecurityConfig(outputDirectory)));
+        SecurityFiles.generateFiles(
+                ConnectionOptions.loadConfig(configFile).withSecurity(new SecurityConfig(outputDirectory)));
+        spec.commandLine()
+                .getOut()
+                .printf(
+                        "Wrote %s/. No replica uses it yet: see 'Rotate credentials' in docs/deployment.md.%n",
+                        outputDirectory);
         return ExitCode.OK;
     }
 }

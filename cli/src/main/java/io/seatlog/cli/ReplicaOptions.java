@@ -1,17 +1,14 @@
 package io.seatlog.cli;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.seatlog.config.ClusterConfig;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** The options that identify one replica. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class ReplicaOptions {
-    @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml.")
+    @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml, or its directory.")
     private Path configFile;
 
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "This replica's name in that file.")
@@ -21,7 +18,6 @@ final class ReplicaOptions {
     Path dataDirectory;
 
     ClusterConfig loadConfig() throws IOException {
-        checkArgument(!Files.isDirectory(configFile), "--config is the directory %s, expected a file", configFile);
-        return ClusterConfig.load(configFile);
+        return ConnectionOptions.loadConfig(configFile);
     }
 }

@@ -1,6 +1,8 @@
 package io.seatlog.cli;
 
-import java.util.Objects;
+import io.seatlog.server.BuildInfo;
+import java.util.List;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,8 +18,9 @@ import picocli.CommandLine.ScopeType;
         versionProvider = SeatlogCommand.ManifestVersion.class,
         scope = ScopeType.INHERIT,
         sortOptions = false,
-        usageHelpAutoWidth = true,
-        subcommands = {
+        usageHelpAutoWidth = true)
+public final class SeatlogCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             ConfigureCommand.class,
@@ -33,32 +36,49 @@ import picocli.CommandLine.ScopeType;
             WatchCommand.class,
             StatusCommand.class,
             BackupCommand.class,
+            VerifyBackupCommand.class,
             RenewCommand.class,
             BenchCommand.class,
             AutoComplete.GenerateCompletion.class,
-            HelpCommand.class,
-        })
-public final class SeatlogCommand {
+            HelpCommand.class);
+
     private SeatlogCommand() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
+        // gRPC and the client library log through java.util.logging.
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
+        System.exit(createCommandLine(arguments).execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
     }
 
-    static CommandLine createCommandLine() {
+    /** Returns a parser that suffices for {@code arguments}. */
+    static CommandLine createCommandLine(String... arguments) {
+        var commandLine = new CommandLine(new SeatlogCommand());
+        selectSubcommands(arguments.length == 0 ? "" : arguments[0]).forEach(commandLine::addSubcommand);
         ErrorReporter errorReporter = new ErrorReporter();
-        return new CommandLine(new SeatlogCommand())
+        return commandLine
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(errorReporter)
                 .setExecutionExceptionHandler(errorReporter);
     }
 
+    /** Building the models of all subcommands by reflection would take a third of a client command's time. */
+    private static List<Class<?>> selectSubcommands(String name) {
+        for (Class<?> subcommand : SUBCOMMANDS) {
+            Command command = subcommand.getAnnotation(Command.class);
+            // help and generate-completion describe the others.
+            if (command.name().equals(name) && !command.helpCommand()) {
+                return List.of(subcommand);
+            }
+        }
+        return SUBCOMMANDS;
+    }
+
     static final class ManifestVersion implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = SeatlogCommand.class.getPackage().getImplementationVersion();
-            return new String[] {"seatlog " + Objects.requireNonNullElse(version, "(unpackaged build)")};
+            return new String[] {"seatlog " + BuildInfo.getVersion()};
         }
     }
 }

@@ -3,11 +3,15 @@ package io.seatlog.cli;
 import io.seatlog.cluster.PidFile;
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.server.BuildInfo;
 import io.seatlog.server.SeatServer;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +40,7 @@ final class ServerCommand implements Callable<Integer> {
             replicas.set(config.getReplicaIndex(name), config.getReplica(name).withHost(listenHost));
             config = config.withReplicas(replicas);
         }
+        logIdentity(config, name);
         SoftHeapLimit.startAdjusting();
 
         Files.createDirectories(replica.dataDirectory);
@@ -52,5 +57,27 @@ final class ServerCommand implements Callable<Integer> {
             server.awaitTermination();
         }
         return ExitCode.OK;
+    }
+
+    /** The other log lines name peers by index. */
+    private void logIdentity(ClusterConfig config, String name) {
+        Logger log = LoggerFactory.getLogger(ServerCommand.class);
+        ReplicaConfig self = config.getReplica(name);
+        log.info(
+                "Starting {} (seatlog {}) in {}, on {} with HTTP port {}, gRPC port {} and peer port {}, {} TLS",
+                name,
+                BuildInfo.getVersion(),
+                replica.dataDirectory,
+                self.host(),
+                self.httpPort(),
+                self.grpcPort(),
+                self.peerPort(),
+                config.security().isPresent() ? "with" : "without");
+        log.info(
+                "Cluster {} has the replicas {}",
+                config.clusterId(),
+                config.getReplicaNames().stream()
+                        .map(peer -> config.getReplicaIndex(peer) + "=" + peer)
+                        .toList());
     }
 }

@@ -1,78 +1,79 @@
 package io.seatlog.cli;
 
-import com.google.common.collect.Comparators;
-import io.grpc.StatusRuntimeException;
 import io.seatlog.api.ReplicaStatus;
-import io.seatlog.client.ClientCredentials;
 import io.seatlog.cluster.AdminConnection;
-import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
-import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "status", description = "Show the state of every replica. Exits with 4 if none accepts commands.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields
-final class StatusCommand implements Callable<Integer> {
+final class StatusCommand extends ClientCommand {
     /** A paused replica should not delay the report on the others for the whole timeout. */
     private static final Duration MAX_TIMEOUT = Duration.ofSeconds(5);
 
-    @Mixin
-    private ConnectionOptions connection;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    @Mixin
-    private OutputOptions output;
+    @Option(
+            names = "--wait",
+            paramLabel = "DURATION",
+            converter = DurationConverter.class,
+            description = "Wait up to this long until every replica accepts commands and has warmed up;"
+                    + " otherwise exit with 4. 0s checks once.")
+    private @Nullable Duration maxWait;
 
     @Override
-    public Integer call() throws IOException {
-        List<ReplicaConfig> replicas = connection.loadReplicas();
-        ClientCredentials credentials = connection.loadCredentials();
-        Duration timeout = Comparators.min(connection.getTimeout(), MAX_TIMEOUT);
-        List<ReplicaStatus> statuses = replicas.stream()
-                .gather(Gatherers.mapConcurrent(replicas.size(), replica -> fetchStatus(replica, credentials, timeout)))
-                .toList();
-        long readyCount = statuses.stream().filter(ReplicaStatus::getReady).count();
+    public Integer call() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        List<ReplicaProbe> probes = ReplicaProbe.probeReplicas(connection, MAX_TIMEOUT);
+        while (maxWait != null && !areAllWarm(probes) && System.nanoTime() - startNanos < maxWait.toNanos()) {
+            Thread.sleep(POLL_INTERVAL);
+            probes = ReplicaProbe.probeReplicas(connection, MAX_TIMEOUT);
+        }
+        long readyCount =
+                probes.stream().filter(probe -> probe.status().getReady()).count();
 
-        var table = new TextTable("REPLICA", "GRPC", "STATE", "EXECUTION LAG", "SUSPECTS");
+        var table = new TextTable("REPLICA", "GRPC", "VERSION", "STATE", "EXECUTION LAG", "SUSPECTS");
         ObjectNode json = OutputOptions.createJsonObject().put("readyCount", readyCount);
         ArrayNode replicasJson = json.putArray("replicas");
-        for (int index = 0; index < replicas.size(); index++) {
-            addReplica(replicas.get(index), statuses.get(index), table, replicasJson.addObject());
-        }
-        output.printResult(table + "\n" + readyCount + " of " + replicas.size() + " replicas accept commands", json);
-        return readyCount > 0 ? ExitCode.OK : ExitCode.REFUSED;
+        probes.forEach(probe -> addReplica(probe, table, replicasJson.addObject()));
+        output.printResult(table + "\n" + readyCount + " of " + probes.size() + " replicas accept commands", json);
+        probes.stream()
+                .filter(probe -> !probe.error().isEmpty())
+                .forEach(probe -> output.printError(probe.describeState()));
+        return (maxWait == null ? readyCount > 0 : areAllWarm(probes)) ? ExitCode.OK : ExitCode.REFUSED;
     }
 
-    private static ReplicaStatus fetchStatus(ReplicaConfig replica, ClientCredentials credentials, Duration timeout) {
-        try (var admin = new AdminConnection(replica, credentials)) {
-            return admin.requireStatus(timeout);
-        } catch (StatusRuntimeException exception) {
-            boolean isRejected = ClientCredentials.isCredentialFailure(exception.getStatus());
-            return ReplicaStatus.newBuilder()
-                    .setState(isRejected ? "UNAUTHENTICATED" : "UNREACHABLE")
-                    .build();
-        }
+    private static boolean areAllWarm(List<ReplicaProbe> probes) {
+        return probes.stream()
+                .map(ReplicaProbe::status)
+                .allMatch(status -> status.getReady() && !AdminConnection.isWarmingUp(status));
     }
 
-    private static void addReplica(ReplicaConfig replica, ReplicaStatus status, TextTable table, ObjectNode json) {
-        String address = replica.host() + ":" + replica.grpcPort();
+    private static void addReplica(ReplicaProbe probe, TextTable table, ObjectNode json) {
+        ReplicaStatus status = probe.status();
         Long lagMicros = status.getMetricsMap().get("execution_lag_micros");
         table.addRow(
-                replica.name(),
-                address,
-                status.getState(),
+                probe.replica().name(),
+                probe.getAddress(),
+                status.getVersion(),
+                status.getState() + (AdminConnection.isWarmingUp(status) ? " (warming up)" : ""),
                 lagMicros == null ? "" : lagMicros / 1000 + " ms",
                 String.join(", ", status.getSuspectedReplicasList()));
-        json.put("name", replica.name())
-                .put("address", address)
+        json.put("name", probe.replica().name())
+                .put("address", probe.getAddress())
                 .put("ready", status.getReady())
                 .put("state", status.getState());
+        if (probe.error().isEmpty()) {
+            json.put("version", status.getVersion());
+        } else {
+            json.put("error", probe.error());
+        }
         status.getSuspectedReplicasList().forEach(json.putArray("suspectedReplicas")::add);
         new TreeMap<>(status.getMetricsMap()).forEach(json.putObject("metrics")::put);
     }

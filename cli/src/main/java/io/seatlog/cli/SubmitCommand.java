@@ -10,11 +10,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.TypeConversionException;
@@ -32,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
             "5:Outcome unknown; repeat with the same --request-id"
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
-abstract class SubmitCommand implements Callable<Integer> {
+abstract class SubmitCommand extends ClientCommand {
     private final Operation operation;
 
     @Parameters(arity = "1..*", split = ",", paramLabel = "SEAT", description = "1 to 64 seats; all or none change.")
@@ -47,12 +45,6 @@ abstract class SubmitCommand implements Callable<Integer> {
             converter = RequestIdConverter.class,
             description = "The UUIDv7 of an earlier attempt, to retry it safely. Default: a new one.")
     private @Nullable UUID requestId;
-
-    @Mixin
-    private ConnectionOptions connection;
-
-    @Mixin
-    private OutputOptions output;
 
     SubmitCommand(Operation operation) {
         this.operation = operation;
@@ -72,7 +64,7 @@ abstract class SubmitCommand implements Callable<Integer> {
     }
 
     /** Prints the fields of the HTTP API, and returns the exit code. */
-    private int printResult(SeatResult result) {
+    private int printResult(SeatResult result) throws IOException {
         ObjectNode json = OutputOptions.createJsonObject()
                 .put("requestId", result.requestId().toString());
         String idText = " (request " + result.requestId() + ")";
@@ -94,6 +86,9 @@ abstract class SubmitCommand implements Callable<Integer> {
                 output.printResult(
                         refused.status() + ": this attempt was refused; retry after " + delayMillis + " ms" + idText,
                         json);
+                if (refused.status() == Status.NO_QUORUM) {
+                    printUnavailableReplicas();
+                }
                 yield ExitCode.REFUSED;
             }
             case SeatResult.Unknown unknown -> {
@@ -128,13 +123,25 @@ abstract class SubmitCommand implements Callable<Integer> {
         }
     }
 
+    /** The replica checks the range too, but in the field and the unit of the API. */
+    static final class TtlConverter implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            Duration ttl = new DurationConverter().convert(text);
+            if (ttl.isZero() || ttl.compareTo(Duration.ofHours(24)) > 0) {
+                throw new TypeConversionException("'" + text + "' is out of range, expected 1ms to 24h");
+            }
+            return ttl;
+        }
+    }
+
     abstract static class WithTtl extends SubmitCommand {
         @Option(
                 names = "--ttl",
                 paramLabel = "DURATION",
                 defaultValue = "10m",
-                converter = DurationConverter.class,
-                description = "How long the hold lasts from now. Default: ${DEFAULT-VALUE}.")
+                converter = TtlConverter.class,
+                description = "How long the hold lasts from now, at most 24h. Default: ${DEFAULT-VALUE}.")
         private Duration ttl;
 
         WithTtl(Operation operation) {

@@ -14,25 +14,17 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 
 @Command(name = "watch", description = "Print executed commands with their results, in per-seat order.")
-@SuppressWarnings("NullAway.Init") // picocli sets the fields
-final class WatchCommand implements Callable<Integer> {
+final class WatchCommand extends ClientCommand {
     private static final JsonFactory JSON_FACTORY =
             JsonFactory.builder().rootValueSeparator("").build();
-
-    @Spec
-    private CommandSpec spec;
 
     @Option(
             names = "--cursor",
@@ -47,12 +39,6 @@ final class WatchCommand implements Callable<Integer> {
             description = "Stop after this time. Default: run until interrupted.")
     private @Nullable Duration duration;
 
-    @Option(names = "--json", description = "Print one JSON object per line.")
-    private boolean isJson;
-
-    @Mixin
-    private ConnectionOptions connection;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
         // A script whose saved cursor is missing must not skip changes silently.
@@ -60,35 +46,34 @@ final class WatchCommand implements Callable<Integer> {
         try (var subscription = new FeedSubscription(connection.loadClientOptions(), cursor == null ? "" : cursor)) {
             return printFeed(subscription);
         } catch (CursorExpiredException e) {
-            printError(e.getMessage() + "; continue from the cursor of 'seatlog map'");
+            output.printError(e.getMessage() + "; continue from the cursor of 'seatlog map'");
             return ExitCode.CURSOR_EXPIRED;
         }
     }
 
-    private int printFeed(FeedSubscription subscription) throws CursorExpiredException, InterruptedException {
-        PrintWriter output = spec.commandLine().getOut();
+    private int printFeed(FeedSubscription subscription)
+            throws CursorExpiredException, InterruptedException, IOException {
+        PrintWriter writer = output.getWriter();
         long startNanos = System.nanoTime();
         boolean isFirst = true;
         boolean isLast = false;
-        // checkError flushes. Once the reader of a pipe has exited, System.out hides the error from the writer above
-        // it.
-        while (!output.checkError() && !System.out.checkError() && !isLast) {
+        // checkError flushes. After the reader of a pipe has exited, only System.out knows of the error.
+        while (!writer.checkError() && !System.out.checkError() && !isLast) {
             Optional<Changes> changes = subscription.pollChanges(connection.getTimeout());
             if (changes.isEmpty()) {
-                printError("no replica serves the feed (" + subscription.getLastFailure() + "); see 'seatlog status'");
+                String lastFailure =
+                        subscription.getLastFailure().lines().findFirst().orElse("");
+                output.printError("no replica serves the feed (" + lastFailure + ")");
+                printUnavailableReplicas();
                 return ExitCode.REFUSED;
             }
             isLast = duration != null && System.nanoTime() - startNanos >= duration.toNanos();
             if (isFirst || isLast || changes.get().getCommandCount() > 0) {
-                output.print(isJson ? formatJson(changes.get()) : formatText(changes.get()));
+                writer.print(output.isJson() ? formatJson(changes.get()) : formatText(changes.get()));
             }
             isFirst = false;
         }
         return ExitCode.OK;
-    }
-
-    private void printError(String message) {
-        spec.commandLine().getErr().println("seatlog: " + message);
     }
 
     private static String formatText(Changes changes) {

@@ -11,10 +11,11 @@ record CliResult(int exitCode, String output, String errors) {
     static CliResult runCommand(Object... arguments) {
         var output = new StringWriter();
         var errors = new StringWriter();
-        int exitCode = SeatlogCommand.createCommandLine()
+        String[] texts = Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new);
+        int exitCode = SeatlogCommand.createCommandLine(texts)
                 .setOut(new PrintWriter(output, true))
                 .setErr(new PrintWriter(errors, true))
-                .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
+                .execute(texts);
         return new CliResult(exitCode, output.toString(), errors.toString());
     }
 

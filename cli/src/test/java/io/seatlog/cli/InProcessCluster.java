@@ -5,17 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.SeatClient;
+import io.seatlog.client.SeatMap;
+import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Real replicas in this JVM, on free loopback ports, and a client of them. */
@@ -29,7 +28,7 @@ final class InProcessCluster implements AutoCloseable {
 
     InProcessCluster(Path directory, int seatCount, int feedRetentionMib, String... names) throws Exception {
         this.directory = directory;
-        config = ClusterConfig.create(allocatePorts(names))
+        config = ClusterConfig.create(PortLayout.assignFreePorts(List.of(names)))
                 .withSetting(Setting.SEAT_COUNT, seatCount)
                 .withSetting(Setting.FEED_RETENTION_MIB, feedRetentionMib);
         config.save(directory.resolve("cluster.toml"));
@@ -43,23 +42,6 @@ final class InProcessCluster implements AutoCloseable {
         assertThat(client.awaitConnected(TIMEOUT)).isTrue();
     }
 
-    private static List<ReplicaConfig> allocatePorts(String... names) throws IOException {
-        List<ServerSocket> sockets = new ArrayList<>();
-        List<ReplicaConfig> replicas = new ArrayList<>();
-        for (String name : names) {
-            int[] ports = new int[3];
-            for (int index = 0; index < ports.length; index++) {
-                sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-                ports[index] = sockets.getLast().getLocalPort();
-            }
-            replicas.add(new ReplicaConfig(name, ReplicaConfig.DEFAULT_HOST, ports[0], ports[1], ports[2]));
-        }
-        for (ServerSocket socket : sockets) {
-            socket.close();
-        }
-        return replicas;
-    }
-
     ClientOptions createClientOptions() {
         return new ClientOptions(config.replicas().stream()
                 .map(replica -> new Endpoint(replica.host(), replica.grpcPort()))
@@ -70,6 +52,18 @@ final class InProcessCluster implements AutoCloseable {
     URI createUri(String path) {
         ReplicaConfig replica = config.replicas().getFirst();
         return URI.create("http://" + replica.host() + ":" + replica.httpPort() + path);
+    }
+
+    /** Returns a map with every command that has executed so far. */
+    SeatMap waitForCurrentSeatMap(int firstSeat) throws InterruptedException {
+        long nowMillis = System.currentTimeMillis();
+        while (true) {
+            SeatMap seatMap = client.getSeatMap(firstSeat).join();
+            if (seatMap.getAsOf().toEpochMilli() > nowMillis + 5) {
+                return seatMap;
+            }
+            Thread.sleep(20);
+        }
     }
 
     void startReplica(int index) throws IOException {

@@ -13,7 +13,6 @@ import io.seatlog.client.SeatResult;
 import io.seatlog.cluster.Fault;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
-import io.seatlog.cluster.PidFile;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
@@ -128,12 +127,7 @@ class OperationsTest {
         try (var load = new Load()) {
             for (String name : NAMES) {
                 load.waitForProgress();
-                ProcessHandle process = new PidFile(source.directory.resolve(name), name)
-                        .findProcess()
-                        .orElseThrow();
-                process.destroy();
-                process.onExit().join();
-                cluster.applyFault(new Fault(0, Fault.Action.RESTART, List.of(name), 0));
+                cluster.applyFault(Fault.of(Fault.Action.ROLLING_RESTART, name));
                 cluster.awaitReady(NAMES);
             }
             load.waitForProgress();
@@ -155,6 +149,11 @@ class OperationsTest {
             requireSuccess(
                     CliResult.runCommand("backup", backupFile, "--config", source.configFile, "--timeout", "60s"));
         }
+        assertThat(CliResult.runCommand("verify-backup", backupFile).output())
+                .contains(
+                        "is intact",
+                        "3,000,000 seats",
+                        source.config.clusterId().toString());
         rejectDamagedCopies(backupFile);
         assertThat(source.runInit("sydney", "--backup", backupFile).errors()).contains("is that of the backup");
 
@@ -227,6 +226,7 @@ class OperationsTest {
                     "configure", "--output-dir", directory.resolve("unused"), "--backup", file, "a=localhost");
             assertThat(result.exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
             assertThat(result.errors()).contains(file.toString());
+            assertThat(CliResult.runCommand("verify-backup", file)).isEqualTo(result);
         }
         assertThat(directory.resolve("unused")).doesNotExist();
     }

@@ -45,28 +45,17 @@ class ReadSideTest {
         }
     }
 
-    private static SeatMap waitForCurrentSeatMap(InProcessCluster cluster, int firstSeat) throws InterruptedException {
-        long nowMillis = System.currentTimeMillis();
-        while (true) {
-            SeatMap seatMap = cluster.client.getSeatMap(firstSeat).join();
-            if (seatMap.getAsOf().toEpochMilli() > nowMillis + 5) {
-                return seatMap;
-            }
-            Thread.sleep(20);
-        }
-    }
-
     @Test
     void servesTheSeatMapAndTheFeedToEveryKindOfClient() throws Exception {
         try (var cluster = new InProcessCluster(directory, 3_000_000, 1, "sydney")) {
-            String cursor = waitForCurrentSeatMap(cluster, 0).getCursor();
+            String cursor = cluster.waitForCurrentSeatMap(0).getCursor();
             cluster.client.hold(42, TTL, 1, 2, 2_999_999).join();
             cluster.client.purchase(42, 2).join();
             cluster.client.hold(7, TTL, 3, 2).join();
             cluster.client.getSeat(1).join();
             cluster.client.hold(8, Duration.ofMillis(1), 4).join();
 
-            SeatMap seatMap = waitForCurrentSeatMap(cluster, 0);
+            SeatMap seatMap = cluster.waitForCurrentSeatMap(0);
             assertThat(IntStream.of(0, 1, 2, 4, 2_999_999).mapToObj(seatMap::getState))
                     .containsExactly(SeatState.FREE, SeatState.HELD, SeatState.SOLD, SeatState.FREE, SeatState.HELD);
             assertThat(seatMap.countSeats(SeatState.FREE)).isEqualTo(2_999_997);
@@ -147,6 +136,10 @@ class ReadSideTest {
             CliResult result = CliResult.runCommand("watch", "--config", directory, "--cursor", cursor);
             assertThat(result.exitCode()).isEqualTo(ExitCode.CURSOR_EXPIRED);
             assertThat(result.errors()).contains(cursor + " has expired");
+            assertThat(sendGet(cluster, "/metrics").body())
+                    .asString(StandardCharsets.UTF_8)
+                    .containsPattern("\nseatlog_feed_expired_cursors_total [1-9]")
+                    .containsPattern("\nseatlog_feed_retained_seconds \\d{1,3}\\.");
         }
     }
 
@@ -164,6 +157,9 @@ class ReadSideTest {
                 assertThat(subscriptions.getLast().pollChanges(Duration.ofMillis(50)))
                         .isEmpty();
             }
+            assertThat(sendGet(cluster, "/metrics").body())
+                    .asString(StandardCharsets.UTF_8)
+                    .contains("\nseatlog_feed_subscribers 16.0");
             subscriptions.removeFirst().close();
             assertThat(subscriptions.getLast().pollChanges(TIMEOUT)).isPresent();
         } finally {

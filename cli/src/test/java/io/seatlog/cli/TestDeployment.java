@@ -60,30 +60,28 @@ final class TestDeployment implements AutoCloseable {
         NAMES.forEach(name -> requireSuccess(runInit(name, options)));
     }
 
-    /** Returns when every replica accepts commands. The test's timeout interrupts the wait. */
-    void startReplicas() throws IOException, InterruptedException {
+    /** Returns when every replica accepts commands. */
+    void startReplicas() throws IOException {
         for (String name : NAMES) {
             servers.add(SeatServer.start(config, name, directory.resolve(name)));
         }
-        while (CliResult.runCommand("status", "--json", "--config", configFile)
-                        .parseJson()
-                        .path("readyCount")
-                        .asInt()
-                < NAMES.size()) {
-            Thread.sleep(100);
-        }
+        requireSuccess(CliResult.runCommand("status", "--wait", "2m", "--config", configFile));
     }
 
     SeatClient openClient(List<String> names) throws IOException {
+        return new SeatClient(createClientOptions(names));
+    }
+
+    ClientOptions createClientOptions(List<String> names) throws IOException {
         List<Endpoint> endpoints = names.stream()
                 .map(config::getReplica)
                 .map(replica -> new Endpoint(replica.host(), replica.grpcPort()))
                 .toList();
         // The limits allow for a starved machine.
-        return new SeatClient(new ClientOptions(endpoints)
+        return new ClientOptions(endpoints)
                 .withCredentials(ClusterCredentials.loadCredentials(config))
                 .withRequestTimeout(Duration.ofSeconds(50))
-                .withMaxAttempts(100));
+                .withMaxAttempts(100);
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.Output;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.storage.FileDisk;
+import io.seatlog.storage.StorageException;
 import io.seatlog.transport.PeerCredentials;
 import io.seatlog.transport.Transport;
 import io.seatlog.transport.TransportOptions;
@@ -348,7 +349,11 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     private void stopAfterFailure(Throwable cause) {
-        LOGGER.error("The replica has failed and stops", cause);
+        // A disk failure names the file and the reason, so its stack trace would only bury them.
+        LOGGER.error(
+                "The replica has failed and stops: {}",
+                cause.getMessage(),
+                cause instanceof StorageException ? null : cause);
         listWorkers().forEach(Worker::requestStop);
         termination.completeExceptionally(cause);
     }

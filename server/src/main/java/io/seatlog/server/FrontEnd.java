@@ -111,6 +111,10 @@ public final class FrontEnd implements AutoCloseable {
         return ((InetSocketAddress) Objects.requireNonNull(httpListener).localAddress()).getPort();
     }
 
+    MetricsExporter getMetrics() {
+        return metrics;
+    }
+
     ClassicHistogramBuckets collectExecutedLatencies() {
         return latencies.collectExecutedBuckets();
     }

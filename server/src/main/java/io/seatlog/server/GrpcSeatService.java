@@ -106,6 +106,7 @@ final class GrpcSeatService {
         LogStatus status = log.getStatus();
         var response = ReplicaStatus.newBuilder()
                 .setName(options.name())
+                .setVersion(BuildInfo.getVersion())
                 .setReady(status.state() == LogStatus.State.SERVING)
                 .setState(status.state().name())
                 .setSeatCount(options.seatCount());

@@ -1,10 +1,12 @@
 package io.seatlog.server;
 
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -22,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** Renders the Prometheus text format. */
 final class MetricsExporter {
@@ -43,6 +46,18 @@ final class MetricsExporter {
         JvmBufferPoolMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);
         ProcessMetrics.builder().register(registry);
+        Info.builder()
+                .name("seatlog_build_info")
+                .help("The release that the replica runs")
+                .labelNames("version")
+                .register(registry)
+                .setLabelValues(BuildInfo.getVersion());
+    }
+
+    /** Adds a counter if {@code name} ends in _total, and otherwise a gauge. */
+    void addMetric(String name, String description, LongSupplier getValue) {
+        Collector collector = () -> createSnapshot(name, description, (double) getValue.getAsLong());
+        registry.register(collector);
     }
 
     static String getMetricName(Metric metric) {

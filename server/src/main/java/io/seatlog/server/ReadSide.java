@@ -68,6 +68,18 @@ final class ReadSide implements AutoCloseable {
         return resources;
     }
 
+    void registerMetrics(MetricsExporter metrics) {
+        metrics.addMetric("feed_subscribers", "Open streams of the change feed", feedService::getSubscriberCount);
+        metrics.addMetric(
+                "feed_expired_cursors_total",
+                "Feed streams that ended because their cursor had expired",
+                feedService::getExpiredCursorCount);
+        metrics.addMetric(
+                "feed_retained_micros",
+                "How far the oldest cursor that is served lies behind the executed watermark",
+                executionLog::getRetainedMicros);
+    }
+
     void startSampling(CommandLog log, FrontEnd frontEnd) {
         var _ = sampler.scheduleWithFixedDelay(
                 () -> takeSample(log, frontEnd), 0, Overview.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

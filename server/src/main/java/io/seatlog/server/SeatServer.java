@@ -40,6 +40,7 @@ public final class SeatServer implements AutoCloseable {
         this.replica = replica;
         this.frontEnd = frontEnd;
         this.readSide = readSide;
+        readSide.registerMetrics(frontEnd.getMetrics());
         readSide.startSampling(replica, frontEnd);
     }
 

@@ -38,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * <p>The real replica serves meanwhile. This class passes calls on to it, and adds {@link Metric#WARMING_UP}.
  */
 public final class Warmup implements CommandLog {
+    /** The threads of the disposable cluster inherit this group. */
+    public static final String THREAD_GROUP_NAME = "warmup";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Warmup.class);
 
     /** With fewer cores the compiler cannot finish in time, and the peak rate is out of reach anyway. */
@@ -62,7 +65,11 @@ public final class Warmup implements CommandLog {
     private final CommandLog log;
     private final ClusterConfig realConfig;
     private final Path directory;
-    private final Thread thread = Thread.ofPlatform().name("warmup").daemon().unstarted(this::runWarmup);
+    private final Thread thread = Thread.ofPlatform()
+            .group(new ThreadGroup(THREAD_GROUP_NAME))
+            .name("warmup")
+            .daemon()
+            .unstarted(this::runWarmup);
     private volatile boolean isStopped;
 
     public Warmup(CommandLog log, ClusterConfig realConfig, Path directory) {
@@ -108,7 +115,7 @@ public final class Warmup implements CommandLog {
             // A replica that restarts during a sale is warmed by the sale, and needs its cores to catch up.
             waitWhileStarting();
             if (!isStopped && !runRound(List.of())) {
-                LOGGER.info("Warming up on a disposable cluster; threads of that cluster log as replicas too");
+                LOGGER.info("Warming up on a disposable cluster");
                 runClusterWithRetries();
                 LOGGER.info("The warm-up has ended");
             }

@@ -21,6 +21,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
     private final CursorCodec cursors;
     private final Semaphore subscriberPermits = new Semaphore(MAX_SUBSCRIBER_COUNT);
     private final AtomicLong totalPendingBytes = new AtomicLong();
+    private final AtomicLong expiredCursorCount = new AtomicLong();
     private volatile boolean isClosed;
 
     public ChangeFeedService(ExecutionLog log, CursorCodec cursors) {
@@ -47,14 +48,29 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
                         if (startsNow) {
                             sender.sendMessage(new ChangeColumns().buildBatch(cursors.formatCursor(cursorMicros)));
                         }
-                        call.onError(sendBatches(reader, sender));
+                        endStream(call, sendBatches(reader, sender));
                     },
                     subscriberPermits::release);
         } catch (InvalidInputException exception) {
             responses.onError(exception.createGrpcError());
         } catch (StatusException exception) {
-            responses.onError(exception);
+            endStream(responses, exception);
         }
+    }
+
+    private void endStream(StreamObserver<ChangeBatch> responses, StatusException exception) {
+        if (exception.getStatus().getCode() == Status.Code.OUT_OF_RANGE) {
+            expiredCursorCount.incrementAndGet();
+        }
+        responses.onError(exception);
+    }
+
+    public long getSubscriberCount() {
+        return MAX_SUBSCRIBER_COUNT - (long) subscriberPermits.availablePermits();
+    }
+
+    public long getExpiredCursorCount() {
+        return expiredCursorCount.get();
     }
 
     private long getCurrentCursorMicros() throws StatusException {

@@ -18,8 +18,10 @@ public final class ExecutionLog implements ExecutionListener {
     /**
      * @param watermarkMicros every instance through this timestamp executed before this entry
      * @param horizonMicros no command up to and including this entry has a later timestamp
+     * @param byteCount stored, so that eviction does not load the batch and the results into the executor's cache
      */
-    record Entry(long sequence, long watermarkMicros, long horizonMicros, RecordedEvent.Executed executed) {}
+    record Entry(
+            long sequence, long watermarkMicros, long horizonMicros, long byteCount, RecordedEvent.Executed executed) {}
 
     /** @param floorMicros no command before {@code sequence} has a later timestamp */
     private record Start(long sequence, long floorMicros) {}
@@ -30,6 +32,7 @@ public final class ExecutionLog implements ExecutionListener {
     private volatile Start start = new Start(0, 0);
     private volatile long endSequence;
     private volatile long watermarkMicros;
+    private volatile long firstWatermarkMicros;
     // Only the executor thread uses these two.
     private long retainedBytes;
     private long horizonMicros;
@@ -46,15 +49,19 @@ public final class ExecutionLog implements ExecutionListener {
         var executed = new RecordedEvent.Executed(coordinator, timestampMicros, batch, results);
         long sequence = endSequence;
         horizonMicros = Math.max(horizonMicros, timestampMicros);
-        ring.setRelease(getRingIndex(sequence), new Entry(sequence, watermarkMicros, horizonMicros, executed));
+        var entry = new Entry(sequence, watermarkMicros, horizonMicros, executed.estimateBytes(), executed);
+        ring.setRelease(getRingIndex(sequence), entry);
         endSequence = sequence + 1;
-        retainedBytes += executed.estimateBytes();
+        retainedBytes += entry.byteCount();
         evictEntries(capacityBytes);
         commandCounts.setRelease(coordinator, commandCounts.getPlain(coordinator) + results.getCount());
     }
 
     @Override
     public void onWatermarkAdvanced(long newWatermarkMicros) {
+        if (firstWatermarkMicros == 0) {
+            firstWatermarkMicros = newWatermarkMicros;
+        }
         watermarkMicros = newWatermarkMicros;
     }
 
@@ -74,7 +81,7 @@ public final class ExecutionLog implements ExecutionListener {
             Entry oldest = Objects.requireNonNull(findEntry(start.sequence()));
             start = new Start(oldest.sequence() + 1, oldest.horizonMicros());
             ring.setRelease(getRingIndex(oldest.sequence()), null);
-            retainedBytes -= oldest.executed().estimateBytes();
+            retainedBytes -= oldest.byteCount();
         }
     }
 
@@ -86,6 +93,13 @@ public final class ExecutionLog implements ExecutionListener {
     /** Returns how many commands of {@code coordinator} this process has executed, with reads and retries. */
     public long getCommandCount(int coordinator) {
         return commandCounts.get(coordinator);
+    }
+
+    /** Returns how far a cursor can lie behind the watermark. A log that has everything counts from its start. */
+    public long getRetainedMicros() {
+        long endMicros = watermarkMicros;
+        long floorMicros = getFloorMicros();
+        return Math.max(0, endMicros - (floorMicros > 0 ? floorMicros : firstWatermarkMicros));
     }
 
     /** Returns the rank of the oldest cursor that this log can serve. */

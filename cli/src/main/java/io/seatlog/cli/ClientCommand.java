@@ -1,0 +1,46 @@
+package io.seatlog.cli;
+
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import picocli.CommandLine.Mixin;
+
+/** A command that talks to a running cluster. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+abstract class ClientCommand implements Callable<Integer> {
+    private static final Duration DIAGNOSIS_TIMEOUT = Duration.ofSeconds(2);
+
+    @Mixin
+    ConnectionOptions connection;
+
+    @Mixin
+    OutputOptions output;
+
+    /** Passes the result of {@code read} to {@code printer}, or reports that no replica answered. Returns the exit code. */
+    <T> int printRead(CompletableFuture<T> read, Consumer<T> printer) throws IOException {
+        try {
+            printer.accept(read.join());
+            return ExitCode.OK;
+        } catch (CompletionException exception) {
+            if (!(exception.getCause() instanceof StatusRuntimeException failure)) {
+                throw exception;
+            }
+            output.printError("the read failed: " + ReplicaProbe.describeFailure(failure.getStatus()));
+            printUnavailableReplicas();
+            return ExitCode.REFUSED;
+        }
+    }
+
+    /** A stopped cluster, a lost quorum and a wrong token end a request alike, but need different remedies. */
+    void printUnavailableReplicas() throws IOException {
+        for (ReplicaProbe probe : ReplicaProbe.probeReplicas(connection, DIAGNOSIS_TIMEOUT)) {
+            if (!probe.status().getReady()) {
+                output.printError(probe.describeState());
+            }
+        }
+    }
+}

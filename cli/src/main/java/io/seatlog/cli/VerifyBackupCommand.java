@@ -1,0 +1,58 @@
+package io.seatlog.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.seatlog.server.backup.BackupFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(name = "verify-backup", description = "Check a backup's checksum, and show what it holds. Needs no cluster.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class VerifyBackupCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "A file from 'seatlog backup'.")
+    private Path file;
+
+    @Mixin
+    private OutputOptions output;
+
+    @Override
+    public Integer call() throws IOException {
+        checkArgument(!Files.isDirectory(file), "%s is a directory, expected a backup file", file);
+        BackupFile backup = BackupFile.verifyFile(file);
+        output.printResult(file + " is intact: " + formatText(backup), formatJson(backup));
+        return ExitCode.OK;
+    }
+
+    static String formatText(BackupFile backup) throws IOException {
+        return String.format(
+                Locale.ROOT,
+                "%,d bytes, %,d seats, every command of cluster %s up to %s",
+                Files.size(backup.path()),
+                backup.header().getSeatCount(),
+                backup.header().getClusterId(),
+                getWatermark(backup));
+    }
+
+    static ObjectNode formatJson(BackupFile backup) throws IOException {
+        return OutputOptions.createJsonObject()
+                .put("file", backup.path().toString())
+                .put("bytes", Files.size(backup.path()))
+                .put("clusterId", backup.header().getClusterId())
+                .put("seatCount", backup.header().getSeatCount())
+                .put("watermarkMs", getWatermark(backup).toEpochMilli())
+                .put("checksum", backup.checksum());
+    }
+
+    private static Instant getWatermark(BackupFile backup) {
+        return Instant.EPOCH.plus(backup.header().getWatermarkMicros(), ChronoUnit.MICROS);
+    }
+}

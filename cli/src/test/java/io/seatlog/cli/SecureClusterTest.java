@@ -1,0 +1,140 @@
+package io.seatlog.cli;
+
+import static io.seatlog.cli.TestDeployment.NAMES;
+import static io.seatlog.cli.TestDeployment.requireSuccess;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.client.Change;
+import io.seatlog.client.FeedSubscription;
+import io.seatlog.client.SeatClient;
+import io.seatlog.client.SeatResult;
+import io.seatlog.cluster.PortLayout;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.SecurityConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The change feed and the client commands with TLS and a token, and what they report when one of these is wrong. */
+@Timeout(240)
+class SecureClusterTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @TempDir
+    static Path directory;
+
+    private static TestDeployment deployment;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        deployment = TestDeployment.createWithTls(directory.resolve("cluster"));
+        deployment.initializeReplicas();
+        deployment.startReplicas();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        deployment.close();
+    }
+
+    @Test
+    void feedResumesOnEveryReplicaFromTheCursorOfASeatMap() throws Exception {
+        String cursor;
+        List<SeatResult> results;
+        try (SeatClient client = deployment.openClient(NAMES)) {
+            cursor = client.getSeatMap(0, 1).join().getCursor();
+            results = List.of(
+                    client.hold(42, Duration.ofHours(1), 1, 2).join(),
+                    client.purchase(42, 2).join());
+        }
+        for (String name : NAMES) {
+            List<Change> changes = new ArrayList<>();
+            try (var feed = new FeedSubscription(
+                    deployment.createClientOptions(List.of(name)).withAttemptTimeout(TIMEOUT), cursor)) {
+                while (changes.size() < results.size()) {
+                    changes.addAll(feed.pollChanges(TIMEOUT).orElseThrow().listChanges());
+                }
+            }
+            assertThat(changes.stream().<SeatResult>map(Change::result))
+                    .as(name)
+                    .isEqualTo(results);
+        }
+    }
+
+    @Test
+    void wrongTokenGetsNoFeedAndIsNamed() throws Exception {
+        Path configFile = copyClientFiles("wrong-token", "ca.pem");
+        CliResult watch = CliResult.runCommand("watch", "--config", configFile, "--timeout", "60s");
+        assertThat(watch.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(watch.output()).isEmpty();
+        assertThat(watch.errors()).contains("UNAUTHENTICATED", "client-token");
+        waitForDiagnosis("is UNAUTHENTICATED: authorization is missing or wrong", configFile, "hold", 5, "--owner=1");
+    }
+
+    @Test
+    void wrongAuthorityGetsNoFeedAndIsNamed() throws Exception {
+        Path configFile = copyClientFiles("wrong-authority", "client-token");
+        assertThat(waitForDiagnosis("the TLS handshake failed", configFile, "watch")
+                        .output())
+                .isEmpty();
+    }
+
+    @Test
+    void plaintextClientGetsNoFeedAndIsToldOfTls() throws Exception {
+        Path configFile = directory.resolve("plaintext.toml");
+        ClusterConfig.create(deployment.config.replicas()).save(configFile);
+        assertThat(waitForDiagnosis("needs a [security] table", configFile, "watch")
+                        .output())
+                .isEmpty();
+    }
+
+    @Test
+    void statusWithWaitRequiresEveryReplica() throws Exception {
+        var replicas = new ArrayList<>(deployment.config.replicas());
+        replicas.set(1, PortLayout.assignFreePorts(NAMES).get(1));
+        Path configFile = deployment.directory.resolve("one-down.toml");
+        deployment.config.withReplicas(replicas).save(configFile);
+
+        requireSuccess(CliResult.runCommand("status", "--config", configFile, "--replica", "sydney", "--wait", "60s"));
+        CliResult result = CliResult.runCommand("status", "--config", configFile, "--wait", "0s");
+        assertThat(result.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(result.errors()).containsPattern("tokyo .* is UNREACHABLE: ");
+    }
+
+    /** Returns a configuration with the cluster's own {@code correctFileName}, and otherwise unrelated credentials. */
+    private static Path copyClientFiles(String name, String correctFileName) throws IOException {
+        Path securityDirectory = directory.resolve(name);
+        requireSuccess(
+                CliResult.runCommand("renew", "--config", deployment.configFile, "--output-dir", securityDirectory));
+        Files.copy(
+                deployment.directory.resolve("security").resolve(correctFileName),
+                securityDirectory.resolve(correctFileName),
+                StandardCopyOption.REPLACE_EXISTING);
+        Path configFile = directory.resolve(name + ".toml");
+        deployment.config.withSecurity(new SecurityConfig(securityDirectory)).save(configFile);
+        return configFile;
+    }
+
+    /** Repeats the command, because on a starved machine its diagnosis can time out. */
+    private static CliResult waitForDiagnosis(String expectedText, Path configFile, Object... arguments) {
+        List<Object> allArguments = new ArrayList<>(List.of(arguments));
+        allArguments.addAll(List.of("--config", configFile, "--timeout", "1s"));
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        CliResult result;
+        do {
+            result = CliResult.runCommand(allArguments.toArray());
+            assertThat(result.exitCode()).as(result.errors()).isEqualTo(ExitCode.REFUSED);
+        } while (!result.errors().contains(expectedText) && System.nanoTime() - deadlineNanos < 0);
+        assertThat(result.errors()).contains(expectedText);
+        return result;
+    }
+}
