@@ -1,20 +1,24 @@
 package io.seatlog.cli;
 
+import static io.seatlog.cli.Manual.ROOT;
+import static io.seatlog.cli.Manual.readTestedBlocks;
 import static io.seatlog.cli.TestDeployment.NAMES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.seatlog.client.SeatClient;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
-import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -31,8 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(180)
 class DocumentedExamplesTest {
-    private static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
     private static final String JAVA_TEMPLATE = """
+            import io.seatlog.api.SeatState;
             import io.seatlog.client.*;
             import java.nio.file.*;
             import java.time.*;
@@ -40,9 +44,17 @@ class DocumentedExamplesTest {
 
             public class Example {
                 public static SeatClient client;
+                public static ClientOptions options;
 
-                public static void runExample() throws Exception {
+                public static void runExample(String savedCursor) throws Exception {
                     %s
+                }
+
+                // Ends the endless loop of the feed's example.
+                static void saveInOneTransaction(List<Change> changes, String cursor) {
+                    if (!changes.isEmpty()) {
+                        throw new java.util.concurrent.CancellationException(changes.toString());
+                    }
                 }
             }
             """;
@@ -78,36 +90,45 @@ class DocumentedExamplesTest {
 
     @Test
     void javaExamplesCompileForJava17AndPurchaseSeats() throws Exception {
-        String blocks = readTestedBlocks("client.md", "java").stream()
-                .map(block -> "{\n" + block + "}\n")
-                .collect(Collectors.joining())
-                .replace("\"security/", "\"" + secure.directory + "/security/");
-        for (String name : NAMES) {
-            blocks = blocks.replace(
-                    "\"" + name + ".example\", 7100",
-                    "\"127.0.0.1\", " + secure.config.getReplica(name).grpcPort());
+        List<String> blocks = new ArrayList<>();
+        for (String block : readTestedBlocks("client.md", "java")) {
+            block = block.replace("\"security/", "\"" + secure.directory + "/security/");
+            for (String name : NAMES) {
+                block = block.replace(
+                        "\"" + name + ".example\", 7100",
+                        "\"127.0.0.1\", " + secure.config.getReplica(name).grpcPort());
+            }
+            blocks.add(block);
         }
-        Path sourceFile = Files.writeString(directory.resolve("Example.java"), JAVA_TEMPLATE.replace("%s", blocks));
+        try (SeatClient client = secure.openClient(NAMES)) {
+            String cursor = client.getSeatMap(0, 1).join().getCursor();
+            runJavaBlocks(blocks, client, cursor);
+            assertThat(client.getSeat(2).join().getState().name()).isEqualTo("SOLD");
+
+            assertThatThrownBy(() -> runJavaBlocks(readTestedBlocks("feed.md", "java"), client, cursor))
+                    .rootCause()
+                    .isInstanceOf(CancellationException.class)
+                    .hasMessageContaining("owner=42");
+        }
+    }
+
+    /** A block can declare its own {@code client} and {@code options}, or use those of the secure cluster. */
+    private static void runJavaBlocks(List<String> blocks, SeatClient client, String cursor) throws Exception {
+        String body = blocks.stream().map(block -> "{\n" + block + "}\n").collect(Collectors.joining());
+        Path classDirectory = Files.createTempDirectory(directory, "example");
+        Path sourceFile = Files.writeString(classDirectory.resolve("Example.java"), JAVA_TEMPLATE.replace("%s", body));
         var messages = new ByteArrayOutputStream();
-        int exitCode = ToolProvider.getSystemJavaCompiler()
-                .run(
-                        null,
-                        messages,
-                        messages,
-                        "--release",
-                        "17",
-                        "-proc:none",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        sourceFile.toString());
+        String[] arguments = {
+            "--release", "17", "-proc:none", "-cp", System.getProperty("java.class.path"), sourceFile.toString()
+        };
+        int exitCode = ToolProvider.getSystemJavaCompiler().run(null, messages, messages, arguments);
         assertThat(exitCode).as(messages.toString(UTF_8)).isZero();
-        try (var loader = new URLClassLoader(
-                        new URL[] {directory.toUri().toURL()}, getClass().getClassLoader());
-                SeatClient client = secure.openClient(NAMES)) {
+        try (var loader =
+                new URLClassLoader(new URL[] {classDirectory.toUri().toURL()}, SeatClient.class.getClassLoader())) {
             Class<?> example = loader.loadClass("Example");
             example.getField("client").set(null, client);
-            example.getMethod("runExample").invoke(null);
-            assertThat(client.getSeat(2).join().getState().name()).isEqualTo("SOLD");
+            example.getField("options").set(null, secure.createClientOptions(NAMES));
+            example.getMethod("runExample", String.class).invoke(null, cursor);
         }
     }
 
@@ -148,37 +169,13 @@ class DocumentedExamplesTest {
         assertThat(metrics.lines().map(line -> line.replaceFirst("[ {].*", ""))).containsAll(usedNames);
     }
 
-    /** A line that starts with "$ " is a command, and the others are its output. IDs and times differ on each run. */
     private static void runConsoleBlocks(String page, TestDeployment deployment, String documentedAddress)
             throws Exception {
         String address = "127.0.0.1:" + deployment.config.getReplica("sydney").httpPort();
         for (String block : readTestedBlocks(page, "console")) {
-            String script = block.lines()
-                    .filter(line -> line.startsWith("$ "))
-                    .map(line -> line.substring(2).replace(documentedAddress, address) + "\necho\n")
-                    .collect(Collectors.joining());
-            String expected =
-                    block.lines().filter(line -> !line.startsWith("$ ")).collect(Collectors.joining("\n"));
-            assertThat(normalizeOutput(runScript(deployment, script))).as(page).isEqualTo(normalizeOutput(expected));
+            String script = String.join("\necho\n", Manual.listCommands(block)).replace(documentedAddress, address);
+            Manual.assertOutputMatches(runScript(deployment, script), block);
         }
-    }
-
-    private static List<String> normalizeOutput(String output) {
-        return output.replaceAll("[0-9a-f]{8}-[0-9a-f-]{27}", "ID")
-                .replaceAll("\\d{13}", "TIME")
-                .lines()
-                .filter(line -> !line.isBlank())
-                .toList();
-    }
-
-    private static List<String> readTestedBlocks(String page, String language) throws IOException {
-        List<String> blocks = Pattern.compile("<!-- tested -->\\s*```" + language + "\n(.*?)```", Pattern.DOTALL)
-                .matcher(Files.readString(ROOT.resolve("docs").resolve(page)))
-                .results()
-                .map(match -> match.group(1))
-                .toList();
-        assertThat(blocks).as(page).isNotEmpty();
-        return blocks;
     }
 
     private static String runScript(TestDeployment deployment, String script) throws Exception {

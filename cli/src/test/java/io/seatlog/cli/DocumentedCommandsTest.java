@@ -1,0 +1,98 @@
+package io.seatlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import io.seatlog.cluster.FaultSchedule;
+import io.seatlog.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the command lines, the sample files and the source excerpts of the documentation. */
+@Timeout(180)
+class DocumentedCommandsTest {
+    private static final Pattern COMMAND_LINE =
+            Pattern.compile("(?m)(?:^|\\$ |-u seatlog )(?:bin/)?seatlog +([^#|;&>\n]+)");
+
+    @TempDir
+    Path directory;
+
+    private static List<String> splitWords(String text) {
+        return Splitter.on(' ').omitEmptyStrings().splitToList(text);
+    }
+
+    @Test
+    void clientCommandsPrintTheDocumentedOutput() throws Exception {
+        try (var cluster = new InProcessCluster(directory, 100, 1, "sydney")) {
+            runConsoleBlocks("cli.md");
+            cluster.waitForCurrentSeatMap(0);
+            runConsoleBlocks("feed.md");
+        }
+    }
+
+    private void runConsoleBlocks(String page) throws IOException {
+        for (String block : Manual.readTestedBlocks(page, "console")) {
+            var output = new StringBuilder();
+            for (String command : Manual.listCommands(block)) {
+                List<Object> arguments = new ArrayList<>(splitWords(command.replaceFirst("^bin/seatlog", "")));
+                arguments.addAll(List.of("--config", directory, "--timeout", "60s"));
+                CliResult result = CliResult.runCommand(arguments.toArray());
+                output.append(result.output()).append(result.errors());
+            }
+            Manual.assertOutputMatches(output.toString(), block);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"../README.md", "cli.md", "deployment.md", "feed.md", "operations.md"})
+    void commandLinesHaveValidOptions(String page) throws IOException {
+        List<String> commandLines = COMMAND_LINE
+                .matcher(String.join("", Manual.readBlocks(page, "sh|console")))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+        assertThat(commandLines).isNotEmpty();
+        for (String commandLine : commandLines) {
+            String[] arguments = splitWords(commandLine).toArray(String[]::new);
+            assertThatCode(() -> SeatlogCommand.createCommandLine(arguments).parseArgs(arguments))
+                    .as(commandLine)
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void sampleFilesLoad() throws IOException {
+        Path configFile = directory.resolve("cluster.toml");
+        for (String block : Manual.readTestedBlocks("configuration.md", "toml")) {
+            assertThat(ClusterConfig.load(Files.writeString(configFile, block)).security())
+                    .isPresent();
+        }
+        for (String block : Manual.readTestedBlocks("cli.md", "csv")) {
+            assertThat(FaultSchedule.parse(block).getFaults())
+                    .hasSize((int) block.lines().count() - 1);
+        }
+    }
+
+    @Test
+    void embeddingExcerptsAreLinesOfTheTestedLedger() throws IOException {
+        var sources = new StringBuilder();
+        try (var files = Files.walk(Manual.ROOT.resolve("examples/ledger/src"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                sources.append(CharMatcher.whitespace().removeFrom(Files.readString(file)));
+            }
+        }
+        assertThat(String.join("", Manual.readBlocks("embedding.md", "java")).lines())
+                .allMatch(line -> sources.indexOf(CharMatcher.whitespace().removeFrom(line)) >= 0);
+    }
+}
