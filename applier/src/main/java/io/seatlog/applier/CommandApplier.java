@@ -95,7 +95,7 @@ public final class CommandApplier {
             long ageMicros = timestampMicros - (idHigh >>> 16) * 1000;
             boolean expired = ageMicros > retryWindowMicros || ageMicros < -MAX_REQUEST_ID_LEAD_MICROS;
             lookups.addLookup(
-                    expired ? null : table.getOrCreateBucket(idHigh).index(),
+                    expired ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh),
                     table.hashRequestId(idHigh, commands.getRequestIdLow()));
         }
         lookups.prefetchSlots();

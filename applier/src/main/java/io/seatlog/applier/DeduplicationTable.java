@@ -31,11 +31,12 @@ final class DeduplicationTable {
     }
 
     private void rebuildIndex(TimeBucket bucket, LookupBatch lookups) {
-        EntryArena arena = bucket.arena();
+        EntryArena arena = bucket.arena;
         for (int chunkIndex = 0; chunkIndex < arena.getChunkCount(); chunkIndex++) {
             long[] addresses = arena.listAddresses(chunkIndex);
             for (long address : addresses) {
-                lookups.addLookup(bucket.index(), hashRequestId(arena.getIdHigh(address), arena.getIdLow(address)));
+                long idHigh = arena.getIdHigh(address);
+lookups.addLookup(bucket.getOrCreateIndex(idHigh), hashRequestId(idHigh, arena.getIdLow(address)));
             }
             lookups.prefetchSlots();
             for (int lookup = 0; lookup < addresses.length; lookup++) {
@@ -53,7 +54,7 @@ final class DeduplicationTable {
     TimeBucket getOrCreateBucket(long idHigh) {
         long number = TimeBucket.getNumberOfId(idHigh);
         TimeBucket bucket = bucketCache[getCacheIndex(number)];
-        return bucket != null && bucket.number() == number ? bucket : loadBucket(number);
+        return bucket != null && bucket.number == number ? bucket : loadBucket(number);
     }
 
     private TimeBucket loadBucket(long number) {
@@ -71,8 +72,7 @@ final class DeduplicationTable {
     }
 
     private TimeBucket addBucket(long number, EntryArena arena) {
-        var index = new EntryIndex(arena, () -> estimateEntryCount(number));
-        var bucket = new TimeBucket(number, arena, index);
+        var bucket = new TimeBucket(number, arena, () -> estimateEntryCount(number) / TimeBucket.SLICE_COUNT);
         buckets.put(number, bucket);
         if (buckets.size() > bucketCache.length) {
             bucketCache = new TimeBucket[2 * bucketCache.length];
@@ -83,8 +83,8 @@ final class DeduplicationTable {
     private int estimateEntryCount(long number) {
         int entryCount = 0;
         for (TimeBucket earlier :
-                buckets.subMap(number - ESTIMATE_BUCKET_COUNT, number).values()) {
-            entryCount = Math.max(entryCount, earlier.arena().getEntryCount());
+                buckets.subMap(number - ESTIMATE_BUCKET_COUNT, number + 1).values()) {
+            entryCount = Math.max(entryCount, earlier.arena.getEntryCount());
         }
         return entryCount;
     }
@@ -115,7 +115,7 @@ final class DeduplicationTable {
 
     void captureChunks(List<byte[]> parts) {
         for (TimeBucket bucket : buckets.values()) {
-            bucket.arena().captureChunks(parts);
+            bucket.arena.captureChunks(parts);
         }
     }
 }

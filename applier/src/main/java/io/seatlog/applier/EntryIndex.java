@@ -1,9 +1,8 @@
 package io.seatlog.applier;
 
-import java.util.function.IntSupplier;
 
 /**
- * Maps request IDs to addresses in one {@link EntryArena}, by extendible hashing.
+ * Maps the request IDs of one time slice to addresses in its {@link EntryArena}, by extendible hashing.
  *
  * <p>The leading bits of a hash select an {@link IndexSegment} of bounded size. Only a full segment is rehashed, so no
  * insertion is slow however large the index is.
@@ -12,27 +11,25 @@ final class EntryIndex {
     private static final int MAX_SEGMENT_SLOTS = 16_000;
     private static final int MAX_DEPTH = 16;
     private static final int MIN_CAPACITY = 8;
+private static final int MAX_INITIAL_CAPACITY = 1 << 16;
     private static final double TARGET_LOAD = 0.72;
     private static final int MAX_GROWTH_FACTOR = 16;
 
-    private final EntryArena arena;
-    private final IntSupplier expectedEntryCount;
+    private final TimeBucket bucket;
     private IndexSegment[] directory;
     private int directoryDepth;
-    private long allocatedBytes;
+    
 
-    /** @param expectedEntryCount estimates the final entry count; a good estimate saves rehashing and memory */
-    EntryIndex(EntryArena arena, IntSupplier expectedEntryCount) {
-        this.arena = arena;
-        this.expectedEntryCount = expectedEntryCount;
-        directory = new IndexSegment[] {new IndexSegment(this, arena, 0, 0)};
-        replaceSegment(0, Math.max(MIN_CAPACITY, arena.getEntryCount()));
+    EntryIndex(TimeBucket bucket) {
+        this.bucket = bucket;
+        directory = new IndexSegment[] {new IndexSegment(this, bucket.arena, 0, 0)};
+        replaceSegment(0, Math.clamp(bucket.estimateSliceEntryCount(), MIN_CAPACITY, MAX_INITIAL_CAPACITY));
     }
 
     /** Replaces the full segment of {@code hash}. */
     void growSegment(long hash) {
         IndexSegment fullSegment = getSegment(hash);
-        int capacity = expectedEntryCount.getAsInt() >> fullSegment.depth;
+        int capacity = bucket.estimateSliceEntryCount() >> fullSegment.depth;
         // Approaching the estimate in steps bounds both the pause and the memory that a wrong estimate wastes.
         while (capacity > (long) MAX_GROWTH_FACTOR * fullSegment.getEntryCount()) {
             capacity /= MAX_GROWTH_FACTOR / 2;
@@ -55,9 +52,9 @@ final class EntryIndex {
         int start = getDirectoryIndex(hash) & -oldSpan;
         for (int index = start; index < start + oldSpan; index++) {
             directory[index] =
-                    index % newSpan == 0 ? new IndexSegment(this, arena, slotCount, depth) : directory[index - 1];
+                    index % newSpan == 0 ? new IndexSegment(this, bucket.arena, slotCount, depth) : directory[index - 1];
         }
-        allocatedBytes += Long.BYTES * ((long) slotCount * (oldSpan / newSpan) - oldSegment.slots.length);
+        bucket.addIndexBytes(Long.BYTES * ((long) slotCount * (oldSpan / newSpan) - oldSegment.slots.length));
         for (long slot : oldSegment.slots) {
             if (slot != 0) {
                 getSegment(slot).insertAddress(slot, slot);
@@ -84,7 +81,5 @@ final class EntryIndex {
         return (int) (hash >>> 32 >>> (32 - directoryDepth));
     }
 
-    long getAllocatedBytes() {
-        return allocatedBytes;
-    }
+    
 }

@@ -1,14 +1,56 @@
 package io.seatlog.applier;
 
-/** The first results of all request IDs whose timestamps lie in one interval of 256 ms. They expire together. */
-record TimeBucket(long number, EntryArena arena, EntryIndex index) {
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first results of all request IDs whose timestamps lie in one interval of 256 ms. They expire together.
+ *
+ * <p>Each slice of 8 ms has its own index. IDs arrive roughly in timestamp order, so the indexes in use fit in the
+ * processor's cache; see journal/applier-speed.md.
+ */
+final class TimeBucket {
     static final long DURATION_MICROS = 1000L << (EntryArena.STORED_ID_BITS - 16);
+
+    private static final int SLICE_BITS = 5;
+    static final int SLICE_COUNT = 1 << SLICE_BITS;
+
+    final long number;
+    final EntryArena arena;
+    private final IntSupplier expectedSliceEntryCount;
+    private final @Nullable EntryIndex[] indexes = new EntryIndex[SLICE_COUNT];
+    private long indexBytes;
+
+    TimeBucket(long number, EntryArena arena, IntSupplier expectedSliceEntryCount) {
+        this.number = number;
+        this.arena = arena;
+        this.expectedSliceEntryCount = expectedSliceEntryCount;
+    }
 
     static long getNumberOfId(long idHigh) {
         return idHigh >>> EntryArena.STORED_ID_BITS;
     }
 
+    EntryIndex getOrCreateIndex(long idHigh) {
+        int slice = (int) (idHigh >>> (EntryArena.STORED_ID_BITS - SLICE_BITS)) & (SLICE_COUNT - 1);
+        EntryIndex index = indexes[slice];
+        if (index == null) {
+            index = new EntryIndex(this);
+            indexes[slice] = index;
+        }
+        return index;
+    }
+
+    /** A good estimate saves rehashing and memory. */
+    int estimateSliceEntryCount() {
+        return expectedSliceEntryCount.getAsInt();
+    }
+
+    void addIndexBytes(long byteCount) {
+        indexBytes += byteCount;
+    }
+
     long getAllocatedBytes() {
-        return arena.getAllocatedBytes() + index.getAllocatedBytes();
+        return arena.getAllocatedBytes() + indexBytes;
     }
 }

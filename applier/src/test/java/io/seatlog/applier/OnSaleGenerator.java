@@ -15,7 +15,9 @@ final class OnSaleGenerator {
     private static final int[] SEATS_PER_CART = {1, 1, 1, 1, 2, 2, 2, 2, 3, 4};
 
     enum IdPattern {
-        /** Random IDs that are up to 300 ms old. */
+        /** Random IDs that are up to 5 ms old, as from nearby clients with synchronized clocks. */
+ FRESH,
+/** Random IDs that are up to 300 ms old. */
         RECENT,
         /** Like RECENT, with a counter instead of the random bits. */
         COUNTER,
@@ -49,7 +51,8 @@ final class OnSaleGenerator {
                 keys[seat] = (long) cart.firstSeat + seat;
             }
             long idMillis = switch (idPattern) {
-                case RECENT, COUNTER -> nowMillis - random.nextInt(300);
+                case FRESH -> nowMillis - random.nextInt(5);
+case RECENT, COUNTER -> nowMillis - random.nextInt(300);
                 case ONE_MILLISECOND -> startMillis;
                 case SPREAD -> nowMillis + random.nextInt(-55_000, 5_000);
             };
