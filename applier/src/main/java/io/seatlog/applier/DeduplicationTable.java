@@ -36,7 +36,7 @@ final class DeduplicationTable {
             long[] addresses = arena.listAddresses(chunkIndex);
             for (long address : addresses) {
                 long idHigh = arena.getIdHigh(address);
-lookups.addLookup(bucket.getOrCreateIndex(idHigh), hashRequestId(idHigh, arena.getIdLow(address)));
+                lookups.addLookup(bucket.getOrCreateIndex(idHigh), hashRequestId(idHigh, arena.getIdLow(address)));
             }
             lookups.prefetchSlots();
             for (int lookup = 0; lookup < addresses.length; lookup++) {

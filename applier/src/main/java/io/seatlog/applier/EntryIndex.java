@@ -1,6 +1,5 @@
 package io.seatlog.applier;
 
-
 /**
  * Maps the request IDs of one time slice to addresses in its {@link EntryArena}, by extendible hashing.
  *
@@ -11,14 +10,13 @@ final class EntryIndex {
     private static final int MAX_SEGMENT_SLOTS = 16_000;
     private static final int MAX_DEPTH = 16;
     private static final int MIN_CAPACITY = 8;
-private static final int MAX_INITIAL_CAPACITY = 1 << 16;
+    private static final int MAX_INITIAL_CAPACITY = 1 << 16;
     private static final double TARGET_LOAD = 0.72;
     private static final int MAX_GROWTH_FACTOR = 16;
 
     private final TimeBucket bucket;
     private IndexSegment[] directory;
     private int directoryDepth;
-    
 
     EntryIndex(TimeBucket bucket) {
         this.bucket = bucket;
@@ -51,8 +49,9 @@ private static final int MAX_INITIAL_CAPACITY = 1 << 16;
         int newSpan = 1 << (directoryDepth - depth);
         int start = getDirectoryIndex(hash) & -oldSpan;
         for (int index = start; index < start + oldSpan; index++) {
-            directory[index] =
-                    index % newSpan == 0 ? new IndexSegment(this, bucket.arena, slotCount, depth) : directory[index - 1];
+            directory[index] = index % newSpan == 0
+                    ? new IndexSegment(this, bucket.arena, slotCount, depth)
+                    : directory[index - 1];
         }
         bucket.addIndexBytes(Long.BYTES * ((long) slotCount * (oldSpan / newSpan) - oldSegment.slots.length));
         for (long slot : oldSegment.slots) {
@@ -80,6 +79,4 @@ private static final int MAX_INITIAL_CAPACITY = 1 << 16;
     private int getDirectoryIndex(long hash) {
         return (int) (hash >>> 32 >>> (32 - directoryDepth));
     }
-
-    
 }

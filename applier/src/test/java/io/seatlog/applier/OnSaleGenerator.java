@@ -16,8 +16,8 @@ final class OnSaleGenerator {
 
     enum IdPattern {
         /** Random IDs that are up to 5 ms old, as from nearby clients with synchronized clocks. */
- FRESH,
-/** Random IDs that are up to 300 ms old. */
+        FRESH,
+        /** Random IDs that are up to 300 ms old. */
         RECENT,
         /** Like RECENT, with a counter instead of the random bits. */
         COUNTER,
@@ -52,7 +52,7 @@ final class OnSaleGenerator {
             }
             long idMillis = switch (idPattern) {
                 case FRESH -> nowMillis - random.nextInt(5);
-case RECENT, COUNTER -> nowMillis - random.nextInt(300);
+                case RECENT, COUNTER -> nowMillis - random.nextInt(300);
                 case ONE_MILLISECOND -> startMillis;
                 case SPREAD -> nowMillis + random.nextInt(-55_000, 5_000);
             };

@@ -34,9 +34,9 @@ final class Heartbeats {
         this.outbox = outbox;
     }
 
-    long getDueTime(boolean isLookaheadOn, long proposedAt) {
+    long getDueTime(boolean needsFrequentAnnouncements, long proposedAt) {
         long dueTime = sentAt + Timeouts.HEARTBEAT_INTERVAL;
-        return isLookaheadOn
+        return needsFrequentAnnouncements
                 ? Math.min(dueTime, Math.max(sentAt, proposedAt) + Timeouts.ANNOUNCEMENT_INTERVAL)
                 : dueTime;
     }

@@ -8,11 +8,14 @@ import io.seatlog.core.model.Proposal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns lookahead on while conflicts are frequent. It observes the proposals of all coordinators, so the replicas agree
+ * Turns lookahead off only while traffic shows that conflicts are rare. It observes the proposals of all coordinators, so the replicas agree
  * without exchanging anything, and it does not rely on mismatched votes, which lookahead suppresses.
  */
 final class LookaheadPolicy {
     private static final long HOLD_MICROS = 5_000_000;
+
+    /** A sale opens at its peak, so lookahead is on after this long without a proposal, and as long again after the next. */
+    private static final long IDLE_MICROS = 1_000_000;
 
     /** From 20,000 commands/s, about 1% of the batches conflict even on millions of uniform keys. */
     private static final long RATE_WINDOW_MICROS = 50_000;
@@ -34,6 +37,7 @@ final class LookaheadPolicy {
     private final long[] recentKeys = new long[1 << SLOT_BITS];
     private final @Nullable InstanceId[] recentInstances = new InstanceId[1 << SLOT_BITS];
     private long onUntil;
+    private long idleFrom;
     private long rateWindowEnd;
     private long commandCount;
     private long conflictWindowEnd;
@@ -46,14 +50,28 @@ final class LookaheadPolicy {
     }
 
     boolean isOn() {
-        return setting == Lookahead.ON || (setting == Lookahead.AUTO && clock.getMonotonicMicros() < onUntil);
+        return setting == Lookahead.ON
+                || (setting == Lookahead.AUTO && (isIdle() || clock.getMonotonicMicros() < onUntil));
+    }
+
+    /** Whether commands are likely to be waiting for this replica's announcements. */
+    boolean needsFrequentAnnouncements() {
+        return isOn() && !isIdle();
+    }
+
+    private boolean isIdle() {
+        return clock.getMonotonicMicros() >= idleFrom;
     }
 
     void onProposal(Proposal proposal) {
+        long now = clock.getMonotonicMicros();
+        if (isIdle()) {
+            onUntil = Math.max(onUntil, now + IDLE_MICROS);
+        }
+        idleFrom = now + IDLE_MICROS;
         if (setting != Lookahead.AUTO) {
             return;
         }
-        long now = clock.getMonotonicMicros();
         if (now >= rateWindowEnd) {
             rateWindowEnd = now + RATE_WINDOW_MICROS;
             commandCount = 0;

@@ -21,8 +21,22 @@ class LookaheadPolicyTest {
     private int requestCount;
 
     @BeforeEach
-    void startClock() {
+    void startUncontendedTraffic() {
         advanceMillis(1_000);
+        runUncontendedTraffic(1_000);
+    }
+
+    @Test
+    void isOnWhileIdleAndForOneSecondAfterwards() {
+        assertThat(policy.isOn()).isFalse();
+        advanceMillis(900);
+        assertThat(policy.isOn()).isTrue();
+        assertThat(policy.needsFrequentAnnouncements()).isFalse();
+
+        runUncontendedTraffic(900);
+        assertThat(policy.needsFrequentAnnouncements()).isTrue();
+        runUncontendedTraffic(100);
+        assertThat(policy.isOn()).isFalse();
     }
 
     @Test
@@ -42,7 +56,8 @@ class LookaheadPolicyTest {
         advanceMillis(49);
         policy.onProposal(createProposal(1, 1, 8));
 
-        advanceMillis(4_999);
+        runUncontendedTraffic(4_900);
+        advanceMillis(99);
         assertThat(policy.isOn()).isTrue();
         advanceMillis(1);
         assertThat(policy.isOn()).isFalse();
@@ -83,6 +98,13 @@ class LookaheadPolicyTest {
         assertThat(policy.isOn()).isFalse();
         policy.onExecutionLag(1_000_001);
         assertThat(policy.isOn()).isTrue();
+    }
+
+    private void runUncontendedTraffic(long millis) {
+        for (long elapsed = 0; elapsed < millis; elapsed += 100) {
+            policy.onProposal(createProposal(0, 1, 1_000_000L + requestCount));
+            advanceMillis(100);
+        }
     }
 
     private void advanceMillis(long millis) {

@@ -89,7 +89,7 @@ class LeaseTest extends Scenario {
     void honoursLeaseDespiteSuspicionAndPolicy() {
         startCluster(new Settings().setLookahead(Lookahead.ON, Lookahead.AUTO, Lookahead.ON));
         enableLookaheadByBurst(R1);
-        runFor(4 * SECOND);
+        runUncontendedTraffic(5 * SECOND - 250 * MILLISECOND);
         runUntil(() -> getReplica(R1).getMetric(Metric.LOOKAHEAD_ON) == 0);
         Proposed x = propose(R0, "x", KEY);
         assertThat(isLeased(x)).isTrue();
@@ -125,7 +125,7 @@ class LeaseTest extends Scenario {
     void doesNotMergeLeasesAcrossGap() {
         startCluster(new Settings().setLookahead(Lookahead.ON, Lookahead.AUTO, Lookahead.ON), -19 * MILLISECOND);
         enableLookaheadByBurst(R1);
-        runFor(8 * SECOND);
+        runUncontendedTraffic(8 * SECOND);
         Proposed y = propose(R1, "y", KEY);
         dropHeldMessages();
         submitBurst(R1);
@@ -147,7 +147,7 @@ class LeaseTest extends Scenario {
     void collectsVotesAfterLeaseExpires() {
         startCluster(new Settings().setLookahead(Lookahead.ON, Lookahead.AUTO, Lookahead.ON));
         enableLookaheadByBurst(R1);
-        runFor(8 * SECOND);
+        runUncontendedTraffic(8 * SECOND);
         assertThat(isLeased(propose(R0, "x", KEY))).isFalse();
         settleCluster();
     }
@@ -209,6 +209,14 @@ class LeaseTest extends Scenario {
         deliverMessages(Recover.class, R0, R1, R2);
         deliverReplies(RecoverOk.class, R0, R1, R2);
         collectNopAccepts(R0, R1, R2);
+    }
+
+    /** An idle replica would keep lookahead on. */
+    private void runUncontendedTraffic(long micros) {
+        for (long elapsed = 0; elapsed < micros; elapsed += 250 * MILLISECOND) {
+            submitRequest(R2, createRequest("background" + elapsed, 1_000_000 + elapsed));
+            runFor(250 * MILLISECOND);
+        }
     }
 
     private void enableLookaheadByBurst(int replica) {
