@@ -17,6 +17,7 @@ import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.Setting;
+import io.seatlog.server.HeapPreTouch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -152,6 +153,7 @@ final class BenchCommand implements Callable<Integer> {
         // The requirements describe the scenario's own faults.
         List<Requirement> requirements = faultFile == null ? scenario.loadRequirements() : List.of();
         SoftHeapLimit.startAdjusting();
+        Thread.ofPlatform().daemon().name("heap-pre-touch").start(() -> HeapPreTouch.touchHeap(() -> false));
         BenchReport report = Bench.runBenchmark(
                 createOptions(scenario), new ProgressPrinter(spec.commandLine().getErr()));
         List<Requirement.Result> results = requirements.stream()

@@ -15,6 +15,7 @@ import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
+import io.seatlog.server.HeapPreTouch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
@@ -114,7 +115,7 @@ final class DemoCommand implements Callable<Integer> {
             options.add("-XX:TieredStopAtLevel=1");
         }
         long softHeapMib = memoryMib / MEMORY_PER_SOFT_HEAP;
-        if (softHeapMib < SoftHeapLimit.MIN_LIMIT_BYTES >> 20) {
+        if (softHeapMib < HeapPreTouch.WORKING_HEAP_BYTES >> 20) {
             options.add("-XX:SoftMaxHeapSize=" + softHeapMib + "m");
         }
         return options;

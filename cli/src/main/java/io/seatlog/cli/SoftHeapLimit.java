@@ -2,6 +2,7 @@ package io.seatlog.cli;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
+import io.seatlog.server.HeapPreTouch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.Optional;
@@ -14,8 +15,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class SoftHeapLimit {
     private static final String OPTION_NAME = "SoftMaxHeapSize";
-    static final long MIN_LIMIT_BYTES = 2L << 30;
-    private static final double LIMIT_PER_LIVE_BYTE = 1.5;
+    private static final long MIN_MARGIN_BYTES = 640L << 20;
+    private static final int LIVE_BYTES_PER_MARGIN_BYTE = 5;
 
     private SoftHeapLimit() {}
 
@@ -40,6 +41,7 @@ final class SoftHeapLimit {
     }
 
     static long computeLimitBytes(long liveBytes, long maxHeapBytes) {
-        return Math.min(maxHeapBytes, Math.max(MIN_LIMIT_BYTES, (long) (liveBytes * LIMIT_PER_LIVE_BYTE)));
+        long marginBytes = Math.max(MIN_MARGIN_BYTES, liveBytes / LIVE_BYTES_PER_MARGIN_BYTE);
+        return Math.min(maxHeapBytes, Math.max(HeapPreTouch.WORKING_HEAP_BYTES, liveBytes + marginBytes));
     }
 }

@@ -54,6 +54,7 @@ public final class Warmup implements CommandLog {
     private static final long RETRY_WINDOW_MILLIS = 1_000;
     private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
 
+    private static final Duration FIRST_CLUSTER_DURATION = Duration.ofSeconds(2);
     private static final Duration ROUND_DURATION = Duration.ofSeconds(1);
 
     /** The warm-up ends with the first round under load in which the compiler works for less than this. */
@@ -71,6 +72,7 @@ public final class Warmup implements CommandLog {
             .daemon()
             .unstarted(this::runWarmup);
     private volatile boolean isStopped;
+    private boolean hasRealLoad;
 
     public Warmup(CommandLog log, ClusterConfig realConfig, Path directory) {
         this.log = log;
@@ -116,7 +118,12 @@ public final class Warmup implements CommandLog {
             waitWhileStarting();
             if (!isStopped && !runRound(List.of())) {
                 LOGGER.info("Warming up on a disposable cluster");
-                runClusterWithRetries();
+                long deadline =
+                        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(realConfig.getSetting(Setting.WARMUP_MS));
+                // Stopping a cluster deoptimizes much of the code, unless the compiler has seen one stop before.
+                runClusterWithRetries(Math.min(deadline, System.nanoTime() + FIRST_CLUSTER_DURATION.toNanos()));
+                runClusterWithRetries(deadline);
+                HeapPreTouch.touchHeap(() -> isStopped || hasRealLoad || System.nanoTime() >= deadline);
                 LOGGER.info("The warm-up has ended");
             }
             deleteDirectory(directory);
@@ -126,10 +133,11 @@ public final class Warmup implements CommandLog {
     }
 
     /** Another process can take a port between its reservation and its use. */
-    private void runClusterWithRetries() throws IOException {
-        for (int attempt = 1; ; attempt++) {
+    private void runClusterWithRetries(long deadline) throws IOException {
+        for (int attempt = 1; !isStopped && !hasRealLoad; attempt++) {
             try {
-                runCluster();
+                runCluster(deadline);
+                deleteDirectory(directory);
                 return;
             } catch (IOException | RuntimeException exception) {
                 deleteDirectory(directory);
@@ -153,16 +161,16 @@ public final class Warmup implements CommandLog {
             clients.forEach(WarmupClient::sendCommands);
             LockSupport.parkNanos(SEND_INTERVAL.toNanos());
         }
-        return countRealCommands() - executedBefore >= LOADED_COMMAND_COUNT;
+        hasRealLoad = countRealCommands() - executedBefore >= LOADED_COMMAND_COUNT;
+        return hasRealLoad;
     }
 
     private long countRealCommands() {
         return log.getStatus().metrics().getOrDefault(Metric.EXECUTED_COMMANDS_TOTAL, 0L);
     }
 
-    private void runRounds(List<WarmupClient> clients) {
+    private void runRounds(List<WarmupClient> clients, long deadline) {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(realConfig.getSetting(Setting.WARMUP_MS));
         boolean isDone = false;
         while (!isDone && !isStopped && System.nanoTime() < deadline) {
             long compiledBefore = compiler.getTotalCompilationTime();
@@ -173,7 +181,7 @@ public final class Warmup implements CommandLog {
         }
     }
 
-    private void runCluster() throws IOException {
+    private void runCluster(long deadline) throws IOException {
         ClusterConfig config = createConfig(directory, realConfig);
         List<SeatServer> servers = new ArrayList<>();
         List<WarmupClient> clients = new ArrayList<>();
@@ -183,7 +191,7 @@ public final class Warmup implements CommandLog {
                 servers.add(SeatServer.start(config, replica.name(), directory.resolve(replica.name())));
                 clients.add(new WarmupClient(config, replica));
             }
-            runRounds(clients);
+            runRounds(clients, deadline);
         } finally {
             clients.forEach(WarmupClient::close);
             // Together, since a replica that stops last would wait for commands that no quorum can decide.

@@ -58,7 +58,9 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         if (sentCount - answeredCount.get() > MAX_IN_FLIGHT_COMMANDS) {
             return;
         }
-        int commandCount = random.nextInt(1, MAX_BATCH_COMMANDS);
+        // A large batch spans several network buffers and HTTP/2 frames.
+        int commandCount =
+                random.nextInt(1, random.nextInt(100) == 0 ? MAX_IN_FLIGHT_COMMANDS / 2 : MAX_BATCH_COMMANDS);
         var requestIds = ByteBuffer.allocate(commandCount * RequestIds.BYTES);
         CommandBatch.Builder batch = CommandBatch.newBuilder().setFirstSequence(sentCount);
         for (int index = 0; index < commandCount; index++) {
