@@ -3,7 +3,6 @@ package io.seatlog.server;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -34,11 +33,12 @@ public final class HeapPreTouch {
         long targetBytes = Math.min(
                 Math.min(WORKING_HEAP_BYTES, Math.min(softLimitBytes, runtime.maxMemory() / 2)),
                 runtime.totalMemory() + freeBytes / FREE_BYTES_PER_TOUCHED_BYTE);
+        @SuppressWarnings("ModifiedButNotUsed") // It keeps the arrays reachable, so that the heap has to grow.
         List<byte[]> arrays = new ArrayList<>();
         while (runtime.totalMemory() < targetBytes && !isCancelled.getAsBoolean()) {
             arrays.add(new byte[ARRAY_BYTES]);
         }
-        Reference.reachabilityFence(arrays);
+
         arrays.clear();
         // Otherwise the arrays would count as live data until the next collection, and the heap would grow further.
         System.gc();
