@@ -26,11 +26,12 @@ final class DeduplicationTable {
             arenas.computeIfAbsent(EntryArena.readBucketNumber(chunk), EntryArena::new)
                     .restoreChunk(chunk);
         }
-        var lookups = new LookupBatch();
-        arenas.forEach((number, arena) -> rebuildIndex(addBucket(number, arena), lookups));
+        arenas.forEach(this::addBucket);
     }
 
-    private void rebuildIndex(TimeBucket bucket, LookupBatch lookups) {
+    /** Most restored buckets expire without a lookup, so each is indexed at its first. */
+    private void rebuildIndex(TimeBucket bucket) {
+        var lookups = new LookupBatch();
         EntryArena arena = bucket.arena;
         for (int chunkIndex = 0; chunkIndex < arena.getChunkCount(); chunkIndex++) {
             long[] addresses = arena.listAddresses(chunkIndex);
@@ -66,6 +67,8 @@ final class DeduplicationTable {
         TimeBucket bucket = buckets.get(number);
         if (bucket == null) {
             bucket = addBucket(number, new EntryArena(number));
+        } else if (!bucket.hasIndexes()) {
+            rebuildIndex(bucket);
         }
         bucketCache[getCacheIndex(number)] = bucket;
         return bucket;

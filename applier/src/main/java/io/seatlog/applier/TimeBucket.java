@@ -41,6 +41,10 @@ final class TimeBucket {
         return index;
     }
 
+    boolean hasIndexes() {
+        return indexBytes > 0;
+    }
+
     /** A good estimate saves rehashing and memory. */
     int estimateSliceEntryCount() {
         return expectedSliceEntryCount.getAsInt();

@@ -49,7 +49,7 @@ public final class Executor {
         this.config = config;
         this.listener = listener;
         this.output = output;
-        applier = new CommandApplier(stateMachine, config.retryWindowMicros());
+        applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity());
         graph = new DependencyGraph(config.getReplicaCount(), 0);
         filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
     }
