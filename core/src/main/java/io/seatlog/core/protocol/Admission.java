@@ -4,13 +4,10 @@ import io.seatlog.command.LogStatus.State;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.model.CoreConfig;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 
 /** Refuses commands before they are proposed if they would not execute in time. */
 final class Admission {
-    private static final long SECOND = 1_000_000;
-
     private record DecidedSample(long watermark, long monotonicMicros) {}
 
     private final CoreConfig config;
@@ -21,15 +18,11 @@ final class Admission {
     private final Submissions submissions;
     private final ClusterClock clock;
 
-    /** Own commands executed in each of the last seconds, by second modulo the length. */
-    private final long[] executedPerSecond = new long[3];
+    private final AdmissionWindow window;
 
     /** The decided watermarks that the executor has not reached, oldest first. */
     private final Queue<DecidedSample> backlog = new ArrayDeque<>();
 
-    private long currentSecond;
-    private long executedBeforeCurrentSecond;
-    private long maxInFlightCommands;
     private State state = State.STARTING;
     private boolean isStopping;
 
@@ -48,6 +41,7 @@ final class Admission {
         this.feed = feed;
         this.submissions = submissions;
         this.clock = clock;
+        window = new AdmissionWindow(config.minInFlightCommands());
     }
 
     void stop() {
@@ -57,7 +51,7 @@ final class Admission {
 
     /** Returns the state as of the last {@link #updateState}, and the current load. */
     State getState() {
-        return state == State.SERVING && submissions.getInFlightCommandCount() >= maxInFlightCommands
+        return state == State.SERVING && submissions.getInFlightCommandCount() >= window.getLimit()
                 ? State.OVERLOADED
                 : state;
     }
@@ -78,8 +72,13 @@ final class Admission {
     }
 
     void updateState(long decidedWatermark) {
-        updateWindow();
-        boolean isExecutorBehind = measureExecutorDelay(decidedWatermark) > Timeouts.MAX_EXECUTOR_DELAY;
+        long executorDelay = measureExecutorDelay(decidedWatermark);
+        boolean isExecutorBehind = executorDelay > Timeouts.MAX_EXECUTOR_DELAY;
+        // A replica that catches up without commands of its own is not saturated.
+        window.updateLimit(
+                clock.getMonotonicMicros(),
+                submissions.getExecutedCommandCount(),
+                submissions.getInFlightCommandCount() > 0 ? executorDelay : 0);
         if (isStopping) {
             state = State.STOPPING;
         } else if (!membership.isVoting()) {
@@ -106,18 +105,5 @@ final class Admission {
             backlog.remove();
         }
         return backlog.isEmpty() ? 0 : now - backlog.element().monotonicMicros();
-    }
-
-    /** Allows half a second of the recent peak throughput in flight, which bounds the queueing delay at any capacity. */
-    private void updateWindow() {
-        long second = clock.getMonotonicMicros() / SECOND;
-        if (second != currentSecond) {
-            currentSecond = second;
-            executedBeforeCurrentSecond = submissions.getExecutedCommandCount();
-        }
-        executedPerSecond[(int) (second % executedPerSecond.length)] =
-                submissions.getExecutedCommandCount() - executedBeforeCurrentSecond;
-        maxInFlightCommands = config.minInFlightCommands()
-                + Arrays.stream(executedPerSecond).max().orElseThrow() / 2;
     }
 }

@@ -1,0 +1,47 @@
+package io.seatlog.core.protocol;
+
+import java.util.Arrays;
+
+/**
+ * The limit on a replica's commands in flight: half a second of its recent peak throughput, which bounds the queueing
+ * delay at any capacity, plus a fixed part for a sudden rise in load. See journal/admission.md.
+ */
+final class AdmissionWindow {
+    private static final long SECOND = 1_000_000;
+
+    /** A saturated executor would only queue the fixed part, so that shrinks until it has kept up for this long. */
+    private static final long SATURATION_MEMORY = 3 * SECOND;
+
+    private final int fixedCommandCount;
+
+    /** Own commands executed in each of the last seconds, by second modulo the length. */
+    private final long[] executedPerSecond = new long[3];
+
+    private long currentSecond;
+    private long executedBeforeCurrentSecond;
+    private long saturatedUntil;
+    private long limit;
+
+    AdmissionWindow(int fixedCommandCount) {
+        this.fixedCommandCount = fixedCommandCount;
+    }
+
+    long getLimit() {
+        return limit;
+    }
+
+    /** @param executedCount own commands since the start */
+    void updateLimit(long monotonicMicros, long executedCount, long executorDelayMicros) {
+        long second = monotonicMicros / SECOND;
+        if (second != currentSecond) {
+            currentSecond = second;
+            executedBeforeCurrentSecond = executedCount;
+        }
+        executedPerSecond[(int) (second % executedPerSecond.length)] = executedCount - executedBeforeCurrentSecond;
+        if (executorDelayMicros > Timeouts.MAX_EXECUTOR_DELAY / (monotonicMicros < saturatedUntil ? 3 : 1)) {
+            saturatedUntil = monotonicMicros + SATURATION_MEMORY;
+        }
+        limit = Math.ceilDiv(fixedCommandCount, monotonicMicros < saturatedUntil ? 4 : 1)
+                + Arrays.stream(executedPerSecond).max().orElseThrow() / 2;
+    }
+}
