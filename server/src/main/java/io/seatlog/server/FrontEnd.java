@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the seat API of any {@link CommandLog} over gRPC and HTTP. Both run on the same few event loops. */
 public final class FrontEnd implements AutoCloseable {
-    private static final int EVENT_LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+    // A request on a connection of its own takes about 40 microseconds of a loop. See journal/front-end-threading.md.
+    private static final int EVENT_LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
     // Half of it is in flight between window updates: 140 ms of 800,000 commands/s at 36 bytes each.
     private static final int STREAM_WINDOW_BYTES = 8 << 20;
     private static final int MAX_MESSAGE_BYTES = 4 << 20;

@@ -26,6 +26,8 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
     private static final int MAX_BATCH_COMMANDS = 120;
     private static final int HOT_SEAT_COUNT = 200;
 
+    final SingleCommandWarmup singleCommands;
+
     private final ManagedChannel channel;
     private final StreamObserver<CommandBatch> stream;
     private final int seatCount;
@@ -51,6 +53,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
             builder.usePlaintext();
         }
         channel = builder.build();
+        singleCommands = new SingleCommandWarmup(channel, config, replica);
         stream = SeatLogGrpc.newStub(channel).submitStream(this);
     }
 
@@ -71,6 +74,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         batch.setRequestIds(ByteString.copyFrom(requestIds.flip()));
         stream.onNext(batch.build());
         sentCount += commandCount;
+        singleCommands.sendCommands();
         // An occasional retry takes the deduplication branch.
         if (random.nextInt(100) == 0) {
             stream.onNext(batch.setFirstSequence(sentCount).build());
@@ -97,6 +101,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
     }
 
     void close() {
+        singleCommands.close();
         channel.shutdownNow();
     }
 

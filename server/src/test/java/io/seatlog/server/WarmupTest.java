@@ -43,7 +43,7 @@ class WarmupTest {
             }
             var client = new WarmupClient(config, config.replicas().getFirst());
             try {
-                while (client.getAnsweredCount() == 0) {
+                while (client.getAnsweredCount() == 0 || !client.singleCommands.hasHttpSuccess()) {
                     client.sendCommands();
                     Thread.sleep(Duration.ofMillis(50));
                 }
