@@ -129,7 +129,7 @@ final class BenchRun {
                         config.getSeatCount());
                 checkHeapSize(workload.streamBlockIndexes().count() << Workload.BLOCK_BITS);
                 listener.onPhase("Warming up the load generator");
-                GeneratorWarmup.warmUpGenerator(profile, rate);
+                GeneratorWarmup.warmUpGenerator(profile, rate, options.clients());
                 yield workload;
             }
             case LoadSource.Trace(Path file) -> {
@@ -139,7 +139,7 @@ final class BenchRun {
                     throw new IllegalArgumentException("warmup is %d ms, but the trace ends after %d ms"
                             .formatted(options.warmup().toMillis(), workload.getDurationMicros() / 1_000));
                 }
-                GeneratorWarmup.warmUpGenerator(WorkloadProfile.ONSALE, TRACE_WARMUP_RATE);
+                GeneratorWarmup.warmUpGenerator(WorkloadProfile.ONSALE, TRACE_WARMUP_RATE, options.clients());
                 yield workload;
             }
         };

@@ -95,11 +95,18 @@ public final class BatchClient implements AutoCloseable {
         int operationNumber = operation.getNumber();
         // The replica validates the rest. An oversized batch would end the stream for all its commands.
         if (seatCount > MAX_SEATS_PER_COMMAND) {
-            handler.onInvalid(tag, "seats must name at most " + MAX_SEATS_PER_COMMAND + " seats, got " + seatCount, 0);
+            synchronized (handler) {
+                handler.onGroupStart();
+                handler.onInvalid(
+                        tag, "seats must name at most " + MAX_SEATS_PER_COMMAND + " seats, got " + seatCount, 0);
+            }
             return;
         }
         if (!inFlightLimit.hasCapacity()) {
-            handler.onResult(tag, Status.OVERLOADED, PendingBatch.LOCAL_RETRY_DELAY_MILLIS, 0);
+            synchronized (handler) {
+                handler.onGroupStart();
+                handler.onResult(tag, Status.OVERLOADED, PendingBatch.LOCAL_RETRY_DELAY_MILLIS, 0);
+            }
             return;
         }
         inFlightLimit.acquirePermit();

@@ -30,6 +30,8 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private final ClientOptions options;
     private final ResultHandler handler;
     private final InFlightLimit inFlightLimit;
+    private final long requestTimeoutNanos;
+    private final long attemptTimeoutNanos;
     private final long maxSendDelayNanos;
     private final RetryBudget retryBudget = new RetryBudget();
     /** The incomplete batches, in order of their deadlines. */
@@ -56,6 +58,8 @@ final class Dispatcher implements ReplicaConnection.Listener {
         this.options = options;
         this.handler = handler;
         this.inFlightLimit = inFlightLimit;
+        requestTimeoutNanos = options.requestTimeout().toNanos();
+        attemptTimeoutNanos = options.attemptTimeout().toNanos();
         maxSendDelayNanos = options.silenceTimeout().toNanos() / 4;
         replicas = new ReplicaSet(options, order, loop, this);
     }
@@ -66,10 +70,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     void submitBatch(PendingBatch batch) {
-        long flushNanos = batch.deadlineNanos - options.requestTimeout().toNanos();
         batches.add(batch);
         retryBudget.recordSubmissions(batch.getCommandCount());
-        Transmission transmission = new Transmission(batch, 0, flushNanos);
+        Transmission transmission = new Transmission(batch, 0, getFlushNanos(batch));
         transmission.indexes.set(0, batch.getCommandCount());
         queue.add(transmission);
         sendDueTransmissions(System.nanoTime());
@@ -125,9 +128,18 @@ final class Dispatcher implements ReplicaConnection.Listener {
             return;
         }
         long nowNanos = System.nanoTime();
+        synchronized (handler) {
+            handler.onGroupStart();
+            handleAnswers(replica, results, nowNanos);
+        }
+        queueOpenRetry();
+        sendDueTransmissions(nowNanos);
+    }
+
+    private void handleAnswers(ReplicaConnection replica, ResultBatch results, long nowNanos) {
         int errorIndex = 0;
         Attempt attempt = null;
-        for (int i = 0; i < resultCount; i++) {
+        for (int i = 0; i < results.getSequencesCount(); i++) {
             Status status = results.getStatuses(i);
             String error = "";
             if (status == Status.INVALID && errorIndex < results.getErrorsCount()) {
@@ -147,8 +159,6 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 handleAnswer(attempt, attempt.indexes[position], status, results.getDetails(i), error, nowNanos);
             }
         }
-        queueOpenRetry();
-        sendDueTransmissions(nowNanos);
     }
 
     private static void updateHealth(ReplicaConnection replica, Status status, long nowNanos) {
@@ -181,9 +191,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         if (Statuses.isRefused(status)) {
             batch.recordRefusal(index, status, detail);
         }
-        boolean withinBudget = status != Status.OVERLOADED
-                || options.eagerRetries()
-                || retryBudget.recordOverload(attemptCount > 1, nowNanos);
+        boolean withinBudget = status != Status.OVERLOADED || mayRetryOverload(batch, attemptCount, nowNanos);
         boolean mayRetry = attemptCount < options.maxAttempts()
                 && TimeUnit.MILLISECONDS.toNanos(status == Status.OVERLOADED ? detail : 0)
                         < batch.deadlineNanos - nowNanos;
@@ -192,6 +200,16 @@ final class Dispatcher implements ReplicaConnection.Listener {
         } else if (mayRetry && !attempt.superseded) {
             addToRetry(attempt, index, status, detail, nowNanos);
         }
+    }
+
+    /** A command that is admitted later than one attempt timeout after its flush might not execute within 5 s. */
+    private boolean mayRetryOverload(PendingBatch batch, int attemptCount, long nowNanos) {
+        return (options.eagerRetries() || retryBudget.recordOverload(attemptCount > 1, nowNanos))
+                && nowNanos - getFlushNanos(batch) < attemptTimeoutNanos;
+    }
+
+    private long getFlushNanos(PendingBatch batch) {
+        return batch.deadlineNanos - requestTimeoutNanos;
     }
 
     private void addToRetry(Attempt attempt, int index, Status status, long delayMillis, long nowNanos) {
@@ -235,7 +253,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 replica.health.recordUnreachable();
             }
             // A replica that executes and sheds load is slow, not faulty: a second copy would add to the overload.
-            boolean overdue = ageNanos >= options.attemptTimeout().toNanos() && !replica.isOverloaded(nowNanos);
+            boolean overdue = ageNanos >= attemptTimeoutNanos && !replica.isOverloaded(nowNanos);
             if (!silent && !overdue) {
                 return;
             }
@@ -304,10 +322,13 @@ final class Dispatcher implements ReplicaConnection.Listener {
 
     private void refuseResolvedCommands(Transmission transmission) {
         PendingBatch batch = transmission.batch;
-        for (int index : transmission.getIncompleteIndexes()) {
-            if (!batch.isUnresolved(index)) {
-                batch.recordLocalRefusal(index);
-                failCommand(batch, index);
+        synchronized (handler) {
+            handler.onGroupStart();
+            for (int index : transmission.getIncompleteIndexes()) {
+                if (!batch.isUnresolved(index)) {
+                    batch.recordLocalRefusal(index);
+                    failCommand(batch, index);
+                }
             }
         }
     }
@@ -327,9 +348,12 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     void failBatch(PendingBatch batch) {
-        for (int index = 0; index < batch.getCommandCount(); index++) {
-            if (!batch.isCompleted(index)) {
-                failCommand(batch, index);
+        synchronized (handler) {
+            handler.onGroupStart();
+            for (int index = 0; index < batch.getCommandCount(); index++) {
+                if (!batch.isCompleted(index)) {
+                    failCommand(batch, index);
+                }
             }
         }
     }

@@ -3,7 +3,7 @@ package io.seatlog.client;
 import io.seatlog.api.Status;
 import java.lang.System.Logger.Level;
 
-/** Serializes the calls to the application's handler, and keeps its exceptions from losing other results. */
+/** Keeps the application's exceptions from the client. Callers hold this monitor for a whole group of results. */
 final class GuardedHandler implements ResultHandler {
     private static final System.Logger LOGGER = System.getLogger(BatchClient.class.getName());
 
@@ -14,7 +14,7 @@ final class GuardedHandler implements ResultHandler {
     }
 
     @Override
-    public synchronized void onResult(long tag, Status status, long detail, int attemptCount) {
+    public void onResult(long tag, Status status, long detail, int attemptCount) {
         try {
             delegate.onResult(tag, status, detail, attemptCount);
         } catch (RuntimeException e) {
@@ -23,7 +23,16 @@ final class GuardedHandler implements ResultHandler {
     }
 
     @Override
-    public synchronized void onInvalid(long tag, String message, int attemptCount) {
+    public void onGroupStart() {
+        try {
+            delegate.onGroupStart();
+        } catch (RuntimeException e) {
+            LOGGER.log(Level.ERROR, "ResultHandler.onGroupStart failed", e);
+        }
+    }
+
+    @Override
+    public void onInvalid(long tag, String message, int attemptCount) {
         try {
             delegate.onInvalid(tag, message, attemptCount);
         } catch (RuntimeException e) {

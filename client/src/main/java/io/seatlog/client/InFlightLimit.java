@@ -1,22 +1,24 @@
 package io.seatlog.client;
 
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Counts the commands that a client holds. One thread at a time acquires; any thread releases or waits. */
 final class InFlightLimit {
+    // Two counters, so that acquiring needs no atomic read-modify-write per command. Each has a cache line to itself.
+    private static final int ACQUIRED = 8;
+    private static final int RELEASED = 16;
+
     private final int maxCount;
-    // Two counters, so that acquiring needs no atomic read-modify-write per command.
-    private final AtomicLong acquiredCount = new AtomicLong();
-    private final AtomicLong releasedCount = new AtomicLong();
+    private final AtomicLongArray counts = new AtomicLongArray(24);
 
     InFlightLimit(int maxCount) {
         this.maxCount = maxCount;
     }
 
     int getCount() {
-        long released = releasedCount.get();
-        return (int) (acquiredCount.get() - released);
+        long released = counts.get(RELEASED);
+        return (int) (counts.get(ACQUIRED) - released);
     }
 
     boolean hasCapacity() {
@@ -25,11 +27,11 @@ final class InFlightLimit {
 
     /** Counts one more command. The caller has checked {@link #hasCapacity}. */
     void acquirePermit() {
-        acquiredCount.setRelease(acquiredCount.getPlain() + 1);
+        counts.setRelease(ACQUIRED, counts.getPlain(ACQUIRED) + 1);
     }
 
     synchronized void releasePermits(int permitCount) {
-        releasedCount.addAndGet(permitCount);
+        counts.addAndGet(RELEASED, permitCount);
         notifyAll();
     }
 

@@ -19,6 +19,9 @@ public interface ResultHandler {
      */
     void onResult(long tag, Status status, long detail, int attemptCount);
 
+    /** Precedes each group of results that became known together, so that a handler can read its clock once for all. */
+    default void onGroupStart() {}
+
     /** Reports an invalid command. Override it to get {@code message}, which names the field and the value. */
     default void onInvalid(long tag, String message, int attemptCount) {
         onResult(tag, Status.INVALID, 0, attemptCount);

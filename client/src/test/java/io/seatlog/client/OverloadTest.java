@@ -44,6 +44,18 @@ class OverloadTest {
     }
 
     @Test
+    void doesNotRetryAnOverloadRefusalAfterTheAttemptTimeout() throws Exception {
+        fixture.replicas.forEach(replica -> replica.script = answerWith(Status.OVERLOADED, 100));
+        fixture.connectClient(
+                options -> options.withAttemptTimeout(Duration.ofSeconds(1)).withMaxAttempts(100));
+
+        // The backoff allows 5 attempts in that second; a slow machine adds those that time out.
+        Result result = fixture.runCommand();
+        assertThat(result.status()).isEqualTo(Status.OVERLOADED);
+        assertThat(result.attemptCount()).isLessThan(10);
+    }
+
+    @Test
     void eagerRetriesIgnoreTheBudgetAndTheRetryDelay() throws Exception {
         // With the delay, the second attempt alone would take most of the test's timeout.
         fixture.replicas.forEach(replica -> replica.script = answerWith(Status.OVERLOADED, 25_000));

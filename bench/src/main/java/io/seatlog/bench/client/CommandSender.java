@@ -7,7 +7,10 @@ import java.time.Duration;
 public interface CommandSender extends AutoCloseable {
     boolean awaitConnected(Duration timeout) throws InterruptedException;
 
-    /** Buffers a copy of {@code request}. */
+    /** Returns false while the sender holds as many commands as it may. */
+    boolean hasCapacity();
+
+    /** Buffers a copy of {@code request}. Requires {@link #hasCapacity}. */
     void submit(long tag, long requestIdHigh, long requestIdLow, SeatRequest request);
 
     void flush();

@@ -37,9 +37,16 @@ public final class Connector {
     private final @Nullable String authorization;
 
     public Connector(ClusterConfig config, int replicaIndex) throws IOException {
-        replica = config.replicas().get(replicaIndex);
-        credentials = ClusterCredentials.loadCredentials(config);
-        SecurityConfig security = config.security().orElse(null);
+        this(
+                config.replicas().get(replicaIndex),
+                ClusterCredentials.loadCredentials(config),
+                config.security().orElse(null));
+    }
+
+    public Connector(ReplicaConfig replica, ClientCredentials credentials, @Nullable SecurityConfig security)
+            throws IOException {
+        this.replica = replica;
+        this.credentials = credentials;
         httpTlsContext = security == null
                 ? null
                 : SslContextBuilder.forClient()

@@ -19,12 +19,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sends each command once, on the next of many connections to one replica. It neither retries nor fails over. */
 public final class DirectSender implements CommandSender {
-    /** Further commands are refused. At a rate that the interface holds, far fewer are in flight. */
+    /** At a rate that the interface holds, far fewer are in flight. */
     private static final int MAX_IN_FLIGHT = 250_000;
 
     private static final int MAX_BUFFERED_COMMANDS = 2_048;
     private static final int MAX_CONCURRENT_CONNECTS = 100;
-    private static final int MAX_LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 10, 1, 4);
+    private static final int MAX_LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8);
+    private static final int CONNECTIONS_PER_EXTRA_LOOP = 1_000;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Connector connector;
@@ -49,7 +50,8 @@ public final class DirectSender implements CommandSender {
         this.interfaces = interfaces;
         this.connectionCount = connectionCount;
         this.handler = handler;
-        int loopCount = Math.min(connectionCount, MAX_LOOP_COUNT);
+        int loopCount =
+                Math.min(Math.min(connectionCount, MAX_LOOP_COUNT), 2 + connectionCount / CONNECTIONS_PER_EXTRA_LOOP);
         loopGroup = Connector.createEventLoops(loopCount);
         for (int index = 0; index < loopCount; index++) {
             loops.add(loopGroup.next());
@@ -86,11 +88,13 @@ public final class DirectSender implements CommandSender {
     }
 
     @Override
+    public boolean hasCapacity() {
+        return inFlightCount.get() < MAX_IN_FLIGHT;
+    }
+
+    @Override
     public void submit(long tag, long requestIdHigh, long requestIdLow, SeatRequest request) {
-        if (inFlightCount.incrementAndGet() > MAX_IN_FLIGHT) {
-            reportResult(tag, Status.OVERLOADED, 0, 0);
-            return;
-        }
+        inFlightCount.incrementAndGet();
         buffers.get(nextConnection % loops.size())
                 .computeIfAbsent(connections.get(nextConnection), _ -> new ArrayList<>())
                 .add(new DirectCommand(tag, new UUID(requestIdHigh, requestIdLow), request));
@@ -112,6 +116,7 @@ public final class DirectSender implements CommandSender {
     }
 
     private synchronized void reportResult(long tag, Status status, long detail, int attemptCount) {
+        handler.onGroupStart();
         handler.onResult(tag, status, detail, attemptCount);
         inFlightCount.decrementAndGet();
     }

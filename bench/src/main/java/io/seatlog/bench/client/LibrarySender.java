@@ -8,17 +8,20 @@ import java.time.Duration;
 
 /** Sends through the client library, with its retries and failover. */
 public final class LibrarySender implements CommandSender {
-    private static final int MAX_IN_FLIGHT = 16_000_000;
-
     private final BatchClient client;
 
     public LibrarySender(ClientOptions options, ResultHandler handler) {
-        client = new BatchClient(options.withMaxInFlight(MAX_IN_FLIGHT), handler);
+        client = new BatchClient(options, handler);
     }
 
     @Override
     public boolean awaitConnected(Duration timeout) throws InterruptedException {
         return client.awaitConnected(timeout);
+    }
+
+    @Override
+    public boolean hasCapacity() {
+        return client.hasCapacity();
     }
 
     @Override

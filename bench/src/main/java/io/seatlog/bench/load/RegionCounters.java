@@ -1,11 +1,12 @@
 package io.seatlog.bench.load;
 
 import io.seatlog.api.Status;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
-/** What one region measured after the warm-up. One thread at a time records; any thread reads. */
+/** What one region measured after the warm-up. One thread at a time records results; any thread reads. */
 public final class RegionCounters {
     /** Longer latencies are recorded as this value. */
     static final long MAX_LATENCY_MICROS = 1L << 30;
@@ -26,6 +27,8 @@ public final class RegionCounters {
     }
 
     private final AtomicLongArray values = new AtomicLongArray(STATUS_NUMBER_LIMIT + Counter.values().length);
+    private final AtomicLong unsentCount = new AtomicLong();
+    private final AtomicLong slowestUnsentMicros = new AtomicLong();
     private final SingleWriterRecorder latencies = new SingleWriterRecorder(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
 
     public static Histogram createHistogram() {
@@ -36,12 +39,22 @@ public final class RegionCounters {
         values.setOpaque(status.getNumber(), values.getPlain(status.getNumber()) + 1);
     }
 
+    /** Counts requests for which the client had no capacity as OVERLOADED. Any thread may call this. */
+    void countUnsentRequests(int requestCount, long slowestMicros) {
+        unsentCount.addAndGet(requestCount);
+        slowestUnsentMicros.accumulateAndGet(slowestMicros, Math::max);
+    }
+
     void incrementCounter(Counter counter) {
-        raiseCounter(counter, getValue(counter) + 1);
+        addToCounter(counter, 1);
+    }
+
+    void addToCounter(Counter counter, long amount) {
+        raiseCounter(counter, values.getPlain(STATUS_NUMBER_LIMIT + counter.ordinal()) + amount);
     }
 
     void raiseCounter(Counter counter, long value) {
-        if (value > getValue(counter)) {
+        if (value > values.getPlain(STATUS_NUMBER_LIMIT + counter.ordinal())) {
             values.setOpaque(STATUS_NUMBER_LIMIT + counter.ordinal(), value);
         }
     }
@@ -51,11 +64,15 @@ public final class RegionCounters {
     }
 
     public long getCount(Status status) {
-        return status == Status.UNRECOGNIZED ? 0 : values.getOpaque(status.getNumber());
+        long count = status == Status.UNRECOGNIZED ? 0 : values.getOpaque(status.getNumber());
+        return status == Status.OVERLOADED ? count + unsentCount.get() : count;
     }
 
     public long getValue(Counter counter) {
-        return values.getOpaque(STATUS_NUMBER_LIMIT + counter.ordinal());
+        long value = values.getOpaque(STATUS_NUMBER_LIMIT + counter.ordinal());
+        boolean includesRefusals =
+                counter == Counter.SLOWEST_ANSWER_MICROS || counter == Counter.SLOWEST_REFUSAL_MICROS;
+        return includesRefusals ? Math.max(value, slowestUnsentMicros.get()) : value;
     }
 
     /** Returns the latencies of the commands that executed since the previous call, in microseconds. */

@@ -19,6 +19,9 @@ public final class RegionLoad implements AutoCloseable {
     /** Requests that fall due within this time share a batch, which delays them by half of it on average. */
     private static final long FLUSH_INTERVAL_MICROS = 500;
 
+    /** A generator that is behind its schedule still reads its clock this often. */
+    private static final int MAX_REQUESTS_PER_FLUSH = 4_096;
+
     /** A tag is the submission index above the low bits of the scheduled offset. */
     private static final int TAG_TIME_BITS = Long.SIZE - Workload.INDEX_BITS;
 
@@ -32,7 +35,6 @@ public final class RegionLoad implements AutoCloseable {
     private final CommandSender client;
     private final RegionCounters counters = new RegionCounters();
     private final Histogram submitDelays = RegionCounters.createHistogram();
-    private final SeatRequest answeredRequest = new SeatRequest();
     private volatile RunClock clock = RunClock.startAfter(Duration.ZERO);
     private long offeredCount;
     private int openConnectionCount;
@@ -43,7 +45,7 @@ public final class RegionLoad implements AutoCloseable {
     public RegionLoad(Plan plan, int region, Function<ResultHandler, CommandSender> senderFactory) {
         this.plan = plan;
         this.region = region;
-        client = senderFactory.apply(this::recordResult);
+        client = senderFactory.apply(new ResultRecorder());
     }
 
     public boolean awaitConnected(Duration timeout) throws InterruptedException {
@@ -72,7 +74,6 @@ public final class RegionLoad implements AutoCloseable {
     /** Submits the region's requests, and returns when each has its final status. */
     public void runLoad(RunClock runClock) throws InterruptedException {
         clock = runClock;
-        var request = new SeatRequest();
         Workload.Arrivals arrivals = plan.workload.openArrivals(region);
         boolean hasArrival = arrivals.advanceCursor();
         long nextFlushMicros = 0;
@@ -80,9 +81,10 @@ public final class RegionLoad implements AutoCloseable {
             long firstOffsetMicros = arrivals.getOffsetMicros();
             runClock.sleepUntil(Math.max(firstOffsetMicros, nextFlushMicros));
             long nowMicros = runClock.getOffsetMicros();
-            hasArrival = submitDueRequests(arrivals, request, nowMicros, runClock.startUnixMillis());
+            hasArrival = submitDueRequests(arrivals, nowMicros, runClock);
             client.flush();
-            nextFlushMicros = nowMicros + FLUSH_INTERVAL_MICROS;
+            nextFlushMicros =
+                    hasArrival && arrivals.getOffsetMicros() <= nowMicros ? 0 : nowMicros + FLUSH_INTERVAL_MICROS;
             if (firstOffsetMicros >= plan.warmupMicros) {
                 submitDelays.recordValue(
                         Math.min(runClock.getOffsetMicros() - firstOffsetMicros, RegionCounters.MAX_LATENCY_MICROS));
@@ -96,54 +98,82 @@ public final class RegionLoad implements AutoCloseable {
         client.close();
     }
 
-    /** Returns false after the last arrival. */
-    private boolean submitDueRequests(
-            Workload.Arrivals arrivals, SeatRequest request, long nowMicros, long startUnixMillis) {
-        while (arrivals.getOffsetMicros() <= nowMicros) {
-            long index = arrivals.getIndex();
-            long originalIndex = plan.workload.getOriginal(index);
-            long unixMillis = startUnixMillis + arrivals.getOriginalOffsetMicros() / 1_000;
-            plan.workload.loadRequest(index, request);
-            plan.ledger.recordSubmission(index);
-            client.submit(
-                    (index << TAG_TIME_BITS) | (arrivals.getOffsetMicros() & TAG_TIME_MASK),
-                    plan.requestIds.encodeHigh(originalIndex, unixMillis),
-                    plan.requestIds.encodeLow(originalIndex, unixMillis),
-                    request);
-            offeredCount += arrivals.getOffsetMicros() >= plan.warmupMicros ? 1 : 0;
-            if (!arrivals.advanceCursor()) {
-                return false;
+    /** Returns false after the last arrival. It counts in local variables, because the I/O thread reads this object. */
+    private boolean submitDueRequests(Workload.Arrivals arrivals, long nowMicros, RunClock runClock) {
+        var request = new SeatRequest();
+        int measuredCount = 0;
+        int unsentCount = 0;
+        long firstUnsentMicros = Long.MAX_VALUE;
+        boolean hasArrival = true;
+        for (int count = 0;
+                hasArrival && count < MAX_REQUESTS_PER_FLUSH && arrivals.getOffsetMicros() <= nowMicros;
+                count++) {
+            boolean isMeasured = arrivals.getOffsetMicros() >= plan.warmupMicros;
+            measuredCount += isMeasured ? 1 : 0;
+            if (client.hasCapacity()) {
+                submitRequest(arrivals, request, runClock.startUnixMillis());
+            } else if (isMeasured) {
+                unsentCount++;
+                firstUnsentMicros = Math.min(firstUnsentMicros, arrivals.getOffsetMicros());
             }
+            hasArrival = arrivals.advanceCursor();
         }
-        return true;
+        offeredCount += measuredCount;
+        if (unsentCount > 0) {
+            counters.countUnsentRequests(unsentCount, runClock.getOffsetMicros() - firstUnsentMicros);
+        }
+        return hasArrival;
     }
 
-    private void recordResult(long tag, Status status, long detail, int attemptCount) {
-        long nowMicros = clock.getOffsetMicros();
-        long index = tag >>> TAG_TIME_BITS;
-        long latencyMicros = (nowMicros - tag) & TAG_TIME_MASK;
-        plan.ledger.recordReply(index, status, detail, nowMicros);
-        if (nowMicros - latencyMicros < plan.warmupMicros) {
-            return;
+    private void submitRequest(Workload.Arrivals arrival, SeatRequest request, long startUnixMillis) {
+        long index = arrival.getIndex();
+        long originalIndex = plan.workload.getOriginal(index);
+        long unixMillis = startUnixMillis + arrival.getOriginalOffsetMicros() / 1_000;
+        plan.workload.loadRequest(index, request);
+        plan.ledger.recordSubmission(index);
+        client.submit(
+                (index << TAG_TIME_BITS) | (arrival.getOffsetMicros() & TAG_TIME_MASK),
+                plan.requestIds.encodeHigh(originalIndex, unixMillis),
+                plan.requestIds.encodeLow(originalIndex, unixMillis),
+                request);
+    }
+
+    private final class ResultRecorder implements ResultHandler {
+        private final SeatRequest answeredRequest = new SeatRequest();
+        private long nowMicros;
+
+        @Override
+        public void onGroupStart() {
+            nowMicros = clock.getOffsetMicros();
         }
-        counters.countStatus(status);
-        counters.raiseCounter(Counter.SLOWEST_ANSWER_MICROS, latencyMicros);
-        counters.raiseCounter(Counter.ATTEMPTS, counters.getValue(Counter.ATTEMPTS) + attemptCount);
-        if (attemptCount > 1) {
-            counters.incrementCounter(Counter.RETRIED);
-        }
-        if (Statuses.isExecuted(status)) {
-            counters.recordLatency(latencyMicros);
-            counters.raiseCounter(Counter.LAST_EXECUTION_OFFSET_MICROS, nowMicros);
-        } else if (Statuses.isRefused(status)) {
-            counters.raiseCounter(Counter.SLOWEST_REFUSAL_MICROS, latencyMicros);
-        }
-        if (status == Status.OK && plan.workload.getOriginal(index) == index) {
-            plan.workload.loadRequest(index, answeredRequest);
-            if (answeredRequest.operation == Operation.HOLD) {
-                counters.incrementCounter(Counter.SUCCESSFUL_HOLDS);
-            } else if (answeredRequest.operation == Operation.PURCHASE) {
-                counters.incrementCounter(Counter.SUCCESSFUL_PURCHASES);
+
+        @Override
+        public void onResult(long tag, Status status, long detail, int attemptCount) {
+            long index = tag >>> TAG_TIME_BITS;
+            long latencyMicros = (nowMicros - tag) & TAG_TIME_MASK;
+            plan.ledger.recordReply(index, status, detail, nowMicros);
+            if (nowMicros - latencyMicros < plan.warmupMicros) {
+                return;
+            }
+            counters.countStatus(status);
+            counters.raiseCounter(Counter.SLOWEST_ANSWER_MICROS, latencyMicros);
+            counters.addToCounter(Counter.ATTEMPTS, attemptCount);
+            if (attemptCount > 1) {
+                counters.incrementCounter(Counter.RETRIED);
+            }
+            if (Statuses.isExecuted(status)) {
+                counters.recordLatency(latencyMicros);
+                counters.raiseCounter(Counter.LAST_EXECUTION_OFFSET_MICROS, nowMicros);
+            } else if (Statuses.isRefused(status)) {
+                counters.raiseCounter(Counter.SLOWEST_REFUSAL_MICROS, latencyMicros);
+            }
+            if (status == Status.OK && plan.workload.getOriginal(index) == index) {
+                plan.workload.loadRequest(index, answeredRequest);
+                if (answeredRequest.operation == Operation.HOLD) {
+                    counters.incrementCounter(Counter.SUCCESSFUL_HOLDS);
+                } else if (answeredRequest.operation == Operation.PURCHASE) {
+                    counters.incrementCounter(Counter.SUCCESSFUL_PURCHASES);
+                }
             }
         }
     }

@@ -13,6 +13,7 @@ public enum Measure {
     UNEXECUTED_COMMANDS,
     UNKNOWN_COMMANDS,
     EXECUTED_PER_SECOND,
+    ATTEMPTS,
     SETTLING_MS,
     SERVING_AGAIN_MS,
     DECIDED_AFTER_KILL_MS,
@@ -41,6 +42,7 @@ public enum Measure {
             case UNKNOWN_COMMANDS ->
                 sumValues(scope.regions, region -> region.offered() - region.executed() - region.refused());
             case EXECUTED_PER_SECOND -> report.executedPerSecond();
+            case ATTEMPTS -> report.attempts();
             case SETTLING_MS -> measureSettlingMillis(report);
             case SERVING_AGAIN_MS -> findMaximum(scope.replicas, BenchReport.Replica::servingAgainMs);
             case DECIDED_AFTER_KILL_MS -> findMaximum(scope.replicas, BenchReport.Replica::decidedAfterKillMs);

@@ -93,6 +93,7 @@ class RequirementTest {
             case UNEXECUTED_COMMANDS -> 10;
             case UNKNOWN_COMMANDS -> 4;
             case EXECUTED_PER_SECOND -> 21;
+            case ATTEMPTS -> 200;
             case SETTLING_MS -> 2_000;
             case SERVING_AGAIN_MS -> 1_500;
             case DECIDED_AFTER_KILL_MS -> 1_200;
