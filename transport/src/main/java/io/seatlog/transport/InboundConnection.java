@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     static final long KEEPALIVE_MILLIS = 250;
 
+    /** The keepalive's value. Release 0.1.0 sends 0, ignores the value, and accepts only half the datagram window. */
+    static final byte LARGE_WINDOW_KEEPALIVE = 1;
+
     private final Endpoint endpoint;
     private final PeerListener listener;
     private final Delivery delivery;
@@ -68,7 +71,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static void sendKeepalive(Channel channel) {
         if (channel.isActive()) {
             if (channel.isWritable()) {
-                var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+                var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {LARGE_WINDOW_KEEPALIVE}));
             }
             var _ = channel.eventLoop().schedule(() -> sendKeepalive(channel), KEEPALIVE_MILLIS, TimeUnit.MILLISECONDS);
         }

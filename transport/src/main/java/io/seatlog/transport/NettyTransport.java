@@ -1,5 +1,6 @@
 package io.seatlog.transport;
 
+import io.seatlog.transport.datagram.CodecWarmup;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -23,6 +24,9 @@ final class NettyTransport implements Transport {
         tls = credentials == null ? null : new PeerTls(options.clusterId(), options.self(), credentials);
         for (int replica = 0; tls == null && replica < options.addresses().size(); replica++) {
             options.resolveAddress(replica);
+        }
+        if (tls != null && !TransportOptions.isLoopback(options.addresses().get(options.self()))) {
+            CodecWarmup.startWarmup();
         }
     }
 

@@ -94,9 +94,14 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         Channel channel = context.channel();
         if (streamId != Hello.NO_STREAM) {
             RatePolicy policy = key.lane() == Lane.BULK ? RatePolicy.BACKGROUND : RatePolicy.URGENT;
+            boolean hasLargeWindow = keepalive.readByte() >= InboundConnection.LARGE_WINDOW_KEEPALIVE;
             channel.pipeline()
                     .addFirst(new DatagramWriter(
-                            endpoint.loops().createUdpSocket(channel.eventLoop()), address, streamId, policy));
+                            endpoint.loops().createUdpSocket(channel.eventLoop()),
+                            address,
+                            streamId,
+                            policy,
+                            hasLargeWindow));
         }
         link.onEstablished(channel);
     }

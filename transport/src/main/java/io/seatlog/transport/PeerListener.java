@@ -87,7 +87,8 @@ final class PeerListener {
             var _ = abandoned.close();
         }
         boolean usesDatagrams = hello.streamId() != Hello.NO_STREAM;
-        EventLoop loop = usesDatagrams
+        // Catch-up traffic is decoded and decrypted apart from the thread that reads the UDP socket.
+        EventLoop loop = usesDatagrams && hello.lane() == Transport.Lane.CONSENSUS
                 ? endpoint.loops().getDatagramLoop()
                 : endpoint.loops().getLaneLoop(hello.lane());
         channel.deregister()

@@ -11,6 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +85,35 @@ class DeliveryTest {
         sender.transport().send(0, Lane.CONSENSUS, createMessage(13));
         assertThat(receiver.takeMessage().message()).hasSize(5);
         assertDelivery();
+    }
+
+    @Test
+    void deliversConsensusMessagesWhileBulkReceiverIsBusy() throws InterruptedException {
+        receiver.transport().close();
+        var bulkStarted = new CountDownLatch(1);
+        var bulkReleased = new CompletableFuture<Boolean>();
+        try (Transport transport = Transports.create(cluster.createOptions(0, credentials.get(0)), carrier)) {
+            var busyReceiver = new Node(transport, new LinkedBlockingQueue<>());
+            transport.start((peer, message) -> {
+                if (message.length == 7) {
+                    bulkStarted.countDown();
+                    bulkReleased.join();
+                }
+                busyReceiver.inbox().add(new TestCluster.Received(peer, message, System.nanoTime()));
+            });
+            try {
+                for (Lane lane : Lane.values()) {
+                    sender.waitUntilConnected(0, busyReceiver, lane);
+                }
+                do {
+                    sender.transport().send(0, Lane.BULK, createMessage(7));
+                } while (!bulkStarted.await(1, TimeUnit.SECONDS));
+                sender.transport().send(0, Lane.CONSENSUS, createMessage(50));
+                assertThat(busyReceiver.takeMessage().message()).isEqualTo(createMessage(50));
+            } finally {
+                bulkReleased.complete(true);
+            }
+        }
     }
 
     @Test

@@ -97,7 +97,7 @@ class HandshakeTest {
         Node receiver = cluster.startNode(0);
         try (Socket socket = connectSocket()) {
             socket.getOutputStream().write(encodeHello());
-            assertThat(socket.getInputStream().read()).isZero();
+            assertThat(socket.getInputStream().read()).isEqualTo(InboundConnection.LARGE_WINDOW_KEEPALIVE);
             DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
             output.writeInt(length);
             output.write(new byte[Long.BYTES + 13]);

@@ -25,7 +25,10 @@ record Datagram(long sendNanos, long sentBytes, long sequence, int coveredCount,
     static final int MAX_COVERED_COUNT = 255;
 
     /** The most source symbols that may be unacknowledged. */
-    static final int WINDOW_SYMBOLS = 8192;
+    static final int WINDOW_SYMBOLS = 16_384;
+
+    /** The part of the window whose bits fit an acknowledgment. It is the whole window of release 0.1.0. */
+    static final int REPORTED_SYMBOLS = 8192;
 
     int getWireBytes() {
         return HEADER_BYTES + symbol.length;

@@ -10,18 +10,20 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
-import java.net.ProtocolException;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** Receives all datagram streams on one socket, and passes each stream's bytes to its TCP channel as reads. */
+/** Receives all datagram streams on one socket, and passes each stream's datagrams to its {@link InboundStream}. */
 public final class DatagramListener extends SimpleChannelInboundHandler<DatagramPacket> {
     /** A request, which the kernel may reduce. */
     private static final int RECEIVE_BUFFER_BYTES = 8 << 20;
 
-    private record Stream(StreamReceiver receiver, Channel connection) {}
+    private final Map<Long, InboundStream> streams = new ConcurrentHashMap<>();
 
-    private final Map<Long, Stream> streams = new HashMap<>();
+    /** The streams that have received datagrams in the current read cycle. */
+    private final Set<InboundStream> readStreams = new LinkedHashSet<>();
 
     public ChannelFuture bind(Bootstrap udpBootstrap, InetSocketAddress address) {
         return udpBootstrap
@@ -31,9 +33,9 @@ public final class DatagramListener extends SimpleChannelInboundHandler<Datagram
                 .bind(address);
     }
 
-    /** The caller and {@code connection} must be on the socket's event loop. The stream ends with the connection. */
+    /** The stream is decoded on the event loop of {@code connection}, and ends with the connection. */
     public void addStream(long streamId, Channel connection) {
-        Stream stream = new Stream(new StreamReceiver(System.nanoTime()), connection);
+        var stream = new InboundStream(streamId, connection);
         streams.putIfAbsent(streamId, stream);
         connection.closeFuture().addListener(_ -> streams.remove(streamId, stream));
     }
@@ -41,32 +43,16 @@ public final class DatagramListener extends SimpleChannelInboundHandler<Datagram
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
         ByteBuf input = packet.content();
-        if (input.readableBytes() < Long.BYTES) {
-            return;
+        InboundStream stream = input.readableBytes() < Long.BYTES ? null : streams.get(input.readLong());
+        if (stream != null) {
+            stream.addDatagram(input, packet.sender());
+            readStreams.add(stream);
         }
-        long streamId = input.readLong();
-        Stream stream = streams.get(streamId);
-        if (stream == null) {
-            return;
-        }
-        ByteBuf streamBytes = context.alloc().heapBuffer(Datagram.MAX_STREAM_BYTES);
-        try {
-            Acknowledgment reply =
-                    stream.receiver.receiveDatagram(Datagram.decode(input), System.nanoTime(), streamBytes);
-            if (reply != null && context.channel().isWritable()) {
-                ByteBuf output = reply.encode(context.alloc().directBuffer().writeLong(streamId));
-                var _ = context.writeAndFlush(new DatagramPacket(output, packet.sender()));
-            }
-            if (streamBytes.isReadable()) {
-                stream.connection
-                        .pipeline()
-                        .fireChannelRead(streamBytes.retain())
-                        .fireChannelReadComplete();
-            }
-        } catch (ProtocolException | RuntimeException | OutOfMemoryError e) {
-            stream.connection.pipeline().fireExceptionCaught(e);
-        } finally {
-            streamBytes.release();
-        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        readStreams.forEach(stream -> stream.dispatchDatagrams(context.channel()));
+        readStreams.clear();
     }
 }

@@ -44,11 +44,17 @@ public final class DatagramWriter extends ChannelDuplexHandler {
     private long timerNanos;
 
     /** {@code udpBootstrap} must use the TCP channel's event loop. */
-    public DatagramWriter(Bootstrap udpBootstrap, InetSocketAddress address, long streamId, RatePolicy policy) {
+    public DatagramWriter(
+            Bootstrap udpBootstrap,
+            InetSocketAddress address,
+            long streamId,
+            RatePolicy policy,
+            boolean hasLargeWindow) {
         this.udpBootstrap = udpBootstrap;
         this.address = address;
         this.streamId = streamId;
-        sender = new StreamSender(unsent, this::writeDatagram, policy, System.nanoTime());
+        int windowSymbols = hasLargeWindow ? Datagram.WINDOW_SYMBOLS : Datagram.REPORTED_SYMBOLS;
+        sender = new StreamSender(unsent, this::writeDatagram, policy, windowSymbols, System.nanoTime());
     }
 
     @Override

@@ -20,10 +20,32 @@ final class RateController {
 
     private static final double MIN_INCREASE = 0.02;
 
+    /** After congestion the limit doubles per step up to this fraction of the proven rate, before small steps follow. */
+    private static final double REGAINED_FRACTION = 0.8;
+
+    private static final double PROVEN_RATE_RETENTION = 0.9;
+
+    /** A background stream that does not use its limit keeps at most this multiple of the proven rate. */
+    private static final double MAX_UNUSED_FACTOR = 1.25;
+
+    /** Congestion at or below the initial limit had another cause if the path then delivers this multiple of that limit. */
+    private static final double REPROBING_FACTOR = 1.2;
+
     private final RatePolicy policy;
     private double bytesPerSecond;
     private double increase;
+
+    /** The highest rate that the path has delivered without congestion. Each episode of congestion reduces it. */
+    private double provenBytesPerSecond;
+
+    /** The limit at the start of the last episode of congestion. */
+    private double congestedBytesPerSecond;
+
     private boolean isBackingOff;
+
+    /** The capacity of the path is unknown, so each step doubles the limit. */
+    private boolean isProbing;
+
     private long queuedNanos;
     private long congestedNanos;
     private double lossRatio;
@@ -39,10 +61,21 @@ final class RateController {
 
     RateController(RatePolicy policy, long nowNanos) {
         this.policy = policy;
+        basePeriodStartNanos = nowNanos;
+        restartProbing(nowNanos);
+    }
+
+    /** Returns to the initial limit, for a stream that has been idle. It keeps the base delay and the loss ratio. */
+    void restartProbing(long nowNanos) {
         bytesPerSecond = policy.initialBytesPerSecond();
         increase = policy.maxIncrease();
+        provenBytesPerSecond = 0;
+        isProbing = true;
+        isBackingOff = false;
+        queuedNanos = 0;
+        congestedNanos = 0;
+        startSample(null, Long.MAX_VALUE);
         changeNanos = nowNanos;
-        basePeriodStartNanos = nowNanos;
     }
 
     double getBytesPerSecond() {
@@ -65,18 +98,23 @@ final class RateController {
         }
         // The minimum of each half ignores jitter and short pauses of the receiver.
         long elapsedNanos = latest.sendNanos() - sampleStart.sendNanos();
-        if (elapsedNanos < SAMPLE_NANOS / 2) {
+        long sampleNanos = isProbing ? policy.probingSampleNanos() : SAMPLE_NANOS;
+        if (elapsedNanos < sampleNanos / 2) {
             firstHalfDelayNanos = Math.min(firstHalfDelayNanos, delayNanos);
         } else {
             secondHalfDelayNanos = Math.min(secondHalfDelayNanos, delayNanos);
         }
-        if (elapsedNanos >= SAMPLE_NANOS) {
+        if (elapsedNanos >= sampleNanos) {
             boolean isChanged = adjustRate(sampleStart, latest);
             changeNanos = isChanged ? nowNanos : changeNanos;
-            sampleStart = isChanged ? null : latest;
-            firstHalfDelayNanos = isChanged ? Long.MAX_VALUE : secondHalfDelayNanos;
-            secondHalfDelayNanos = Long.MAX_VALUE;
+            startSample(isChanged ? null : latest, isChanged ? Long.MAX_VALUE : secondHalfDelayNanos);
         }
+    }
+
+    private void startSample(@Nullable Acknowledgment start, long delayNanos) {
+        sampleStart = start;
+        firstHalfDelayNanos = delayNanos;
+        secondHalfDelayNanos = Long.MAX_VALUE;
     }
 
     private void updateBaseDelay(long delayNanos, long nowNanos) {
@@ -111,26 +149,44 @@ final class RateController {
             return congestedNanos >= policy.graceNanos() && decreaseRate(deliveryRate);
         }
         congestedNanos = Math.max(0, congestedNanos - sampleNanos / 8);
-        return !isDraining && increaseRate(sendRate);
+        if (!hasQueue && policy.isBackground()) {
+            provenBytesPerSecond = Math.max(provenBytesPerSecond, Math.min(sendRate, deliveryRate));
+        }
+        return !isDraining && increaseRate(sendRate, deliveryRate);
     }
 
     /** At most to a third, so that one outage or a paused receiver does not reset the limit. */
     private boolean decreaseRate(double deliveryRate) {
+        congestedBytesPerSecond = isBackingOff ? congestedBytesPerSecond : bytesPerSecond;
         double target = policy.decreaseFactor() * Math.min(deliveryRate, bytesPerSecond);
         bytesPerSecond = Math.max(target, Math.max(bytesPerSecond / 3, MIN_BYTES_PER_SECOND));
+        isProbing = false;
         // Only congestion that recurs makes the steps small. One episode is often just a busy receiver.
         increase = isBackingOff ? increase : Math.max(MIN_INCREASE, increase * policy.increaseRetention());
+        provenBytesPerSecond *= isBackingOff ? 1 : PROVEN_RATE_RETENTION;
         isBackingOff = true;
         return true;
     }
 
-    private boolean increaseRate(double sendRate) {
+    private boolean increaseRate(double sendRate, double deliveryRate) {
         isBackingOff = false;
+        // A transfer that its window or its host limits would otherwise send bursts that overflow a queue on the path.
+        double burstLimit = Math.max(policy.initialBytesPerSecond(), MAX_UNUSED_FACTOR * provenBytesPerSecond);
+        if (policy.isBackground()
+                && MAX_UNUSED_FACTOR * deliveryRate < bytesPerSecond
+                && bytesPerSecond >= burstLimit) {
+            bytesPerSecond = burstLimit;
+            return false;
+        }
+        isProbing |= policy.isBackground()
+                && congestedBytesPerSecond <= policy.initialBytesPerSecond()
+                && deliveryRate > REPROBING_FACTOR * congestedBytesPerSecond;
         double ceiling = Math.max(policy.initialBytesPerSecond(), 3 * sendRate);
         if (bytesPerSecond >= ceiling) {
             return false;
         }
-        bytesPerSecond = Math.min(bytesPerSecond * (1 + increase), ceiling);
+        double regained = Math.min(2 * bytesPerSecond, REGAINED_FRACTION * provenBytesPerSecond);
+        bytesPerSecond = Math.min(Math.max(regained, bytesPerSecond * (isProbing ? 2 : 1 + increase)), ceiling);
         increase = Math.min(policy.increaseGrowth() * increase, policy.maxIncrease());
         return true;
     }

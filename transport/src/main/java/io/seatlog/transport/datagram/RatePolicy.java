@@ -3,7 +3,8 @@ package io.seatlog.transport.datagram;
 /**
  * How a stream reacts to congestion. On a shared bottleneck, BACKGROUND backs off sooner and further than URGENT.
  *
- * @param maxIncrease the largest step, as a fraction of the rate limit
+ * @param probingSampleNanos the duration of a measurement until the first congestion, while each step doubles the limit
+ * @param maxIncrease the largest later step, as a fraction of the rate limit
  * @param increaseGrowth after congestion, each step is this many times the one before
  * @param increaseRetention the fraction of the step that remains after an episode of congestion
  * @param decreaseFactor the limit after congestion, as a fraction of the delivered rate
@@ -12,6 +13,7 @@ package io.seatlog.transport.datagram;
  */
 public record RatePolicy(
         double initialBytesPerSecond,
+        long probingSampleNanos,
         double maxIncrease,
         double increaseGrowth,
         double increaseRetention,
@@ -20,7 +22,13 @@ public record RatePolicy(
         double maxLossRatio,
         long graceNanos,
         int maxCoveredCount) {
-    public static final RatePolicy URGENT =
-            new RatePolicy(12e6, 1, 1.4, 0, 0.85, 100_000_000, 0.15, 800_000_000, Datagram.MAX_COVERED_COUNT);
-    public static final RatePolicy BACKGROUND = new RatePolicy(2e6, 0.5, 1.05, 0.5, 0.6, 15_000_000, 0.08, 0, 32);
+    public static final RatePolicy URGENT = new RatePolicy(
+            12e6, 100_000_000, 1, 1.4, 0, 0.85, 100_000_000, 0.15, 800_000_000, Datagram.MAX_COVERED_COUNT);
+    public static final RatePolicy BACKGROUND =
+            new RatePolicy(3e6, 40_000_000, 0.5, 1.05, 0.5, 0.6, 15_000_000, 0.08, 0, 32);
+
+    /** Whether the stream carries transfers that take any bandwidth, and yield at the first sign of congestion. */
+    boolean isBackground() {
+        return graceNanos == 0;
+    }
 }

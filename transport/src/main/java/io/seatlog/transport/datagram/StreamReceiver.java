@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns datagrams back into the byte stream. It has no socket and no clock. */
 final class StreamReceiver {
     private static final long ACKNOWLEDGMENT_INTERVAL_NANOS = 20_000_000;
+    private static final long LOSS_SAMPLE_NANOS = 100_000_000;
+    private static final int MIN_HEAVY_LOSS_BYTES = 32 * Datagram.MAX_BYTES;
     private static final int RING_SYMBOLS = Datagram.WINDOW_SYMBOLS + Datagram.MAX_COVERED_COUNT;
     private static final byte[] NO_SYMBOL = {};
 
@@ -24,8 +26,18 @@ final class StreamReceiver {
     private long newestSentBytes;
     private long acknowledgedNanos;
     private long leastDelayNanos = Long.MAX_VALUE;
+    private long sampleStartNanos;
+    private long sampleStartSentBytes;
+    private long sampleStartReceivedBytes;
+
+    /**
+     * More is lost than repair symbols can replace, so they are ignored. Decoding costs most at such a loss, which would
+     * keep a socket overflowing once it has overflowed.
+     */
+    private boolean hasHeavyLoss;
 
     StreamReceiver(long nowNanos) {
+        sampleStartNanos = nowNanos;
         acknowledgedNanos = nowNanos - ACKNOWLEDGMENT_INTERVAL_NANOS;
     }
 
@@ -44,6 +56,7 @@ final class StreamReceiver {
             newestSendNanos = datagram.sendNanos();
         }
         leastDelayNanos = Math.min(leastDelayNanos, nowNanos - datagram.sendNanos());
+        updateLossSample(nowNanos);
         if (datagram.coveredCount() > 0) {
             receiveRepair(datagram);
         } else if (datagram.symbol().length > 0 && sequence >= nextSequence && getSymbol(sequence) == null) {
@@ -58,7 +71,7 @@ final class StreamReceiver {
         }
         acknowledgedNanos = nowNanos;
         BitSet received = new BitSet();
-        for (int offset = 0; offset < endSequence - nextSequence; offset++) {
+        for (int offset = 0; offset < Math.min(endSequence - nextSequence, Datagram.REPORTED_SYMBOLS); offset++) {
             received.set(offset, getSymbol(nextSequence + offset) != null);
         }
         Acknowledgment reply = new Acknowledgment(
@@ -67,9 +80,21 @@ final class StreamReceiver {
         return reply;
     }
 
+    private void updateLossSample(long nowNanos) {
+        if (nowNanos - sampleStartNanos < LOSS_SAMPLE_NANOS) {
+            return;
+        }
+        long sentBytes = newestSentBytes - sampleStartSentBytes;
+        long lostBytes = sentBytes - (receivedBytes - sampleStartReceivedBytes);
+        hasHeavyLoss = lostBytes > Math.max(sentBytes / 4, MIN_HEAVY_LOSS_BYTES);
+        sampleStartNanos = nowNanos;
+        sampleStartSentBytes = newestSentBytes;
+        sampleStartReceivedBytes = receivedBytes;
+    }
+
     private void receiveRepair(Datagram repair) {
         int count = repair.coveredCount();
-        if (repair.sequence() + count <= nextSequence) {
+        if (hasHeavyLoss || repair.sequence() + count <= nextSequence) {
             return;
         }
         int[] coefficients = GaloisField.getCoefficients(repair.sentBytes(), count + 1);

@@ -16,6 +16,9 @@ final class StreamSender {
     private static final long PROBE_NANOS = 40_000_000;
     private static final long KEEPALIVE_NANOS = 250_000_000;
 
+    /** After this time without data, the rate limit reflects only the delays of keepalives, so it is reset. */
+    private static final long IDLE_NANOS = 1_000_000_000;
+
     /** Marks a symbol that waits in the retransmission queue. */
     private static final long NOT_IN_FLIGHT = Long.MIN_VALUE;
 
@@ -32,6 +35,7 @@ final class StreamSender {
     private final Consumer<Datagram> output;
     private final RateController rate;
     private final int maxCoveredCount;
+    private final int windowSymbols;
     private final byte[][] symbols = new byte[WINDOW_SYMBOLS][];
     private final long[] firstSendNanos = new long[WINDOW_SYMBOLS];
     private final long[] lastSendNanos = new long[WINDOW_SYMBOLS];
@@ -46,15 +50,18 @@ final class StreamSender {
     private int tailCount;
     private long nowNanos;
     private long repairNanos;
+    private long sourceNanos;
     private long transmitNanos;
 
-    StreamSender(Input input, Consumer<Datagram> output, RatePolicy policy, long nowNanos) {
+    StreamSender(Input input, Consumer<Datagram> output, RatePolicy policy, int windowSymbols, long nowNanos) {
+        this.windowSymbols = windowSymbols;
         this.input = input;
         this.output = output;
         this.nowNanos = nowNanos;
         rate = new RateController(policy, nowNanos);
         maxCoveredCount = policy.maxCoveredCount();
         repairNanos = nowNanos;
+        sourceNanos = nowNanos;
         transmitNanos = nowNanos;
     }
 
@@ -96,7 +103,8 @@ final class StreamSender {
         }
         // A symbol is lost once the receiver has seen a datagram sent after the last repair that could cover it.
         long lostBeforeNanos = acknowledgment.sendNanos() - RepairSchedule.COVERED_NANOS;
-        for (long sequence = acknowledgedSequence; sequence < nextSequence; sequence++) {
+        long reportedEnd = Math.min(nextSequence, acknowledgedSequence + Datagram.REPORTED_SYMBOLS);
+        for (long sequence = acknowledgedSequence; sequence < reportedEnd; sequence++) {
             int slot = getSlot(sequence);
             if (firstSendNanos[slot] - lostBeforeNanos >= 0) {
                 break;
@@ -119,7 +127,7 @@ final class StreamSender {
         } else if (repairCredit >= 1) {
             repairCredit--;
             sendRepair();
-        } else if (input.getReadableBytes() > 0 && nextSequence - acknowledgedSequence < WINDOW_SYMBOLS) {
+        } else if (input.getReadableBytes() > 0 && nextSequence - acknowledgedSequence < windowSymbols) {
             sendNewSource();
         } else if (tailCount > 0 && nowNanos - repairNanos >= RepairSchedule.TAIL_INTERVAL_NANOS) {
             sendRepair();
@@ -137,6 +145,9 @@ final class StreamSender {
     }
 
     private void sendNewSource() {
+        if (nowNanos - sourceNanos > IDLE_NANOS) {
+            rate.restartProbing(nowNanos);
+        }
         int length = Math.min(input.getReadableBytes(), Datagram.MAX_STREAM_BYTES);
         byte[] symbol = new byte[Short.BYTES + length];
         symbol[0] = (byte) (length >> 8);
@@ -152,6 +163,7 @@ final class StreamSender {
 
     private void sendSource(long sequence) {
         lastSendNanos[getSlot(sequence)] = nowNanos;
+        sourceNanos = nowNanos;
         transmitSymbol(sequence, 0, symbols[getSlot(sequence)]);
     }
 

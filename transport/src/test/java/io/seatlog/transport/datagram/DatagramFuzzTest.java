@@ -29,7 +29,8 @@ class DatagramFuzzTest {
     void corruptPacketsCauseOnlyProtocolException(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         Queue<Datagram> datagrams = new ArrayDeque<>();
-        StreamSender sender = new StreamSender(new EndlessInput(), datagrams::add, RatePolicy.BACKGROUND, 0);
+        StreamSender sender =
+                new StreamSender(new EndlessInput(), datagrams::add, RatePolicy.BACKGROUND, Datagram.WINDOW_SYMBOLS, 0);
         StreamReceiver receiver = new StreamReceiver(0);
         try {
             for (long nowNanos = 0; nowNanos < 400_000_000; nowNanos += 25_000_000) {

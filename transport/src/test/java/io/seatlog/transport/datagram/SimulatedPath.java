@@ -23,6 +23,7 @@ final class SimulatedPath {
     double duplicateRatio;
     double bottleneckBytesPerSecond = 125e6;
     long bufferNanos = 250 * MILLISECOND;
+    int windowSymbols = Datagram.WINDOW_SYMBOLS;
     long offeredBytes;
     long overflowBytes;
 
@@ -104,7 +105,7 @@ final class SimulatedPath {
         private long timerNanos;
 
         Stream(RatePolicy policy) {
-            sender = new StreamSender(this, this::sendDatagram, policy, nowNanos);
+            sender = new StreamSender(this, this::sendDatagram, policy, windowSymbols, nowNanos);
         }
 
         void writeMessage(long length) {

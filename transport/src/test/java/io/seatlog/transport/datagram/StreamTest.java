@@ -4,7 +4,11 @@ import static io.seatlog.transport.datagram.SimulatedPath.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
+import java.security.GeneralSecurityException;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -117,6 +121,99 @@ class StreamTest {
         path.runMillis(800);
         path.lossRatio = 0.01;
         path.runMillis(7_000);
+        assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
+    }
+
+    @Test
+    void backgroundStreamReachesHighRateWithinFewRoundTrips() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(8);
+        path.delayNanos = 100 * MILLISECOND;
+        path.lossRatio = 0.01;
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.BACKGROUND);
+        stream.writeMessage(27_000_000);
+        path.runMillis(1_800);
+        assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
+    }
+
+    @Test
+    void backgroundStreamKeepsItsRateThroughCongestionWhileIdle() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(9);
+        path.delayNanos = 100 * MILLISECOND;
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.BACKGROUND);
+        stream.writeMessage(100);
+        path.runMillis(1_000);
+        for (int step = 0; step < 10; step++) {
+            path.delayNanos += 20 * MILLISECOND;
+            path.runMillis(300);
+        }
+        path.delayNanos = 100 * MILLISECOND;
+        path.runMillis(500);
+        stream.writeMessage(27_000_000);
+        path.runMillis(1_800);
+        assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
+    }
+
+    @Test
+    void backgroundStreamRegainsProvenRateAfterRepeatedOutages() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(10);
+        path.delayNanos = 50 * MILLISECOND;
+        path.bottleneckBytesPerSecond = 20e6;
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.BACKGROUND);
+        stream.writeMessage(1L << 40);
+        for (int outage = 0; outage < 4; outage++) {
+            path.lossRatio = 0;
+            path.runMillis(1_200);
+            path.lossRatio = 0.6;
+            path.runMillis(300);
+        }
+        path.lossRatio = 0;
+        path.runMillis(1_000);
+        long startBytes = stream.deliveredBytes;
+        path.runMillis(1_000);
+        assertThat(stream.deliveredBytes - startBytes).isGreaterThan(8_000_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, true", "1000000, false"})
+    void decodesRepairSymbolUnlessLossIsHeavy(long sentBytes, boolean isRepaired) throws ProtocolException {
+        var receiver = new StreamReceiver(0);
+        byte[] lostSymbol = {0, 1, 42};
+        byte[] repair =
+                GaloisField.combineSymbols(GaloisField.getCoefficients(sentBytes, 1), new byte[][] {lostSymbol});
+        ByteBuf output = Unpooled.buffer();
+        receiver.receiveDatagram(new Datagram(0, sentBytes, 0, 1, repair), 100 * MILLISECOND, output);
+        assertThat(ByteBufUtil.getBytes(output)).isEqualTo(isRepaired ? new byte[] {42} : new byte[0]);
+    }
+
+    @Test
+    void warmupTransfersItsStreamDespiteLoss() throws ProtocolException, GeneralSecurityException {
+        CodecWarmup.encryptRecords();
+        assertThat(CodecWarmup.transferStream()).isGreaterThan(20_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {Datagram.REPORTED_SYMBOLS, Datagram.WINDOW_SYMBOLS})
+    void sendsOneWindowPerRoundTrip(int windowSymbols) throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(11);
+        path.windowSymbols = windowSymbols;
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.BACKGROUND);
+        stream.writeMessage(1L << 40);
+        path.runMillis(2_500);
+        long startBytes = stream.deliveredBytes;
+        path.runMillis(1_000);
+        long windowBytes = (long) windowSymbols * Datagram.MAX_STREAM_BYTES;
+        assertThat(stream.deliveredBytes - startBytes).isBetween(3 * windowBytes, 4 * windowBytes + 1_000_000);
+    }
+
+    @Test
+    void repairsOutageBeyondReportedPartOfWindow() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(12);
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.URGENT);
+        path.lossRatio = 1;
+        stream.writeMessage(25_000_000);
+        path.runMillis(3_000);
+        path.lossRatio = 0.01;
+        path.runMillis(10_000);
         assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
     }
 
