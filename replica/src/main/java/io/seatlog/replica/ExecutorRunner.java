@@ -50,9 +50,16 @@ final class ExecutorRunner {
         return Worker.NO_TIMEOUT;
     }
 
-    private static long countBytes(List<ExecutorInput> inputs) {
+    /**
+     * The inputs that come with a restored snapshot count as 0. They can exceed the backlog limit at once, and dropping
+     * messages until they have executed would only open another gap.
+     */
+    static long countBytes(List<ExecutorInput> inputs) {
         long byteCount = 0;
         for (ExecutorInput input : inputs) {
+            if (input instanceof ExecutorInput.RestoreSnapshot) {
+                return 0;
+            }
             if (input instanceof ExecutorInput.Proposed proposed) {
                 byteCount += MessageSizes.estimateBytes(proposed.proposal());
             }

@@ -342,7 +342,12 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     private long saveSnapshots(List<Snapshot> snapshots) {
         for (Snapshot snapshot : snapshots) {
-            storage.snapshotStore().save(snapshot.encodeParts());
+            // A replica that catches up waits for this save, and has no client whom a slower log sync would delay.
+            if (status.state() == LogStatus.State.SERVING || status.state() == LogStatus.State.OVERLOADED) {
+                storage.snapshotStore().save(snapshot.encodeParts());
+            } else {
+                storage.snapshotStore().saveUrgently(snapshot.encodeParts());
+            }
             protocolWorker.add(() -> core.onSnapshotSaved(snapshot));
         }
         return Worker.NO_TIMEOUT;

@@ -15,6 +15,7 @@ final class PartWriter {
     private static final int MIN_STEP_BYTES = 128 << 10;
     private static final int MAX_STEP_BYTES = 1 << 20;
     private static final int TARGET_STEP_COUNT = 2048;
+    private static final int URGENT_STEP_BYTES = 8 << 20;
 
     private final Disk disk;
     private final int blockBytes;
@@ -25,10 +26,11 @@ final class PartWriter {
     private long bufferOffset;
     private int nextBlock;
 
-    PartWriter(Disk disk, List<StoredPart> previousParts, long newBytes) {
+    PartWriter(Disk disk, List<StoredPart> previousParts, long newBytes, boolean isUrgent) {
         this.disk = disk;
         this.blockBytes = disk.getBlockBytes();
-        int stepBytes = Math.clamp(newBytes / TARGET_STEP_COUNT, MIN_STEP_BYTES, MAX_STEP_BYTES);
+        int stepBytes =
+                isUrgent ? URGENT_STEP_BYTES : Math.clamp(newBytes / TARGET_STEP_COUNT, MIN_STEP_BYTES, MAX_STEP_BYTES);
         this.buffer = new byte[(int) Math.min(Blocks.roundUp(stepBytes, blockBytes), newBytes)];
         for (StoredPart part : previousParts) {
             for (Extent extent : part.extents()) {

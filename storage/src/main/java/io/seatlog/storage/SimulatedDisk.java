@@ -36,6 +36,7 @@ public final class SimulatedDisk implements Disk {
     private long failingOperation;
     private boolean failureCutsPower;
     private boolean poweredOff;
+    private long readCount;
     private long writtenByteCount;
 
     public SimulatedDisk(long seed) {
@@ -125,6 +126,10 @@ public final class SimulatedDisk implements Disk {
         return operationCount;
     }
 
+    public synchronized long getReadCount() {
+        return readCount;
+    }
+
     public synchronized long getWrittenByteCount() {
         return writtenByteCount;
     }
@@ -165,6 +170,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public synchronized void read(String name, long offset, byte[] target, int targetIndex, int length) {
+        readCount++;
         checkRange(name, offset, length);
         getFile(name).read((int) offset, target, targetIndex, length);
     }

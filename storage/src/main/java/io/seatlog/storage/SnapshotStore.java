@@ -3,7 +3,6 @@ package io.seatlog.storage;
 import static io.seatlog.storage.StorageFiles.SNAPSHOT_DATA;
 
 import com.google.common.collect.MapMaker;
-import io.seatlog.storage.StoredPart.Extent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,11 +44,13 @@ public final class SnapshotStore {
         if (!readManifest()) {
             return null;
         }
-        List<byte[]> parts = new ArrayList<>();
-        for (StoredPart storedPart : storedParts) {
-            byte[] part = readPart(storedPart, parts.size());
-            locations.put(part, storedPart);
-            parts.add(part);
+        List<byte[]> parts = PartReader.readParts(disk, storedParts);
+        for (int index = 0; index < parts.size(); index++) {
+            if (StoredPart.computeChecksum(parts.get(index))
+                    != storedParts.get(index).checksum()) {
+                throw describeDamage("has a wrong checksum in part " + index);
+            }
+            locations.put(parts.get(index), storedParts.get(index));
         }
         return parts;
     }
@@ -59,10 +60,15 @@ public final class SnapshotStore {
      * identity, is not written again, so arrays must never be modified.
      */
     public void save(List<byte[]> parts) {
-        failureLatch.runGuarded(() -> replaceSnapshot(parts));
+        failureLatch.runGuarded(() -> replaceSnapshot(parts, false));
     }
 
-    private void replaceSnapshot(List<byte[]> parts) {
+    /** Like {@link #save}, but in larger steps: it finishes sooner, and delays log syncs on the same disk for longer. */
+    public void saveUrgently(List<byte[]> parts) {
+        failureLatch.runGuarded(() -> replaceSnapshot(parts, true));
+    }
+
+    private void replaceSnapshot(List<byte[]> parts, boolean isUrgent) {
         if (!opened) {
             readManifest();
         }
@@ -74,7 +80,7 @@ public final class SnapshotStore {
         // A part near the end of a mostly free file is rewritten, so that the file can shrink.
         locations.values().removeIf(location -> location.getEnd() > maxFileBytes);
         long newBytes = sumPaddedBytes(parts.stream().filter(part -> !locations.containsKey(part)));
-        var writer = new PartWriter(disk, storedParts, newBytes);
+        var writer = new PartWriter(disk, storedParts, newBytes, isUrgent);
         List<StoredPart> newParts = new ArrayList<>(parts.size());
         Map<byte[], StoredPart> newLocations = createLocationMap();
         for (byte[] part : parts) {
@@ -122,19 +128,6 @@ public final class SnapshotStore {
         }
         opened = true;
         return exists;
-    }
-
-    private byte[] readPart(StoredPart storedPart, int partIndex) {
-        byte[] part = new byte[storedPart.getLength()];
-        int done = 0;
-        for (Extent extent : storedPart.extents()) {
-            disk.read(SNAPSHOT_DATA, extent.offset(), part, done, extent.length());
-            done += extent.length();
-        }
-        if (StoredPart.computeChecksum(part) != storedPart.checksum()) {
-            throw describeDamage("has a wrong checksum in part " + partIndex);
-        }
-        return part;
     }
 
     private long getRequiredFileBytes() {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -37,6 +38,29 @@ class SnapshotStoreTest {
         parts.add(parts.getFirst().clone());
         assertThat(countWrittenBytes(reopened, parts)).isLessThan(PART_BYTES + MANIFEST_ALLOWANCE_BYTES);
         assertThat(new SnapshotStore(disk).load()).containsExactlyElementsOf(parts);
+    }
+
+    @Test
+    void loadsManySmallPartsWithFewReads() {
+        List<byte[]> parts = IntStream.range(0, 1_000)
+                .mapToObj(index -> createBytes(index, 8_000))
+                .toList();
+        store.save(parts);
+        store.save(parts.reversed());
+        long readCountBefore = disk.getReadCount();
+        assertThat(new SnapshotStore(disk).load()).containsExactlyElementsOf(parts.reversed());
+        assertThat(disk.getReadCount() - readCountBefore).isLessThan(20);
+    }
+
+    @Test
+    void urgentSaveIsDurableWithFewerOperations() {
+        List<byte[]> parts = createParts(0, 200);
+        store.save(parts);
+        var otherDisk = new SimulatedDisk(2);
+        new SnapshotStore(otherDisk).saveUrgently(parts);
+        assertThat(otherDisk.getOperationCount()).isLessThan(disk.getOperationCount() / 5);
+        otherDisk.crash();
+        assertThat(new SnapshotStore(otherDisk).load()).containsExactlyElementsOf(parts);
     }
 
     @Test
