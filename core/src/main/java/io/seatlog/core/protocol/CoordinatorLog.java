@@ -36,6 +36,9 @@ final class CoordinatorLog {
     /** The latest timestamp with a vote or accepted dependencies. */
     long lastVotedTimestamp;
 
+    /** The end of the last announcement of unused timestamps that was logged. */
+    long unusedLoggedThrough;
+
     /** Returns the timestamp through which this replica takes no part in ballot 0. */
     long getClosedThrough() {
         return Math.max(promisedThrough, abstainedThrough);

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The durable consensus state. It changes only by log records, which apply in the same way when replayed. */
 final class Ledger {
     private static final long INSTANCE_OVERHEAD_BYTES = 400;
+    private static final long UNUSED_LOGGING_STEP_MICROS = 1_000_000;
 
     private final List<CoordinatorLog> logs = new ArrayList<>();
     private final Outbox outbox;
@@ -109,9 +110,18 @@ final class Ledger {
         }
     }
 
-    /** Records a coordinator's announcement. It is not logged, since the coordinator and its peers repeat it. */
+    /**
+     * Records a coordinator's announcement. Peers repeat it, so it is logged only in long steps: without these, the replay
+     * would end at an idle coordinator's last proposal, which the peers may have truncated.
+     */
     void markUnused(int coordinator, Interval interval) {
-        applyNop(getLog(coordinator), interval);
+        CoordinatorLog log = getLog(coordinator);
+        if (interval.through() - Math.max(interval.after(), log.unusedLoggedThrough) >= UNUSED_LOGGING_STEP_MICROS) {
+            log.unusedLoggedThrough = interval.through();
+            write(new CommitNop(coordinator, List.of(interval)));
+        } else {
+            applyNop(log, interval);
+        }
     }
 
     /** Raises the promise, unless it already includes {@code ballot} up to {@code through}. */
