@@ -49,7 +49,7 @@ public final class EnvelopeDecoder {
     /** Far above any real timestamp or ballot, and low enough that sums cannot overflow. */
     public static final long MAX_VALUE = 1L << 60;
 
-    private static final int MAX_SNAPSHOT_PART_COUNT = 1 << 20;
+    public static final int MAX_SNAPSHOT_PART_COUNT = 1 << 20;
 
     private final int replicaCount;
     private final ByteReader input = new ByteReader();

@@ -15,7 +15,9 @@ public final class MessageSizes {
     /** The most intervals in one request. */
     public static final int MAX_INTERVAL_COUNT = 60_000;
 
-    private static final int ENVELOPE_BYTES = 1 << 20;
+    /** ZGC puts arrays above 256 KiB on pages of up to 32 MiB, for which it grows the heap while other threads wait. */
+    private static final int ENVELOPE_BYTES = 240 << 10;
+
     private static final int HEADER_BYTES = 128;
     private static final int INTERVAL_BYTES = 20;
 
@@ -25,7 +27,7 @@ public final class MessageSizes {
         return HEADER_BYTES + proposal.batch().getByteCount();
     }
 
-    /** Copies {@code messages} into groups of about 1 MiB; a larger message is alone in its group. */
+    /** Copies {@code messages} into groups of up to 240 KiB; a larger message is alone in its group. */
     public static List<List<Message>> splitMessages(List<Message> messages) {
         List<List<Message>> groups = new ArrayList<>(1);
         int groupBytes = ENVELOPE_BYTES;

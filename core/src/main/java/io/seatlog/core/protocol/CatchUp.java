@@ -10,6 +10,7 @@ import io.seatlog.core.message.Message.Truncated;
 import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
+import io.seatlog.core.model.Proposal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,15 @@ final class CatchUp {
 
     /** A source's answers to other pulls extend a large pull up to this age, since its own answer may be lost. */
     private static final long MAX_PULL_DURATION = 5_000_000;
+
+    /** A gap of more bytes is pulled in slices of about this size, from all peers at once. */
+    private static final long SLICE_BYTES = 2 << 20;
+
+    /** The span of timestamps from which the bytes of a gap are estimated. */
+    private static final long RATE_SAMPLE = 1_000_000;
+
+    /** A peer that has failed to deliver a slice gets no concurrent slice for this long. */
+    private static final long SLICE_PAUSE = 2_000_000;
 
     /** A prefix that a peer has reported, and when this replica first trailed it. */
     private static final class Target {
@@ -38,13 +48,13 @@ final class CatchUp {
         }
     }
 
-    private static final class Cursor {
-        final Target known = new Target();
-        final Target decided = new Target();
+    /** A pull whose outcome has not been evaluated. */
+    private static final class OpenPull {
+        final Peer source;
+        final Interval bounds;
 
-        /** The peer that the last pull went to, until its outcome is evaluated. */
-        @Nullable
-        Peer source;
+        /** Whether it covers only a part of a gap, so that other peers may be asked for the rest meanwhile. */
+        final boolean isSlice;
 
         boolean isAnswered;
         boolean isLarge;
@@ -55,6 +65,20 @@ final class CatchUp {
 
         long pulledKnownThrough;
         long pulledDecidedThrough;
+
+        OpenPull(Peer source, Interval bounds, boolean isSlice) {
+            this.source = source;
+            this.bounds = bounds;
+            this.isSlice = isSlice;
+        }
+    }
+
+    private static final class Cursor {
+        final Target known = new Target();
+        final Target decided = new Target();
+
+        /** At most one per source, because the end of an answer names only the coordinator. */
+        final List<OpenPull> pulls = new ArrayList<>();
     }
 
     private final Ledger ledger;
@@ -63,6 +87,7 @@ final class CatchUp {
     private final ClusterClock clock;
     private final Outbox outbox;
     private final List<Cursor> cursors = new ArrayList<>();
+    private final long[] slicesPausedUntil;
 
     CatchUp(
             Ledger ledger,
@@ -75,6 +100,7 @@ final class CatchUp {
         this.snapshotFetcher = snapshotFetcher;
         this.clock = clock;
         this.outbox = outbox;
+        slicesPausedUntil = new long[ledger.getReplicaCount()];
         for (int coordinator = 0; coordinator < ledger.getReplicaCount(); coordinator++) {
             cursors.add(new Cursor());
         }
@@ -92,17 +118,18 @@ final class CatchUp {
      */
     void onPayload(int sender, int byteCount) {
         for (Cursor cursor : cursors) {
-            if (cursor.isLarge && cursor.source != null && cursor.source.index == sender) {
-                long latest = Math.min(clock.getMonotonicMicros(), cursor.pulledAt + MAX_PULL_DURATION);
-                cursor.progressAt = Math.min(latest, cursor.progressAt + byteCount * Timeouts.TRANSFER_PER_BYTE);
+            for (OpenPull pull : cursor.pulls) {
+                if (pull.isLarge && pull.source.index == sender) {
+                    long latest = Math.min(clock.getMonotonicMicros(), pull.pulledAt + MAX_PULL_DURATION);
+                    pull.progressAt = Math.min(latest, pull.progressAt + byteCount * Timeouts.TRANSFER_PER_BYTE);
+                }
             }
         }
     }
 
     void onPullDone(int sender, int coordinator) {
-        Cursor cursor = cursors.get(coordinator);
-        if (cursor.source != null && cursor.source.index == sender) {
-            cursor.isAnswered = true;
+        for (OpenPull pull : cursors.get(coordinator).pulls) {
+            pull.isAnswered |= pull.source.index == sender;
         }
     }
 
@@ -149,14 +176,7 @@ final class CatchUp {
         Cursor cursor = cursors.get(coordinator);
         long knownThrough = ledger.getKnownThrough(coordinator);
         long decidedThrough = ledger.getDecidedThrough(coordinator);
-        if (cursor.source != null && (cursor.isAnswered || isTimedOut(cursor, cursor.source))) {
-            boolean hasAdvanced =
-                    knownThrough > cursor.pulledKnownThrough || decidedThrough > cursor.pulledDecidedThrough;
-            if (!cursor.isAnswered || !hasAdvanced) {
-                cursor.source.failedAt = now;
-            }
-            cursor.source = null;
-        }
+        cursor.pulls.removeIf(pull -> finishPull(ledger.getLog(coordinator), pull));
         ToLongFunction<Peer> getKnown = peer ->
                 peer.heartbeat == null ? 0 : peer.heartbeat.knownThrough().get(coordinator);
         ToLongFunction<Peer> getDecided = peer ->
@@ -164,7 +184,7 @@ final class CatchUp {
         long reportedKnown = findHighest(getKnown);
         boolean lacksProposals = cursor.known.isOverdue(knownThrough, reportedKnown, now);
         boolean lacksDecisions = cursor.decided.isOverdue(decidedThrough, findHighest(getDecided), now);
-        if (cursor.source != null || !(lacksProposals || lacksDecisions)) {
+        if (!(lacksProposals || lacksDecisions) || !cursor.pulls.stream().allMatch(pull -> pull.isSlice)) {
             return;
         }
         int aheadMask = detector.getPeerMask(peer -> peer.isInContact(now)
@@ -172,13 +192,23 @@ final class CatchUp {
                         ? getDecided.applyAsLong(peer) > decidedThrough
                         : getKnown.applyAsLong(peer) > knownThrough));
         int retainingMask = aheadMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
+        if (retainingMask == 0 && snapshotFetcher.getWatermark() > 0) {
+            // The gaps above the snapshot would otherwise be pulled only after its installation.
+            long after = Math.max(decidedThrough, snapshotFetcher.getWatermark() - Proposal.STALENESS_BOUND_MICROS);
+            pullNextSlice(coordinator, new Interval(after, reportedKnown), aheadMask, getDecided);
+            return;
+        }
+        if (!cursor.pulls.isEmpty()) {
+            pullNextSlice(coordinator, new Interval(decidedThrough, reportedKnown), retainingMask, getDecided);
+            return;
+        }
         Peer source = chooseSource(retainingMask);
         Peer snapshotSource = chooseSource(aheadMask & ~retainingMask);
         // The only peers that still retain the instances may be unable to deliver them.
         if (snapshotSource != null
                 && !snapshotFetcher.isActive()
                 && (source == null || source.getRecentFailureTime(now) > snapshotSource.getRecentFailureTime(now))) {
-            snapshotFetcher.startTransfer(snapshotSource.index);
+            snapshotFetcher.startTransfer(aheadMask & ~retainingMask);
         }
         if (source == null) {
             return;
@@ -186,24 +216,97 @@ final class CatchUp {
         // A peer that is the only route to the coordinator is asked for all it has. Otherwise newer data is in flight.
         boolean isRelayed = (detector.getSuspectedMask() >> coordinator & 1) != 0;
         var bounds = new Interval(decidedThrough, isRelayed ? reportedKnown + Timeouts.CONTACT : reportedKnown);
+        long sliceEnd = findSliceEnd(coordinator, knownThrough);
+        boolean isSlice = sliceEnd < reportedKnown;
+        var pull = new OpenPull(source, isSlice ? bounds.intersect(0, sliceEnd) : bounds, isSlice);
+        pull.isLarge = isSlice || reportedKnown - knownThrough > Timeouts.STUCK_LAG;
+        sendPull(coordinator, pull);
+    }
+
+    /** Asks a peer without an open pull for the oldest undecided timestamps in {@code bounds} that no open pull covers. */
+    private void pullNextSlice(int coordinator, Interval bounds, int candidateMask, ToLongFunction<Peer> getDecided) {
+        List<OpenPull> pulls = cursors.get(coordinator).pulls;
+        int freeMask = candidateMask
+                & detector.getPeerMask(peer -> clock.getMonotonicMicros() >= slicesPausedUntil[peer.index]
+                        && pulls.stream().noneMatch(pull -> pull.source.equals(peer)));
+        if (freeMask == 0) {
+            return;
+        }
+        // Newer timestamps may be in flight.
+        Interval settled = bounds.intersect(0, bounds.through() - Timeouts.STUCK_LAG);
+        var uncovered = new IntervalSet();
+        ledger.getLog(coordinator).decided.listGaps(settled).forEach(uncovered::add);
+        pulls.forEach(pull -> uncovered.remove(pull.bounds));
+        List<Interval> gaps = uncovered.listIntervals();
+        if (gaps.isEmpty()) {
+            return;
+        }
+        long after = gaps.getFirst().after();
+        Peer source = chooseSource(freeMask
+                & detector.getPeerMask(peer -> peer.truncatedThrough <= after && getDecided.applyAsLong(peer) > after));
+        if (source != null) {
+            long through = pulls.stream()
+                    .mapToLong(pull -> pull.bounds.after())
+                    .filter(start -> start > after)
+                    .reduce(Math.min(findSliceEnd(coordinator, after), bounds.through()), Math::min);
+            var pull = new OpenPull(source, new Interval(after, through), true);
+            pull.isLarge = true;
+            sendPull(coordinator, pull);
+        }
+    }
+
+    /** Assumes that the coordinator has kept the byte rate that it had at the end of its known prefix. */
+    private long findSliceEnd(int coordinator, long after) {
+        long knownThrough = ledger.getKnownThrough(coordinator);
+        long byteCount = 0;
+        for (Instance instance :
+                ledger.getLog(coordinator).instances.listEntries(knownThrough - RATE_SAMPLE, knownThrough)) {
+            byteCount += MessageSizes.estimateBytes(instance.proposal);
+        }
+        return byteCount == 0 ? Long.MAX_VALUE : after + RATE_SAMPLE * SLICE_BYTES / byteCount;
+    }
+
+    private void sendPull(int coordinator, OpenPull pull) {
         CoordinatorLog log = ledger.getLog(coordinator);
-        List<Interval> undecided = limitIntervals(log.decided.listGaps(bounds));
-        List<Interval> unknown = limitIntervals(log.known.listGaps(bounds.intersect(0, Ledger.getEnd(undecided))));
-        outbox.send(source.index, new Pull(coordinator, unknown, undecided));
-        cursor.source = source;
-        cursor.isAnswered = false;
-        cursor.pulledKnownThrough = knownThrough;
-        cursor.pulledDecidedThrough = decidedThrough;
-        cursor.isLarge = reportedKnown - knownThrough > Timeouts.STUCK_LAG;
-        cursor.pulledAt = now;
-        cursor.progressAt = now;
+        List<Interval> undecided = limitIntervals(log.decided.listGaps(pull.bounds));
+        List<Interval> unknown = limitIntervals(log.known.listGaps(pull.bounds.intersect(0, Ledger.getEnd(undecided))));
+        outbox.send(pull.source.index, new Pull(coordinator, unknown, undecided));
+        pull.pulledKnownThrough = findFirstGap(log.known, pull.bounds.after());
+        pull.pulledDecidedThrough = findFirstGap(log.decided, pull.bounds.after());
+        pull.pulledAt = clock.getMonotonicMicros();
+        pull.progressAt = pull.pulledAt;
+        cursors.get(coordinator).pulls.add(pull);
+    }
+
+    /** Returns whether the pull has been answered or has timed out, and then records whether its source has failed. */
+    private boolean finishPull(CoordinatorLog log, OpenPull pull) {
+        if (!pull.isAnswered && !isTimedOut(pull)) {
+            return false;
+        }
+        boolean hasAdvanced = findFirstGap(log.known, pull.bounds.after()) > pull.pulledKnownThrough
+                || findFirstGap(log.decided, pull.bounds.after()) > pull.pulledDecidedThrough;
+        if (!pull.isAnswered || !hasAdvanced) {
+            pull.source.failedAt = clock.getMonotonicMicros();
+            if (pull.isSlice) {
+                slicesPausedUntil[pull.source.index] = pull.source.failedAt + SLICE_PAUSE;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the highest timestamp through which {@code timestamps} has no gap above {@code after}. */
+    private static long findFirstGap(IntervalSet timestamps, long after) {
+        return timestamps
+                .listGaps(new Interval(after, Long.MAX_VALUE))
+                .getFirst()
+                .after();
     }
 
     /** Uses the current round trips, since those at the time of the pull may reflect a fault that has ended. */
-    private boolean isTimedOut(Cursor cursor, Peer source) {
-        long timeout = Math.min(source.getRetransmissionTimeout(), detector.getRetransmissionTimeout());
-        boolean mayBeSending = cursor.isLarge && source.failedAt <= cursor.pulledAt;
-        return clock.getMonotonicMicros() - cursor.progressAt >= timeout * (mayBeSending ? 3 : 1);
+    private boolean isTimedOut(OpenPull pull) {
+        long timeout = Math.min(pull.source.getRetransmissionTimeout(), detector.getRetransmissionTimeout());
+        boolean mayBeSending = pull.isSlice || (pull.isLarge && pull.source.failedAt <= pull.pulledAt);
+        return clock.getMonotonicMicros() - pull.progressAt >= timeout * (mayBeSending ? 3 : 1);
     }
 
     private long findHighest(ToLongFunction<Peer> getReported) {
@@ -231,7 +334,8 @@ final class CatchUp {
 
     private long countLargePulls(Peer peer) {
         return cursors.stream()
-                .filter(cursor -> cursor.isLarge && peer.equals(cursor.source))
+                .flatMap(cursor -> cursor.pulls.stream())
+                .filter(pull -> pull.isLarge && peer.equals(pull.source))
                 .count();
     }
 

@@ -3,9 +3,11 @@ package io.seatlog.core.protocol;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +17,15 @@ final class SnapshotFetcher {
     /** The window doubles per round trip, since a new flow starts slowly. */
     private static final int MIN_WINDOW_PARTS = 4;
 
-    private static final int MAX_WINDOW_PARTS = 64;
+    private static final int MAX_WINDOW_PARTS = 512;
+    private static final long MAX_WINDOW_BYTES = 32 << 20;
+
+    /** If all peers are silent for this long at once, the cause is at this replica and not at the source. */
+    private static final long LOCAL_STALL = 4 * Timeouts.HEARTBEAT_INTERVAL;
+
     private static final long PART_TIMEOUT = 500_000;
 
-    /** A source that sends nothing for this long is replaced. It may have restarted, and lost the snapshot. */
+    /** A source that sends nothing for this long is replaced. */
     private static final long TRANSFER_TIMEOUT = 1_200_000;
 
     /** Parts this small cannot fill a queue, so a silence means that all outstanding ones are lost. */
@@ -32,16 +39,21 @@ final class SnapshotFetcher {
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
-    private final Map<Integer, List<byte[]>> parts = new TreeMap<>();
+    private final NavigableMap<Integer, List<byte[]>> parts = new TreeMap<>();
 
     /** The outstanding requests, in the order of sending. */
     private final SequencedMap<Integer, Long> requestTimes = new LinkedHashMap<>();
+
+    /** By peer, when its last transfer failed without a local stall. A complete transfer clears it. */
+    private final Map<Integer, Long> failureTimes = new TreeMap<>();
 
     private int source = -1;
     private long snapshotId;
     private int nextIndex;
     private long progressAt;
     private long receivedBytes;
+    private long watermark;
+    private boolean hasStalledLocally;
     private boolean isInstalling;
 
     SnapshotFetcher(FailureDetector detector, ClusterClock clock, Outbox outbox) {
@@ -54,12 +66,28 @@ final class SnapshotFetcher {
         return source >= 0 || isInstalling;
     }
 
-    /** No transfer may be active. */
-    void startTransfer(int peer) {
-        source = peer;
+    /** Returns the watermark of the snapshot that is arriving or being installed, or 0. */
+    long getWatermark() {
+        return isActive() ? watermark : 0;
+    }
+
+    /**
+     * Starts with the nearest unsuspected candidate whose last transfer has not failed. Earlier suspicions do not count,
+     * since a replica that has just started suspects every peer at some time. No transfer may be active.
+     */
+    void startTransfer(int candidateMask) {
+        source = detector.getPeers().stream()
+                .filter(peer -> (candidateMask >> peer.index & 1) != 0)
+                .min(Comparator.<Peer>comparingLong(peer -> failureTimes.getOrDefault(peer.index, 0L))
+                        .thenComparing(peer -> peer.isSuspected)
+                        .thenComparingLong(peer -> peer.roundTripMicros))
+                .orElseThrow()
+                .index;
         snapshotId = 0;
         nextIndex = 1;
         receivedBytes = 0;
+        watermark = 0;
+        hasStalledLocally = false;
         progressAt = clock.getMonotonicMicros();
         requestPart(0);
     }
@@ -67,6 +95,12 @@ final class SnapshotFetcher {
     /** Returns the snapshot once it is complete. No other transfer starts until {@link #finishInstallation}. */
     @Nullable
     Snapshot onPart(int sender, SnapshotPart part) {
+        if (part.partIndex() == SnapshotSender.UNKNOWN_SNAPSHOT_INDEX) {
+            if (sender == source && part.snapshotId() == snapshotId) {
+                abandonTransfer();
+            }
+            return null;
+        }
         // Any first part will do, so that sources that all need longer than the timeout for it still succeed.
         if (source >= 0 && snapshotId == 0 && part.partIndex() == 0) {
             source = sender;
@@ -82,7 +116,11 @@ final class SnapshotFetcher {
         snapshotId = part.snapshotId();
         progressAt = clock.getMonotonicMicros();
         parts.put(part.partIndex(), SnapshotPacks.decodePack(part.data()));
-        int window = Math.min(MIN_WINDOW_PARTS + parts.size(), MAX_WINDOW_PARTS);
+        if (part.partIndex() == 0) {
+            watermark = Snapshot.decodeParts(parts.firstEntry().getValue()).watermark();
+        }
+        long maxWindow = Math.min(MAX_WINDOW_PARTS, MAX_WINDOW_BYTES * parts.size() / receivedBytes);
+        long window = Math.clamp(maxWindow, 1, MIN_WINDOW_PARTS + parts.size());
         while (nextIndex < part.partCount() && requestTimes.size() < window) {
             requestPart(nextIndex++);
         }
@@ -92,6 +130,7 @@ final class SnapshotFetcher {
         var snapshot = Snapshot.decodeParts(
                 parts.values().stream().flatMap(List::stream).toList());
         endTransfer();
+        failureTimes.clear();
         isInstalling = true;
         return snapshot;
     }
@@ -105,13 +144,13 @@ final class SnapshotFetcher {
             return;
         }
         long now = clock.getMonotonicMicros();
+        hasStalledLocally |= detector.getPeerMask(peer -> now - peer.heartbeatReceivedAt < LOCAL_STALL) == 0;
         long extension = Math.min(Timeouts.TRANSFER_PER_BYTE * receivedBytes, MAX_TIMEOUT_PER_PART * parts.size());
         long timeout = detector.getPeer(source).isInContact(now)
                 ? Math.min(TRANSFER_TIMEOUT + extension, MAX_TRANSFER_TIMEOUT)
                 : TRANSFER_TIMEOUT;
         if (now - progressAt > timeout) {
-            detector.getPeer(source).failedAt = now;
-            endTransfer();
+            abandonTransfer();
             return;
         }
         // After a silence the parts may be lost or only queued. The answer to the last request shows which, without
@@ -137,6 +176,14 @@ final class SnapshotFetcher {
     private void requestPart(int index) {
         requestTimes.putLast(index, clock.getMonotonicMicros());
         outbox.send(source, new SnapshotRequest(snapshotId, index));
+    }
+
+    private void abandonTransfer() {
+        detector.getPeer(source).failedAt = clock.getMonotonicMicros();
+        if (!hasStalledLocally) {
+            failureTimes.put(source, clock.getMonotonicMicros());
+        }
+        endTransfer();
     }
 
     private void endTransfer() {

@@ -7,7 +7,8 @@ import java.util.List;
 
 /** Groups the parts of a snapshot for the wire, so that a window of requests holds about the same bytes throughout. */
 final class SnapshotPacks {
-    private static final int PACK_BYTES = 512 << 10;
+    /** With one more part of 128 KiB, a pack still fits an envelope; see {@link io.seatlog.core.message.MessageSizes}. */
+    private static final int PACK_BYTES = 96 << 10;
 
     /** A small snapshot is split too, so that one lost message does not cost all of it. */
     private static final int MIN_PACK_COUNT = 4;

@@ -2,6 +2,7 @@ package io.seatlog.core.protocol;
 
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.random.RandomGenerator;
 
 /** Serves snapshots to lagging peers. Each is captured on request and sent from memory. */
 final class SnapshotSender {
+    /** The part index of the answer to an unknown snapshot ID. Release 0.1.0 ignores it, as a part that it never requested. */
+    static final int UNKNOWN_SNAPSHOT_INDEX = EnvelopeDecoder.MAX_SNAPSHOT_PART_COUNT;
+
     /** After its last request, the peer has this long to install the snapshot and pull the instances that follow. */
     private static final long TRANSFER_LIFETIME = 10_000_000;
 
@@ -49,9 +53,9 @@ final class SnapshotSender {
             if (waitingPeers.add(sender)) {
                 outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
             }
-        } else if (transfer != null
-                && transfer.snapshotId == request.snapshotId()
-                && request.partIndex() < transfer.packs.size()) {
+        } else if (transfer == null || transfer.snapshotId != request.snapshotId()) {
+            outbox.send(sender, new SnapshotPart(request.snapshotId(), UNKNOWN_SNAPSHOT_INDEX, 0, new byte[0]));
+        } else if (request.partIndex() < transfer.packs.size()) {
             sendPart(sender, transfer, request.partIndex());
         }
     }

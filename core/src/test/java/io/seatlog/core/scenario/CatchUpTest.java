@@ -2,16 +2,21 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R4 has missed seconds of instances, and the answers to its requests are slow. */
 class CatchUpTest extends Scenario {
@@ -96,6 +101,128 @@ class CatchUpTest extends Scenario {
                 "last part", packet -> packet.message() instanceof SnapshotPart part && part.partIndex() == lastIndex);
         runUntil(() -> getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) > 0);
         assertThat(listRequestedParts()).doesNotContain(0);
+        settleCluster();
+    }
+
+    @Test
+    void pullsLargeGapInDisjointSlicesFromAllPeers() {
+        startSlicedPulls();
+        List<Packet> pulls = listPulls(R0);
+        assertThat(pulls.stream().map(Packet::receiver)).containsExactlyInAnyOrder(R0, R1, R2, R3);
+        assertThat(cluster.heldPackets.stream()
+                        .filter(packet -> packet.hasType(Payload.class))
+                        .map(Packet::message))
+                .hasSizeGreaterThan(100)
+                .doesNotHaveDuplicates();
+        cluster.deliverPackets("answers", CatchUpTest::isDataForR4);
+        runUntil(() -> getReplica(R4).getState() == LogStatus.State.SERVING);
+        settleCluster();
+    }
+
+    @Test
+    void pullsSliceOfSilentSourceFromAnotherPeer() {
+        startSlicedPulls();
+        int silentSource = listPulls(R0).getFirst().receiver();
+        long latestTimestamp = cluster.checker.getLatestTimestamp();
+        Predicate<Packet> isLost = packet -> isDataForR4(packet) && packet.sender() == silentSource;
+        cluster.deliverPackets("other answers", packet -> isDataForR4(packet) && !isLost.test(packet));
+        runUntil(() -> getReplica(R4).getMetric(Metric.EXECUTED_WATERMARK_MICROS) >= latestTimestamp, isLost);
+        settleCluster();
+    }
+
+    /** R0 proposes 3 MB/s, of which R4 misses the last 5 s. */
+    private void startSlicedPulls() {
+        startCluster();
+        for (int index = 0; index < 300; index++) {
+            if (index == 50) {
+                partitionReplicas(R4);
+            }
+            submitRequest(R0, new Request("x" + index, cluster.getTime(), 60_000, 10 + index));
+            runFor(20 * MILLISECOND);
+        }
+        cluster.clearDropRules();
+        cluster.sentPackets.clear();
+        runUntil(() -> listPulls(R0).size() >= 4, CatchUpTest::isDataForR4);
+    }
+
+    @Test
+    void replacesSnapshotSourceAtOnceAfterItsRestart() {
+        startCluster(new Settings().enableEagerCompaction());
+        partitionReplicas(R4);
+        submitRequest(R0, createRequest(PADDING, LongStream.range(0, 60).toArray()));
+        runFor(3 * SECOND);
+        cluster.clearDropRules();
+        Predicate<Packet> isLaterPart = packet ->
+                packet.message() instanceof SnapshotPart part && part.partIndex() > 0 && part.data().length > 0;
+        runUntil(() -> cluster.heldPackets.stream().anyMatch(isLaterPart), isLaterPart);
+        int source = cluster.heldPackets.stream()
+                .filter(isLaterPart)
+                .findFirst()
+                .orElseThrow()
+                .sender();
+        dropHeldMessages();
+        getReplica(source).startProcess();
+
+        // The repeated request is due after 0.5 s, and the transfer's timeout after 1.2 s or more.
+        runFor(800 * MILLISECOND);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isPositive();
+        settleCluster();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsNearestSnapshotSourceOnlyIfAllPeersWereSilent(boolean isLocalStall) {
+        startCluster(new Settings().enableEagerCompaction());
+        cluster.enableLatency();
+        partitionReplicas(R4);
+        submitRequest(R0, createRequest("x", KEY));
+        runFor(3 * SECOND);
+        cluster.clearDropRules();
+        Predicate<Packet> isPart = packet -> packet.hasType(SnapshotPart.class);
+        runUntil(() -> !listSnapshotSources().isEmpty(), isPart);
+        runFor(200 * MILLISECOND, isPart.or(packet -> isLocalStall && packet.receiver() == R4));
+        runUntil(() -> listSnapshotSources().size() == 2, isPart);
+        assertThat(listSnapshotSources()).containsExactly(R3, isLocalStall ? R3 : R2);
+        settleCluster();
+    }
+
+    @Test
+    void pullsGapAboveSnapshotDuringItsTransfer() {
+        startCluster(new Settings().enableEagerCompaction());
+        partitionReplicas(R4);
+        submitRequest(R0, createRequest(PADDING, LongStream.range(0, 60).toArray()));
+        runFor(3 * SECOND);
+        cluster.clearDropRules();
+        Predicate<Packet> isLaterPart = packet -> packet.message() instanceof SnapshotPart part && part.partIndex() > 0;
+        runUntil(() -> cluster.heldPackets.stream().anyMatch(isLaterPart), isLaterPart);
+        Proposed missed = propose(R1, "missed", 100);
+        cluster.deliverPackets("other proposals", packet -> packet.sender() == R1 && packet.receiver() != R4);
+        dropHeldMessages();
+        cluster.addDropRule(packet -> packet.receiver() == R4 && packet.hasType(PreAccept.class));
+
+        runFor(1_300 * MILLISECOND, isLaterPart);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
+        assertThat(getReplica(R4).listRecords(Payload.class)).contains(new Payload(missed.proposal()));
+        settleCluster();
+    }
+
+    private List<Integer> listSnapshotSources() {
+        return cluster.sentPackets.stream()
+                .filter(packet -> packet.message() instanceof SnapshotRequest request && request.snapshotId() == 0)
+                .map(Packet::receiver)
+                .toList();
+    }
+
+    @Test
+    void replayReachesPastLastProposalOfIdleCoordinator() {
+        startCluster();
+        for (int index = 0; index < 25; index++) {
+            submitRequest(R0, createRequest("x" + index, KEY));
+            runFor(200 * MILLISECOND);
+        }
+        getReplica(R4).startProcess();
+        assertThat(getReplica(R4).getMetric(Metric.DECIDED_WATERMARK_MICROS))
+                .isGreaterThan(cluster.getTime() - 1_100 * MILLISECOND);
         settleCluster();
     }
 
