@@ -20,6 +20,11 @@ final class OutputOptions {
         return JsonNodeFactory.instance.objectNode();
     }
 
+    /** Flushes {@code writer}. System.out swallows the error of a full disk or a closed pipe before the writer sees it. */
+    static boolean hasWriteError(PrintWriter writer) {
+        return writer.checkError() || System.out.checkError();
+    }
+
     boolean isJson() {
         return isJson;
     }

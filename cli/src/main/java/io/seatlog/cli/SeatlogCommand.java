@@ -37,6 +37,7 @@ public final class SeatlogCommand {
             StatusCommand.class,
             BackupCommand.class,
             VerifyBackupCommand.class,
+            ExportBackupCommand.class,
             RenewCommand.class,
             BenchCommand.class,
             AutoComplete.GenerateCompletion.class,
@@ -63,7 +64,7 @@ public final class SeatlogCommand {
                 .setExecutionExceptionHandler(errorReporter);
     }
 
-    /** Building the models of all subcommands by reflection would take a third of a client command's time. */
+    /** Building the models of all subcommands by reflection would delay every client command. */
     private static List<Class<?>> selectSubcommands(String name) {
         for (Class<?> subcommand : SUBCOMMANDS) {
             Command command = subcommand.getAnnotation(Command.class);

@@ -1,7 +1,5 @@
 package io.seatlog.cli;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.seatlog.server.backup.BackupFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +24,6 @@ final class VerifyBackupCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        checkArgument(!Files.isDirectory(file), "%s is a directory, expected a backup file", file);
         BackupFile backup = BackupFile.verifyFile(file);
         output.printResult(file + " is intact: " + formatText(backup), formatJson(backup));
         return ExitCode.OK;
@@ -35,11 +32,12 @@ final class VerifyBackupCommand implements Callable<Integer> {
     static String formatText(BackupFile backup) throws IOException {
         return String.format(
                 Locale.ROOT,
-                "%,d bytes, %,d seats, every command of cluster %s up to %s",
+                "%,d bytes, %,d seats, every command of cluster %s up to %s%ncursor %s",
                 Files.size(backup.path()),
                 backup.header().getSeatCount(),
                 backup.header().getClusterId(),
-                getWatermark(backup));
+                getWatermark(backup),
+                backup.getCursor());
     }
 
     static ObjectNode formatJson(BackupFile backup) throws IOException {
@@ -49,6 +47,7 @@ final class VerifyBackupCommand implements Callable<Integer> {
                 .put("clusterId", backup.header().getClusterId())
                 .put("seatCount", backup.header().getSeatCount())
                 .put("watermarkMs", getWatermark(backup).toEpochMilli())
+                .put("cursor", backup.getCursor())
                 .put("checksum", backup.checksum());
     }
 

@@ -29,7 +29,8 @@ final class WatchCommand extends ClientCommand {
     @Option(
             names = "--cursor",
             paramLabel = "C",
-            description = "Resume after this cursor, from 'watch' or 'map' on any replica. Default: start now.")
+            description =
+                    "Resume after this cursor, from 'watch', 'map' or 'backup' on any replica. Default: start now.")
     private @Nullable String cursor;
 
     @Option(
@@ -46,7 +47,7 @@ final class WatchCommand extends ClientCommand {
         try (var subscription = new FeedSubscription(connection.loadClientOptions(), cursor == null ? "" : cursor)) {
             return printFeed(subscription);
         } catch (CursorExpiredException e) {
-            output.printError(e.getMessage() + "; continue from the cursor of 'seatlog map'");
+            output.printError(e.getMessage() + "; continue from the cursor of 'seatlog map' or 'seatlog backup'");
             return ExitCode.CURSOR_EXPIRED;
         }
     }
@@ -57,8 +58,7 @@ final class WatchCommand extends ClientCommand {
         long startNanos = System.nanoTime();
         boolean isFirst = true;
         boolean isLast = false;
-        // checkError flushes. After the reader of a pipe has exited, only System.out knows of the error.
-        while (!writer.checkError() && !System.out.checkError() && !isLast) {
+        while (!OutputOptions.hasWriteError(writer) && !isLast) {
             Optional<Changes> changes = subscription.pollChanges(connection.getTimeout());
             if (changes.isEmpty()) {
                 String lastFailure =

@@ -227,6 +227,7 @@ class OperationsTest {
             assertThat(result.exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
             assertThat(result.errors()).contains(file.toString());
             assertThat(CliResult.runCommand("verify-backup", file)).isEqualTo(result);
+            assertThat(CliResult.runCommand("export-backup", file)).isEqualTo(result);
         }
         assertThat(directory.resolve("unused")).doesNotExist();
     }

@@ -114,6 +114,36 @@ class ReadSideTest {
     }
 
     @Test
+    void exportedBackupAndTheFeedAfterItsCursorHaveEveryOwner() throws Exception {
+        try (var cluster = new InProcessCluster(directory, 100_000, 1, "sydney")) {
+            cluster.client.hold(Long.MAX_VALUE, TTL, 0, 99_999).join();
+            cluster.client.purchase(Long.MAX_VALUE, 99_999).join();
+            cluster.client.hold(8, Duration.ofMillis(1), 4).join();
+            long expiresAtMs = cluster.client.getSeat(0).join().getExpiresAtMs();
+            Path file = directory.resolve("tour.backup");
+            String cursor = CliResult.runCommand("backup", file, "--config", directory, "--json")
+                    .parseJson()
+                    .path("cursor")
+                    .asString();
+            SeatResult laterResult =
+                    cluster.client.refund(Long.MAX_VALUE, 99_999).join();
+
+            assertThat(CliResult.runCommand("export-backup", file).output().lines())
+                    .containsExactly(
+                            "seat,state,owner,expires_at_ms",
+                            "0,HELD,9223372036854775807," + expiresAtMs,
+                            "99999,SOLD,9223372036854775807,");
+            try (var feed = new FeedSubscription(cluster.createClientOptions(), cursor)) {
+                List<Change> changes = List.of();
+                while (changes.isEmpty()) {
+                    changes = feed.pollChanges(TIMEOUT).orElseThrow().listChanges();
+                }
+                assertThat(changes.stream().<SeatResult>map(Change::result)).containsExactly(laterResult);
+            }
+        }
+    }
+
+    @Test
     void subscriberThatStopsReadingDelaysNoCommandAndIsToldOfItsExpiry() throws Exception {
         try (var cluster = new InProcessCluster(directory, 100_000_000, 1, "sydney");
                 var subscription = new FeedSubscription(cluster.createClientOptions())) {

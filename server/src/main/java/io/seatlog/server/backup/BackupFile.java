@@ -13,6 +13,7 @@ import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.replica.Backup;
+import io.seatlog.server.feed.CursorCodec;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -70,6 +72,11 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
         return readFile(path, _ -> {});
     }
 
+    /** Returns the cursor of the source cluster's change feed after which follows every command that this file lacks. */
+    public String getCursor() {
+        return new CursorCodec(UUID.fromString(header.getClusterId())).formatCursor(header.getWatermarkMicros());
+    }
+
     /** Returns {@code config} as the configuration of a cluster that starts from this backup. */
     public ClusterConfig applyTo(ClusterConfig config) {
         return config.withSetting(Setting.SEAT_COUNT, header.getSeatCount())
@@ -95,7 +102,8 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
         return new Backup(file.header.getWatermarkMicros(), parts);
     }
 
-    private static BackupFile readFile(Path path, Consumer<BackupChunk> partConsumer) throws IOException {
+    static BackupFile readFile(Path path, Consumer<BackupChunk> partConsumer) throws IOException {
+        checkArgument(!Files.isDirectory(path), "%s is a directory, expected a backup file", path);
         try (var input = new BufferedInputStream(Files.newInputStream(path))) {
             var hashedInput = new HashingInputStream(Hashing.sha256(), input);
             checkArgument(

@@ -1,0 +1,37 @@
+package io.seatlog.server.backup;
+
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.seats.SeatState;
+import io.seatlog.seats.StoredSeat;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lists the held and sold seats of a backup with their owners, which the seat map lacks. */
+public final class SeatExport {
+    private SeatExport() {}
+
+    /** Writes nothing unless the whole file is intact. As in a seat map, a hold that expired by the watermark is free. */
+    public static void writeCsv(Path backupFile, Writer output) throws IOException {
+        List<byte[]> parts = new ArrayList<>();
+        var header = BackupFile.readFile(
+                        backupFile, chunk -> parts.add(chunk.getPart().toByteArray()))
+                .header();
+        var inventory = new SeatInventory(header.getSeatCount());
+        new CommandApplier(inventory, header.getRetryWindowMs() * 1000).restoreSnapshot(parts);
+        long watermarkMillis = header.getWatermarkMicros() / 1000;
+
+        output.write("seat,state,owner,expires_at_ms\n");
+        for (int seat = 0; seat < inventory.getSeatCount(); seat++) {
+            StoredSeat stored = inventory.getStoredSeat(seat);
+            if (stored.state() == SeatState.SOLD) {
+                output.write(seat + ",SOLD," + stored.owner() + ",\n");
+            } else if (stored.state() == SeatState.HELD && stored.expiresAtMillis() > watermarkMillis) {
+                output.write(seat + ",HELD," + stored.owner() + "," + stored.expiresAtMillis() + "\n");
+            }
+        }
+    }
+}
