@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes decided instances on the state machine. Deterministic, and owned by one thread. */
 public final class Executor {
-    /** Larger batches mean a rate at which the filter would take a fifth of this thread, which is the bottleneck. */
-    private static final int MAX_EARLY_COMMANDS = 700;
+    /** At a higher rate the filter, which reads every key, would take a fifth of this thread, the bottleneck. */
+private static final long MAX_EARLY_COMMANDS_PER_SECOND = 1_200_000;
 
-    private static final long EXPIRY_INTERVAL_MICROS = 50_000;
+private static final long EXPIRY_INTERVAL_MICROS = 50_000;
     private static final int MAX_INSTANCES_PER_WATERMARK = 64;
 
     private final CoreConfig config;
@@ -43,6 +43,9 @@ public final class Executor {
     private long deduplicationBytes;
     private long executedCommandCount;
     private int instancesSinceWatermark;
+private long sampledWatermark;
+private long sampledCommandCount;
+private boolean isRateHigh;
 
     public Executor(
             CoreConfig config, StateMachine stateMachine, ExecutionListener listener, Consumer<ExecutorOutput> output) {
@@ -64,7 +67,7 @@ public final class Executor {
             }
             case ExecutorInput.Committed committed -> {
                 Node node = graph.commitInstance(committed.id(), committed.deps());
-                if (node != null && isOwn(node.id) && node.proposal.batch().commandCount() <= MAX_EARLY_COMMANDS) {
+                if (node != null && isOwn(node.id) && !isRateHigh) {
                     earlyCandidates.add(node);
                 }
             }
@@ -116,6 +119,7 @@ public final class Executor {
             if (newWatermark / EXPIRY_INTERVAL_MICROS != watermark / EXPIRY_INTERVAL_MICROS) {
                 applier.expireResults(newWatermark);
                 deduplicationBytes = applier.getTableBytes();
+sampleRate(newWatermark);
             }
             watermark = newWatermark;
             executedCommands.headMap(new InstanceId(0, watermark + 1)).clear();
@@ -124,7 +128,16 @@ public final class Executor {
         }
     }
 
-    /** Executes the commands in {@code selection}, or all if it is null, except those that have executed. */
+    private void sampleRate(long newWatermark) {
+long elapsedMicros = newWatermark - sampledWatermark;
+if (elapsedMicros >= EXPIRY_INTERVAL_MICROS) {
+isRateHigh = (executedCommandCount - sampledCommandCount) * 1_000_000 / elapsedMicros > MAX_EARLY_COMMANDS_PER_SECOND;
+sampledWatermark = newWatermark;
+sampledCommandCount = executedCommandCount;
+}
+}
+
+/** Executes the commands in {@code selection}, or all if it is null, except those that have executed. */
     private void executeCommands(Node node, @Nullable BitSet selection) {
         Batch batch = node.proposal.batch();
         var executed = new BitSet();
