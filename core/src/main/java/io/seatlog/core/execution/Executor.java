@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** Executes decided instances on the state machine. Deterministic, and owned by one thread. */
 public final class Executor {
     /** At a higher rate the filter, which reads every key, would take a fifth of this thread, the bottleneck. */
-private static final long MAX_EARLY_COMMANDS_PER_SECOND = 1_200_000;
+    private static final long MAX_EARLY_COMMANDS_PER_SECOND = 1_200_000;
 
-private static final long EXPIRY_INTERVAL_MICROS = 50_000;
+    private static final long EXPIRY_INTERVAL_MICROS = 50_000;
     private static final int MAX_INSTANCES_PER_WATERMARK = 64;
 
     private final CoreConfig config;
@@ -43,9 +43,9 @@ private static final long EXPIRY_INTERVAL_MICROS = 50_000;
     private long deduplicationBytes;
     private long executedCommandCount;
     private int instancesSinceWatermark;
-private long sampledWatermark;
-private long sampledCommandCount;
-private boolean isRateHigh;
+    private long sampledWatermark;
+    private long sampledCommandCount;
+    private boolean isRateHigh;
 
     public Executor(
             CoreConfig config, StateMachine stateMachine, ExecutionListener listener, Consumer<ExecutorOutput> output) {
@@ -119,7 +119,7 @@ private boolean isRateHigh;
             if (newWatermark / EXPIRY_INTERVAL_MICROS != watermark / EXPIRY_INTERVAL_MICROS) {
                 applier.expireResults(newWatermark);
                 deduplicationBytes = applier.getTableBytes();
-sampleRate(newWatermark);
+                sampleRate(newWatermark);
             }
             watermark = newWatermark;
             executedCommands.headMap(new InstanceId(0, watermark + 1)).clear();
@@ -129,15 +129,16 @@ sampleRate(newWatermark);
     }
 
     private void sampleRate(long newWatermark) {
-long elapsedMicros = newWatermark - sampledWatermark;
-if (elapsedMicros >= EXPIRY_INTERVAL_MICROS) {
-isRateHigh = (executedCommandCount - sampledCommandCount) * 1_000_000 / elapsedMicros > MAX_EARLY_COMMANDS_PER_SECOND;
-sampledWatermark = newWatermark;
-sampledCommandCount = executedCommandCount;
-}
-}
+        long elapsedMicros = newWatermark - sampledWatermark;
+        if (elapsedMicros >= EXPIRY_INTERVAL_MICROS) {
+            isRateHigh = (executedCommandCount - sampledCommandCount) * 1_000_000 / elapsedMicros
+                    > MAX_EARLY_COMMANDS_PER_SECOND;
+            sampledWatermark = newWatermark;
+            sampledCommandCount = executedCommandCount;
+        }
+    }
 
-/** Executes the commands in {@code selection}, or all if it is null, except those that have executed. */
+    /** Executes the commands in {@code selection}, or all if it is null, except those that have executed. */
     private void executeCommands(Node node, @Nullable BitSet selection) {
         Batch batch = node.proposal.batch();
         var executed = new BitSet();

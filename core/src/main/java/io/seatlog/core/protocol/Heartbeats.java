@@ -34,9 +34,12 @@ final class Heartbeats {
         this.outbox = outbox;
     }
 
-    long getDueTime(boolean needsFrequentAnnouncements, long proposedAt) {
+    long getDueTime(LookaheadPolicy policy, long proposedAt) {
+        if (policy.isIdle() && detector.getSuspectedMask() == 0) {
+            return sentAt + Timeouts.IDLE_HEARTBEAT_INTERVAL;
+        }
         long dueTime = sentAt + Timeouts.HEARTBEAT_INTERVAL;
-        return needsFrequentAnnouncements
+        return policy.isOn() && !policy.isIdle()
                 ? Math.min(dueTime, Math.max(sentAt, proposedAt) + Timeouts.ANNOUNCEMENT_INTERVAL)
                 : dueTime;
     }

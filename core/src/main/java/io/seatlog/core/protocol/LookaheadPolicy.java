@@ -54,12 +54,8 @@ final class LookaheadPolicy {
                 || (setting == Lookahead.AUTO && (isIdle() || clock.getMonotonicMicros() < onUntil));
     }
 
-    /** Whether commands are likely to be waiting for this replica's announcements. */
-    boolean needsFrequentAnnouncements() {
-        return isOn() && !isIdle();
-    }
-
-    private boolean isIdle() {
+    /** Whether no replica has proposed anything lately. */
+    boolean isIdle() {
         return clock.getMonotonicMicros() >= idleFrom;
     }
 

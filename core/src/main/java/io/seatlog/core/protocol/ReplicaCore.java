@@ -229,7 +229,7 @@ public final class ReplicaCore {
     /** Proposes the queued commands and runs what is due. */
     public void runTimers() {
         long now = clock.getMonotonicMicros();
-        boolean isHeartbeatDue = now >= heartbeats.getDueTime(policy.needsFrequentAnnouncements(), proposedAt);
+        boolean isHeartbeatDue = now >= heartbeats.getDueTime(policy, proposedAt);
         if (isHeartbeatDue || now - checkedAt >= Timeouts.CHECK_INTERVAL) {
             checkedAt = now;
             runChecks();
@@ -248,7 +248,7 @@ public final class ReplicaCore {
 
     /** Returns the monotonic time by which {@link #runTimers} must be called again. */
     public long getNextDeadline() {
-        long deadline = heartbeats.getDueTime(policy.needsFrequentAnnouncements(), proposedAt);
+        long deadline = heartbeats.getDueTime(policy, proposedAt);
         return submissions.hasQueuedCommands() ? Math.min(deadline, proposedAt + Timeouts.BATCH_INTERVAL) : deadline;
     }
 

@@ -9,6 +9,9 @@ final class Timeouts {
 
     static final long HEARTBEAT_INTERVAL = 25_000;
 
+    /** Heartbeats are nearly all the work of an idle replica. */
+    static final long IDLE_HEARTBEAT_INTERVAL = 60_000;
+
     /** With lookahead every command waits for each replica's next proposal or heartbeat, so these are more frequent. */
     static final long ANNOUNCEMENT_INTERVAL = 8_000;
 

@@ -31,10 +31,11 @@ class LookaheadPolicyTest {
         assertThat(policy.isOn()).isFalse();
         advanceMillis(900);
         assertThat(policy.isOn()).isTrue();
-        assertThat(policy.needsFrequentAnnouncements()).isFalse();
+        assertThat(policy.isIdle()).isTrue();
 
         runUncontendedTraffic(900);
-        assertThat(policy.needsFrequentAnnouncements()).isTrue();
+        assertThat(policy.isOn()).isTrue();
+        assertThat(policy.isIdle()).isFalse();
         runUncontendedTraffic(100);
         assertThat(policy.isOn()).isFalse();
     }
