@@ -1,8 +1,9 @@
 package io.seatlog.client;
 
+import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
-import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private final long requestTimeoutNanos;
     private final long attemptTimeoutNanos;
     private final long maxSendDelayNanos;
+    private final ResultColumns results = new ResultColumns();
     private final RetryBudget retryBudget = new RetryBudget();
     /** The incomplete batches, in order of their deadlines. */
     private final Set<PendingBatch> batches = new LinkedHashSet<>();
@@ -120,33 +122,30 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     @Override
-    public void onResults(ReplicaConnection replica, ResultBatch results) {
-        int resultCount = results.getSequencesCount();
-        if (results.getStatusesCount() != resultCount || results.getDetailsCount() != resultCount) {
-            replica.closeStream("ResultBatch has " + resultCount + " sequences, " + results.getStatusesCount()
-                    + " statuses and " + results.getDetailsCount() + " details");
+    public void onResults(ReplicaConnection replica, ByteString message) {
+        try {
+            results.decodeMessage(message);
+        } catch (IOException exception) {
+            replica.closeStream(exception.toString());
             return;
         }
         long nowNanos = System.nanoTime();
         synchronized (handler) {
             handler.onGroupStart();
-            handleAnswers(replica, results, nowNanos);
+            handleAnswers(replica, nowNanos);
         }
         queueOpenRetry();
         sendDueTransmissions(nowNanos);
     }
 
-    private void handleAnswers(ReplicaConnection replica, ResultBatch results, long nowNanos) {
+    private void handleAnswers(ReplicaConnection replica, long nowNanos) {
         int errorIndex = 0;
         Attempt attempt = null;
-        for (int i = 0; i < results.getSequencesCount(); i++) {
-            Status status = results.getStatuses(i);
-            String error = "";
-            if (status == Status.INVALID && errorIndex < results.getErrorsCount()) {
-                error = results.getErrors(errorIndex++);
-            }
+        for (int i = 0; i < results.getResultCount(); i++) {
+            Status status = results.getStatus(i);
+            String error = status == Status.INVALID ? results.getError(errorIndex++) : "";
             updateHealth(replica, status, nowNanos);
-            long sequence = results.getSequences(i);
+            long sequence = results.getSequence(i);
             if (attempt == null || attempt.id != Attempt.decodeId(sequence)) {
                 attempt = replica.attempts.get(Attempt.decodeId(sequence));
             }
@@ -156,7 +155,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 if (attempt.isFullyAnswered()) {
                     replica.attempts.remove(attempt.id);
                 }
-                handleAnswer(attempt, attempt.indexes[position], status, results.getDetails(i), error, nowNanos);
+                handleAnswer(attempt, attempt.indexes[position], status, results.getDetail(i), error, nowNanos);
             }
         }
     }

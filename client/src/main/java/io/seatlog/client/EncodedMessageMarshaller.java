@@ -1,6 +1,7 @@
 package io.seatlog.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
@@ -10,7 +11,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
-/** Passes an already encoded message to gRPC, which copies it once into its own buffers. */
+/** Passes encoded messages to and from gRPC, with one copy each. */
 final class EncodedMessageMarshaller implements MethodDescriptor.Marshaller<ByteString> {
     @Override
     public InputStream stream(ByteString message) {
@@ -20,7 +21,11 @@ final class EncodedMessageMarshaller implements MethodDescriptor.Marshaller<Byte
     @Override
     public ByteString parse(InputStream stream) {
         try {
-            return ByteString.readFrom(stream);
+            if (!(stream instanceof KnownLength)) {
+                return ByteString.readFrom(stream);
+            }
+            byte[] bytes = new byte[stream.available()];
+            return UnsafeByteOperations.unsafeWrap(bytes, 0, stream.readNBytes(bytes, 0, bytes.length));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -41,6 +41,10 @@ final class PendingBatch {
         remainingCount = tags.length;
     }
 
+    boolean hasNoCompletedCommand() {
+        return remainingCount == tags.length;
+    }
+
     int getCommandCount() {
         return tags.length;
     }

@@ -12,7 +12,6 @@ import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
-import io.seatlog.api.ResultBatch;
 import io.seatlog.api.SeatLogGrpc;
 import java.lang.System.Logger.Level;
 import java.util.LinkedHashMap;
@@ -25,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** The channel, command stream and status probes of one replica. Confined to the event loop. */
 final class ReplicaConnection {
     interface Listener {
-        void onResults(ReplicaConnection replica, ResultBatch results);
+        /** @param results an encoded ResultBatch */
+        void onResults(ReplicaConnection replica, ByteString results);
 
         /** No further answer will come for the attempts on {@code replica}. */
         void onStreamClosed(ReplicaConnection replica);
@@ -34,10 +34,9 @@ final class ReplicaConnection {
     }
 
     private static final System.Logger LOGGER = System.getLogger(BatchClient.class.getName());
-    private static final MethodDescriptor<ByteString, ResultBatch> SUBMIT_STREAM =
+    private static final MethodDescriptor<ByteString, ByteString> SUBMIT_STREAM =
             SeatLogGrpc.getSubmitStreamMethod().toBuilder(
-                            new EncodedMessageMarshaller(),
-                            SeatLogGrpc.getSubmitStreamMethod().getResponseMarshaller())
+                            new EncodedMessageMarshaller(), new EncodedMessageMarshaller())
                     .build();
     private static final long HEALTHY_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long UNHEALTHY_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -60,7 +59,7 @@ final class ReplicaConnection {
     private final EventLoop loop;
     private final Listener listener;
     private final ManagedChannel channel;
-    private @Nullable ClientCall<ByteString, ResultBatch> stream;
+    private @Nullable ClientCall<ByteString, ByteString> stream;
     private long lastExecutedNanos;
     private long lastOverloadedNanos;
     private long lastWritableNanos;
@@ -112,7 +111,7 @@ final class ReplicaConnection {
     }
 
     void sendCommands(ByteString commands) {
-        ClientCall<ByteString, ResultBatch> target = stream;
+        ClientCall<ByteString, ByteString> target = stream;
         runAfterOneWayDelay(() -> {
             if (target != null && target == stream) {
                 target.sendMessage(commands);
@@ -235,7 +234,7 @@ final class ReplicaConnection {
     }
 
     private void openStream(long nowNanos) {
-        ClientCall<ByteString, ResultBatch> call =
+        ClientCall<ByteString, ByteString> call =
                 channel.newCall(SUBMIT_STREAM, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
         stream = call;
         streamEstablished = false;
@@ -243,7 +242,7 @@ final class ReplicaConnection {
         call.start(
                 new ClientCall.Listener<>() {
                     @Override
-                    public void onMessage(ResultBatch results) {
+                    public void onMessage(ByteString results) {
                         call.request(1);
                         runIfCurrent(() -> listener.onResults(ReplicaConnection.this, results));
                     }

@@ -1,9 +1,14 @@
 package io.seatlog.client;
 
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Commands of one batch that wait to be sent, for the first time or again. */
 final class Transmission {
+    private static final int[] ALL_INDEXES =
+            IntStream.range(0, CommandBuffer.MAX_COMMANDS).toArray();
+
     final PendingBatch batch;
     final BitSet indexes = new BitSet();
     /** One bit per replica that these commands were sent to before, or have waited for in vain. */
@@ -30,6 +35,9 @@ final class Transmission {
 
     /** Returns the ascending indexes of the commands that still have no final status. */
     int[] getIncompleteIndexes() {
+        if (batch.hasNoCompletedCommand() && indexes.cardinality() == batch.getCommandCount()) {
+            return Arrays.copyOf(ALL_INDEXES, batch.getCommandCount());
+        }
         for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
             if (batch.isCompleted(index)) {
                 indexes.clear(index);

@@ -1,0 +1,88 @@
+package io.seatlog.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.seatlog.api.ResultBatch;
+import io.seatlog.api.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Decodes a {@link ResultBatch} into reused arrays. The generated parser would grow three new lists per message. */
+final class ResultColumns {
+    private final Column sequences = new Column();
+    private final Column statuses = new Column();
+    private final Column details = new Column();
+    private final List<String> errors = new ArrayList<>();
+
+    /** @throws IOException if the message is malformed, or its columns differ in length */
+    void decodeMessage(ByteString message) throws IOException {
+        sequences.size = 0;
+        statuses.size = 0;
+        details.size = 0;
+        errors.clear();
+        CodedInputStream input = message.newCodedInput();
+        for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+            switch (WireFormat.getTagFieldNumber(tag)) {
+                case ResultBatch.SEQUENCES_FIELD_NUMBER -> sequences.readField(input, tag);
+                case ResultBatch.STATUSES_FIELD_NUMBER -> statuses.readField(input, tag);
+                case ResultBatch.DETAILS_FIELD_NUMBER -> details.readField(input, tag);
+                case ResultBatch.ERRORS_FIELD_NUMBER -> errors.add(input.readString());
+                default -> input.skipField(tag);
+            }
+        }
+        if (statuses.size != sequences.size || details.size != sequences.size) {
+            throw new IOException("ResultBatch has " + sequences.size + " sequences, " + statuses.size
+                    + " statuses and " + details.size + " details");
+        }
+    }
+
+    int getResultCount() {
+        return sequences.size;
+    }
+
+    long getSequence(int index) {
+        return sequences.values[index];
+    }
+
+    Status getStatus(int index) {
+        Status status = Status.forNumber((int) statuses.values[index]);
+        return status == null ? Status.UNRECOGNIZED : status;
+    }
+
+    long getDetail(int index) {
+        return details.values[index];
+    }
+
+    /** Returns the message of the INVALID result with this index among those, or an empty string. */
+    String getError(int errorIndex) {
+        return errorIndex < errors.size() ? errors.get(errorIndex) : "";
+    }
+
+    private static final class Column {
+        long[] values = new long[CommandBuffer.MAX_COMMANDS];
+        int size;
+
+        /** Protocol buffers allow both the packed and the unpacked encoding. */
+        void readField(CodedInputStream input, int tag) throws IOException {
+            if (WireFormat.getTagWireType(tag) != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                addValue(input.readInt64());
+                return;
+            }
+            int outerLimit = input.pushLimit(input.readRawVarint32());
+            while (input.getBytesUntilLimit() > 0) {
+                addValue(input.readInt64());
+            }
+            input.popLimit(outerLimit);
+        }
+
+        private void addValue(long value) {
+            if (size == values.length) {
+                values = Arrays.copyOf(values, 2 * size);
+            }
+            values[size++] = value;
+        }
+    }
+}
