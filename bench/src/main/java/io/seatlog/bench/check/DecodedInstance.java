@@ -17,6 +17,8 @@ import java.util.Arrays;
 
 /** A reusable decoder of {@link ExecutedInstance}. An entry is one executed command. Not thread-safe. */
 final class DecodedInstance {
+    static final long NOT_REPLAYED = Long.MIN_VALUE;
+
     private static final Outcome[] OUTCOMES = Outcome.values();
 
     private final BatchReader batch = new BatchReader();
@@ -31,6 +33,7 @@ final class DecodedInstance {
     private int[] resultCodes = {};
     private byte[] outcomes = {};
     private long[] ledgerIndexes = {};
+    private long[] predecessorMillis = {};
 
     /** @throws IllegalArgumentException if the instance is malformed */
     void load(ExecutedInstance instance, SequentialReplay replay) {
@@ -43,6 +46,7 @@ final class DecodedInstance {
             resultCodes = Arrays.copyOf(resultCodes, 2 * commandCount);
             outcomes = Arrays.copyOf(outcomes, 2 * commandCount);
             ledgerIndexes = Arrays.copyOf(ledgerIndexes, 2 * commandCount);
+            predecessorMillis = new long[2 * commandCount];
         }
         byte[] results = instance.getResults().toByteArray();
         resultsReader.reset(results, 0, results.length);
@@ -52,6 +56,7 @@ final class DecodedInstance {
                 throw new IllegalArgumentException(
                         "result " + entryCount + " has index " + commandIndex + " of " + commandCount + " commands");
             }
+            predecessorMillis[entryCount] = NOT_REPLAYED;
             commandIndexes[entryCount] = (int) commandIndex;
             outcomes[entryCount] = (byte) resultsReader.readByte();
             int start = resultsReader.skipBytes(resultsReader.readCount());
@@ -101,6 +106,18 @@ final class DecodedInstance {
 
     long getLedgerIndex(int entry) {
         return ledgerIndexes[entry];
+    }
+
+    /**
+     * Returns the latest submission time of the entry's predecessors, from the start of the run, if this object has
+     * added the entry to the model as a command of the run. Otherwise returns {@link #NOT_REPLAYED}.
+     */
+    long getPredecessorMillis(int entry) {
+        return predecessorMillis[entry];
+    }
+
+    void setPredecessorMillis(int entry, long offsetMillis) {
+        predecessorMillis[entry] = offsetMillis;
     }
 
     /** Returns a hash that distinguishes the attempts of one request. */

@@ -1,5 +1,7 @@
 package io.seatlog.bench.check;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
 import io.seatlog.api.history.ExecutedInstance;
 import io.seatlog.api.history.Gap;
 import io.seatlog.api.history.HistoryEvent;
@@ -7,8 +9,8 @@ import io.seatlog.api.history.StatePage;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -39,14 +41,16 @@ final class ReplicaHistory {
     private final RequestLedger ledger;
     private final Findings findings;
     private final BooleanSupplier isAnyContiguousHistoryActive;
+    private final SubmissionChecker submissionChecker;
     private final DecodedInstance instance = new DecodedInstance();
     private final List<Segment> segments = new ArrayList<>();
     // Per seat: the model position of the last command that this replica executed in the current segment.
-    private final int[] lastPositions;
+    private final MemorySegment lastPositions;
+    private final int seatCount;
     private int skippedSeatCount;
 
-    @SuppressWarnings("UnusedVariable") // The store keeps the loads of prefetchPositions alive.
-    private int prefetchSink;
+    @SuppressWarnings("UnusedVariable") // The store keeps the prefetching loads alive.
+    private long prefetchSink;
 
     private volatile boolean initialStateSource;
     private volatile boolean contiguous;
@@ -64,8 +68,10 @@ final class ReplicaHistory {
         this.replay = replay;
         this.ledger = ledger;
         this.findings = findings;
+        submissionChecker = replay.createSubmissionChecker();
         this.isAnyContiguousHistoryActive = isAnyContiguousHistoryActive;
-        lastPositions = new int[seatCount];
+        this.seatCount = seatCount;
+        lastPositions = SeatTables.allocateTable((long) Integer.BYTES * seatCount);
         segments.add(
                 new Segment(Gap.newBuilder().setHorizonMicros(Long.MAX_VALUE).build()));
     }
@@ -128,7 +134,7 @@ final class ReplicaHistory {
     private void startSegment(Gap gap) {
         contiguous = false;
         segments.add(new Segment(gap));
-        Arrays.fill(lastPositions, 0);
+        lastPositions.fill((byte) 0);
         updateContiguity();
     }
 
@@ -177,7 +183,9 @@ final class ReplicaHistory {
             if (event.getTimestampMicros() > replay.getWatermarkMicros() && !acquireContiguity()) {
                 return false;
             }
+            prefetchSink = replay.prefetchSeats(instance.getBatch());
             replay.executePendingCommands(instance);
+            submissionChecker.checkSubmissions(instance);
         }
         prefetchPositions(instance.getBatch());
         int executedCount = 0;
@@ -204,7 +212,7 @@ final class ReplicaHistory {
         long[] seats = batch.getAllKeys();
         int sum = 0;
         for (int index = 0; index < batch.getTotalKeyCount(); index++) {
-            sum += lastPositions[Math.clamp(seats[index], 0, lastPositions.length - 1)];
+            sum += lastPositions.getAtIndex(JAVA_INT, Math.clamp(seats[index], 0, seatCount - 1));
         }
         prefetchSink = sum;
     }
@@ -235,9 +243,9 @@ final class ReplicaHistory {
         int previousPosition = 0;
         Command command = instance.getCommand(entry);
         for (int index = 0; index < command.getKeyCount(); index++) {
-            int seat = Math.clamp(command.getKey(index), 0, lastPositions.length - 1);
-            previousPosition = Math.max(previousPosition, lastPositions[seat]);
-            lastPositions[seat] = position;
+            int seat = Math.clamp(command.getKey(index), 0, seatCount - 1);
+            previousPosition = Math.max(previousPosition, lastPositions.getAtIndex(JAVA_INT, seat));
+            lastPositions.setAtIndex(JAVA_INT, seat, position);
         }
         if (previousPosition == position || !RequestLedger.hasSite(execution, instance.computeSiteHash(entry))) {
             reportViolation(ViolationKind.DUPLICATE_EXECUTION, entry, "had already executed");

@@ -21,6 +21,8 @@ public final class RequestLedger {
 
     static final int MAX_FOREIGN_COUNT = 1 << 22;
 
+    static final int CONFLICT_CODE = encodeResult(Status.REQUEST_ID_CONFLICT, 0);
+
     private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int PAGE_BITS = Workload.BLOCK_BITS;
     private static final int PAGE_SIZE = 1 << PAGE_BITS;
@@ -60,10 +62,19 @@ public final class RequestLedger {
         return readWord(index, PAGE_SIZE);
     }
 
-    /** Callers hold the model's lock, as for {@link #recordExpiry}. */
+    /** Callers hold the model's lock, as for {@link #recordConflict} and {@link #recordExpiry}. */
     void recordExecution(long index, int position, int siteHash, int resultCode) {
         long word = ((long) position << POSITION_SHIFT) | ((long) (siteHash & SITE_MASK) << SITE_SHIFT) | resultCode;
         addExecutionBits(index, word);
+    }
+
+    /** Replaces the expected result of a submission whose request ID executed with other content. */
+    void recordConflict(long index) {
+        long execution = getExecution(index);
+        WORD.setRelease(
+                getOrCreatePage(index),
+                PAGE_SIZE + getSlot(index),
+                execution - getResultCode(execution) + CONFLICT_CODE);
     }
 
     void recordExpiry(long index) {

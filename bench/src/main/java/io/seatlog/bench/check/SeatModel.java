@@ -1,66 +1,82 @@
 package io.seatlog.bench.check;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.bench.workload.SeatRequest;
+import java.lang.foreign.MemorySegment;
 
 /** The sequential specification of the seats. It shares no logic with the inventory. Not thread-safe. */
 final class SeatModel {
     /** Stands for a read, which the API's Operation lacks. */
     static final Operation READ = Operation.OPERATION_UNSPECIFIED;
 
-    // The fields of a seat are adjacent, so a command costs about one cache miss.
+    // The fields of a seat share a cache line, so a command costs about one cache miss.
     private static final int OWNER = 0;
     private static final int EXPIRY_MILLIS = 1;
     private static final int LATEST_SUBMISSION_MILLIS = 2;
     private static final int LATEST_TIMESTAMP_MICROS = 3;
     private static final int FIELD_COUNT = 4;
 
-    private final long[] fields;
+    private final MemorySegment fields;
+    private final int seatCount;
     private long detail;
 
-    @SuppressWarnings("UnusedVariable") // The store keeps the loads of prefetchSeats alive.
-    private long prefetchSink;
-
     SeatModel(int seatCount) {
-        fields = new long[FIELD_COUNT * seatCount];
+        this.seatCount = seatCount;
+        fields = SeatTables.allocateTable((long) Long.BYTES * FIELD_COUNT * seatCount);
+    }
+
+    private long getField(int seat, int field) {
+        return fields.getAtIndex(JAVA_LONG, (long) FIELD_COUNT * seat + field);
+    }
+
+    private void setField(int seat, int field, long value) {
+        fields.setAtIndex(JAVA_LONG, (long) FIELD_COUNT * seat + field, value);
+    }
+
+    /** Returns the previous value. */
+    private long raiseField(int seat, int field, long value) {
+        long previousValue = getField(seat, field);
+        setField(seat, field, Math.max(previousValue, value));
+        return previousValue;
     }
 
     /** Returns 0 for a free seat. */
     long getOwner(int seat) {
-        return fields[FIELD_COUNT * seat + OWNER];
+        return getField(seat, OWNER);
     }
 
     /** Returns 0 for a free or sold seat. */
     long getExpiryMillis(int seat) {
-        return fields[FIELD_COUNT * seat + EXPIRY_MILLIS];
+        return getField(seat, EXPIRY_MILLIS);
     }
 
     long getLatestTimestampMicros(int seat) {
-        return fields[FIELD_COUNT * seat + LATEST_TIMESTAMP_MICROS];
+        return getField(seat, LATEST_TIMESTAMP_MICROS);
     }
 
     void setSeat(int seat, long owner, long expiryMillis) {
-        fields[FIELD_COUNT * seat + OWNER] = owner;
-        fields[FIELD_COUNT * seat + EXPIRY_MILLIS] = expiryMillis;
+        setField(seat, OWNER, owner);
+        setField(seat, EXPIRY_MILLIS, expiryMillis);
     }
 
-    /** Overlaps the cache misses of many commands. */
-    void prefetchSeats(long[] seats, int count) {
+    /** Overlaps the cache misses of many commands. Thread-safe. The caller stores the result, to keep the loads alive. */
+    long prefetchSeats(long[] seats, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += fields[Math.clamp(FIELD_COUNT * seats[index], 0, fields.length - 1)];
+            sum += getOwner(Math.clamp(seats[index], 0, seatCount - 1));
         }
-        prefetchSink = sum;
+        return sum;
     }
 
     /** Records the submission time of {@code request}, and returns the latest of the earlier commands on its seats. */
     long recordSubmission(SeatRequest request, long submissionMillis) {
         long latestMillis = 0;
         for (int index = 0; index < request.seatCount; index++) {
-            int field = FIELD_COUNT * request.seats[index] + LATEST_SUBMISSION_MILLIS;
-            latestMillis = Math.max(latestMillis, fields[field]);
-            fields[field] = Math.max(fields[field], submissionMillis);
+            latestMillis = Math.max(
+                    latestMillis, raiseField(request.seats[index], LATEST_SUBMISSION_MILLIS, submissionMillis));
         }
         return latestMillis;
     }
@@ -74,8 +90,7 @@ final class SeatModel {
         long nowMillis = timestampMicros / 1000;
         for (int index = 0; index < request.seatCount; index++) {
             int seat = request.seats[index];
-            int field = FIELD_COUNT * seat + LATEST_TIMESTAMP_MICROS;
-            fields[field] = Math.max(fields[field], timestampMicros);
+            raiseField(seat, LATEST_TIMESTAMP_MICROS, timestampMicros);
             if (getExpiryMillis(seat) != 0 && nowMillis >= getExpiryMillis(seat)) {
                 setSeat(seat, 0, 0);
             }

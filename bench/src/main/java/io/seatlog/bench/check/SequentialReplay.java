@@ -5,6 +5,7 @@ import io.seatlog.api.history.StatePage;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
+import io.seatlog.command.BatchReader;
 import io.seatlog.command.Outcome;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,8 +19,6 @@ import org.agrona.collections.Long2LongHashMap;
 final class SequentialReplay {
     /** Commands are counted by timestamp interval, of 2^17 microseconds each. */
     static final int INTERVAL_BITS = 17;
-
-    private static final int CONFLICT_CODE = RequestLedger.encodeResult(Status.REQUEST_ID_CONFLICT, 0);
 
     private final CheckedRun run;
     private final RequestLedger ledger;
@@ -119,15 +118,24 @@ final class SequentialReplay {
                 || instance.getTimestampMicros() > Math.min(watermarkMicros, initialHorizonMicros);
     }
 
+    SubmissionChecker createSubmissionChecker() {
+        return new SubmissionChecker(run, ledger, findings, this::recordConflict);
+    }
+
+    private synchronized void recordConflict(long index) {
+        ledger.recordConflict(index);
+    }
+
+    /** See {@link SeatModel#prefetchSeats}. It needs no lock. */
+    long prefetchSeats(BatchReader batch) {
+        return model.prefetchSeats(batch.getAllKeys(), batch.getTotalKeyCount());
+    }
+
+    /** The serial part of the check. {@link SubmissionChecker} does the rest for these commands. */
     synchronized void executePendingCommands(DecodedInstance instance) {
         int previousPosition = position;
         for (int entry = 0; entry < instance.getEntryCount(); entry++) {
             if (isPending(instance, entry)) {
-                if (position == previousPosition) {
-                    model.prefetchSeats(
-                            instance.getBatch().getAllKeys(),
-                            instance.getBatch().getTotalKeyCount());
-                }
                 executeCommand(instance, entry);
             }
         }
@@ -153,41 +161,30 @@ final class SequentialReplay {
             if (run.isExclusive()) {
                 reportUnsubmitted(instance, entry, "has an ID that no client used: " + executedRequest);
             }
-        } else if (RequestLedger.isSubmitted(ledger.getReply(index))) {
-            checkSubmissions(instance, entry, resultCode);
+            ledger.recordExecution(index, position, siteHash, resultCode);
             return;
-        } else {
-            reportUnsubmitted(instance, entry, "has an ID that no client used: " + executedRequest);
         }
-        ledger.recordExecution(index, position, siteHash, resultCode);
-    }
-
-    /** Records the expected reply of each submission with the entry's request ID, and checks the real-time order. */
-    private void checkSubmissions(DecodedInstance instance, int entry, int resultCode) {
         // The ID holds the scheduled time, rounded down, and no request is sent before that.
         long submissionMillis =
                 RequestIds.getUnixMillis(instance.getCommand(entry).getRequestIdHigh());
-        long predecessorMillis = model.recordSubmission(executedRequest, submissionMillis) - startUnixMillis;
-        int siteHash = instance.computeSiteHash(entry);
-        boolean isSubmitted = false;
-        long index = instance.getLedgerIndex(entry);
-        for (; index != Workload.NO_INDEX; index = run.workload().getNextRepeat(index)) {
+        instance.setPredecessorMillis(
+                entry, model.recordSubmission(executedRequest, submissionMillis) - startUnixMillis);
+        if (run.workload().getNextRepeat(index) == Workload.NO_INDEX) {
+            ledger.recordExecution(index, position, siteHash, resultCode);
+        } else {
+            recordRepeats(index, siteHash, resultCode);
+        }
+    }
+
+    /** Records the expected reply of each submission with one request ID. */
+    private void recordRepeats(long firstIndex, int siteHash, int resultCode) {
+        for (long index = firstIndex;
+                index != Workload.NO_INDEX;
+                index = run.workload().getNextRepeat(index)) {
             run.workload().loadRequest(index, submittedRequest);
             boolean hasSameContent = submittedRequest.hasSameContent(executedRequest);
-            ledger.recordExecution(index, position, siteHash, hasSameContent ? resultCode : CONFLICT_CODE);
-            long reply = ledger.getReply(index);
-            isSubmitted |= hasSameContent && RequestLedger.isSubmitted(reply);
-            // A reply that has not arrived yet is later than the submission of everything that has executed.
-            long replyMicros = RequestLedger.getReplyOffsetMicros(reply);
-            if (RequestLedger.isAcknowledged(reply) && replyMicros < predecessorMillis * 1000) {
-                findings.addViolation(
-                        ViolationKind.REAL_TIME_ORDER,
-                        () -> "%s was acknowledged at %d us, but executed after a command submitted at %d ms"
-                                .formatted(instance.describeEntry(entry), replyMicros, predecessorMillis));
-            }
-        }
-        if (!isSubmitted) {
-            reportUnsubmitted(instance, entry, "has content that no client sent with this ID: " + executedRequest);
+            ledger.recordExecution(
+                    index, position, siteHash, hasSameContent ? resultCode : RequestLedger.CONFLICT_CODE);
         }
     }
 
@@ -199,7 +196,8 @@ final class SequentialReplay {
     /** Returns the result code of the request's one execution, which may be that of a repeat with other content. */
     int findResultCode(long index) {
         int resultCode = RequestLedger.getResultCode(ledger.getExecution(index));
-        while (resultCode == CONFLICT_CODE && (index = run.workload().getNextRepeat(index)) != Workload.NO_INDEX) {
+        while (resultCode == RequestLedger.CONFLICT_CODE
+                && (index = run.workload().getNextRepeat(index)) != Workload.NO_INDEX) {
             resultCode = RequestLedger.getResultCode(ledger.getExecution(index));
         }
         return resultCode;

@@ -59,22 +59,7 @@ final class ScriptedRun implements Workload {
         Results execute(long timestampMillis, Request... commands) {
             Batch batch = encodeBatch(commands);
             Results results = applier.applyCommands(new BatchReader().load(batch), toMicros(timestampMillis), null);
-            var encoded = new ByteWriter(64);
-            for (int entry = 0; entry < results.getCount(); entry++) {
-                ByteReader result = results.readResult(entry, new ByteReader());
-                byte[] bytes = result.readBytes(result.getRemaining());
-                encoded.writeVarint(results.getCommandIndex(entry));
-                encoded.writeByte(results.getOutcome(entry).ordinal());
-                encoded.writeVarint(bytes.length);
-                encoded.writeBytes(bytes, 0, bytes.length);
-            }
-            undelivered.add(HistoryEvent.newBuilder()
-                    .setInstance(ExecutedInstance.newBuilder()
-                            .setTimestampMicros(toMicros(timestampMillis))
-                            .setBatch(ByteString.copyFrom(batch.data()))
-                            .setCommandCount(batch.commandCount())
-                            .setResults(ByteString.copyFrom(encoded.toByteArray())))
-                    .build());
+            undelivered.add(encodeInstance(toMicros(timestampMillis), batch, results));
             horizonMillis = Math.max(horizonMillis, timestampMillis);
             return results;
         }
@@ -129,6 +114,25 @@ final class ScriptedRun implements Workload {
         replicas.forEach(Replica::reportGap);
         replicas.getFirst().reportState();
         deliverEvents();
+    }
+
+    static HistoryEvent encodeInstance(long timestampMicros, Batch batch, Results results) {
+        var encoded = new ByteWriter(64);
+        for (int entry = 0; entry < results.getCount(); entry++) {
+            ByteReader result = results.readResult(entry, new ByteReader());
+            byte[] bytes = result.readBytes(result.getRemaining());
+            encoded.writeVarint(results.getCommandIndex(entry));
+            encoded.writeByte(results.getOutcome(entry).ordinal());
+            encoded.writeVarint(bytes.length);
+            encoded.writeBytes(bytes, 0, bytes.length);
+        }
+        return HistoryEvent.newBuilder()
+                .setInstance(ExecutedInstance.newBuilder()
+                        .setTimestampMicros(timestampMicros)
+                        .setBatch(ByteString.copyFrom(batch.data()))
+                        .setCommandCount(batch.commandCount())
+                        .setResults(ByteString.copyFrom(encoded.toByteArray())))
+                .build();
     }
 
     private static long toMicros(long millis) {
