@@ -8,6 +8,7 @@ import io.seatlog.bench.LoadSource;
 import io.seatlog.bench.Scenario;
 import io.seatlog.bench.client.ClientInterface;
 import io.seatlog.bench.client.ClientSetup;
+import io.seatlog.bench.load.HeapReservation;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.Requirement;
 import io.seatlog.bench.report.TextReport;
@@ -152,10 +153,14 @@ final class BenchCommand implements Callable<Integer> {
                 : Scenario.findScenario(scenarioName);
         // The requirements describe the scenario's own faults.
         List<Requirement> requirements = faultFile == null ? scenario.loadRequirements() : List.of();
-        SoftHeapLimit.startAdjusting();
+        BenchOptions options = createOptions(scenario);
+        SoftHeapLimit.startAdjusting(
+                options.load() instanceof LoadSource.Generated load
+                        ? HeapReservation.computeGarbageBytes(load.rate())
+                        : 0);
         Thread.ofPlatform().daemon().name("heap-pre-touch").start(() -> HeapPreTouch.touchHeap(() -> false));
         BenchReport report = Bench.runBenchmark(
-                createOptions(scenario), new ProgressPrinter(spec.commandLine().getErr()));
+                options, new ProgressPrinter(spec.commandLine().getErr()));
         List<Requirement.Result> results = requirements.stream()
                 .map(requirement -> requirement.evaluateReport(report))
                 .toList();

@@ -22,6 +22,11 @@ final class SoftHeapLimit {
 
     /** Does nothing with another collector, or if the command line sets the limit. */
     static void startAdjusting() {
+        startAdjusting(0);
+    }
+
+    /** Like {@link #startAdjusting()}, and keeps at least {@code minMarginBytes} above the live data. */
+    static void startAdjusting(long minMarginBytes) {
         var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         VMOption.Origin origin = diagnostics.getVMOption(OPTION_NAME).getOrigin();
         Optional<MemoryPoolMXBean> oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -32,7 +37,9 @@ final class SoftHeapLimit {
         }
         Runnable adjustLimit = () -> {
             long liveBytes = oldGeneration.get().getCollectionUsage().getUsed();
-            long limitBytes = computeLimitBytes(liveBytes, Runtime.getRuntime().maxMemory());
+            long limitBytes = computeLimitBytes(
+                    liveBytes + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
+                    Runtime.getRuntime().maxMemory());
             diagnostics.setVMOption(OPTION_NAME, Long.toString(limitBytes));
         };
         var _ = Executors.newSingleThreadScheduledExecutor(

@@ -16,12 +16,16 @@ public final class HeapReservation {
 
     private HeapReservation() {}
 
+    /** Returns the space above the live data that lets the collector keep up cheaply at {@code rate}. */
+    public static long computeGarbageBytes(double rate) {
+        return Math.min(MAX_GARBAGE_BYTES, (long) (rate * GARBAGE_BYTES_PER_COMMAND_PER_SECOND));
+    }
+
     /** Allocates the ledger's pages, and touches the space that short-lived objects will take at {@code rate}. */
     public static void reserveHeap(RequestLedger ledger, Workload workload, double rate) {
         ledger.allocatePages(workload.streamBlockIndexes());
-        long garbageBytes = Math.min(MAX_GARBAGE_BYTES, (long) (rate * GARBAGE_BYTES_PER_COMMAND_PER_SECOND));
         // The list keeps each chunk alive until all exist, so that none reuses the memory of another.
-        var _ = LongStream.range(0, garbageBytes / CHUNK_BYTES)
+        var _ = LongStream.range(0, computeGarbageBytes(rate) / CHUNK_BYTES)
                 .parallel()
                 .mapToObj(_ -> new byte[CHUNK_BYTES])
                 .toList();
