@@ -42,11 +42,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final Object DRAIN_EVENT = new Object();
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
-    private static final int MAX_PIPELINED_REQUESTS = 1024;
+    // At a latency of 200 ms this allows 40,000 commands/s, about what one event loop can serve.
+    static final int MAX_PIPELINED_COMMANDS = 8192;
+    // Other requests can have much larger responses, so each counts as several commands.
+    private static final int OTHER_REQUEST_WEIGHT = 8;
+    private static final int MAX_WRITES_PER_FLUSH = 1024;
     private static final int IDLE_TIMEOUT_SECONDS = 300;
     private static final int LINGER_SECONDS = 2;
 
     private static final class PendingResponse {
+        private int weight;
         private @Nullable FullHttpResponse response;
     }
 
@@ -57,6 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>(4);
     private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
     private @Nullable HttpRequest request;
+    private int pendingWeight;
     private boolean acceptingRequests = true;
     private boolean lingerRequired;
     private boolean closing;
@@ -74,7 +80,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         channel.config().setAllowHalfClosure(true);
         channel.pipeline()
                 .addLast(
-                        new FlushConsolidationHandler(MAX_PIPELINED_REQUESTS, true),
+                        new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
                         new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                         new HttpRequestDecoder(),
                         new HttpResponseEncoder(),
@@ -142,6 +148,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         HttpVersion version = head.protocolVersion();
         acceptingRequests = keepAlive;
         PendingResponse pending = reserveResponse();
+        pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
+        pendingWeight += pending.weight;
         api.handleRequest(head, body.toByteArray(), response -> {
             HttpUtil.setKeepAlive(response.headers(), version, keepAlive);
             completeResponse(pending, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response);
@@ -186,6 +194,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 break;
             }
             pendingResponses.remove();
+            pendingWeight -= next.weight;
             var _ = channel.writeAndFlush(next.response);
         }
         if (!acceptingRequests && pendingResponses.isEmpty() && !closing) {
@@ -196,7 +205,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void updateReading() {
-        boolean shouldRead = channel.isWritable() && pendingResponses.size() < MAX_PIPELINED_REQUESTS;
+        boolean shouldRead = channel.isWritable() && pendingWeight < MAX_PIPELINED_COMMANDS;
         if (channel.config().isAutoRead() != shouldRead) {
             channel.config().setAutoRead(shouldRead);
         }

@@ -205,6 +205,24 @@ class HttpApiTest extends FrontEndFixture {
     }
 
     @Test
+    void stopsReadingAtThePipeliningLimit() throws Exception {
+        log.deferResults();
+        int requestCount = 2 * HttpConnection.MAX_PIPELINED_COMMANDS;
+        var sender = new FutureTask<Void>(() -> {
+            client.sendText(formatPost(holdJson).repeat(requestCount));
+            return null;
+        });
+        Thread.ofPlatform().start(sender);
+        waitUntil(() -> log.getSubmittedCount() >= HttpConnection.MAX_PIPELINED_COMMANDS);
+        assertThat(waitForStableSubmittedCount()).isLessThan(requestCount);
+        log.releaseResults();
+        for (int index = 0; index < requestCount; index++) {
+            assertThat(client.readResponse().status()).isEqualTo(200);
+        }
+        sender.get();
+    }
+
+    @Test
     void reportsReadinessAndMetrics() throws IOException {
         assertThat(client.sendRequest(formatPost(holdJson)).status()).isEqualTo(200);
         assertThat(client.sendRequest(formatGet("/health/ready")).status()).isEqualTo(200);
