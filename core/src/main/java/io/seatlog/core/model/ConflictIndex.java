@@ -1,8 +1,8 @@
 package io.seatlog.core.model;
 
 import io.seatlog.command.BatchReader;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,55 +15,87 @@ import org.jspecify.annotations.Nullable;
 public final class ConflictIndex<T extends Timeline.Entry> {
     private final BatchReader reader = new BatchReader();
     private final Timeline<T> unindexedEntries = new Timeline<>();
-    private final IdentityHashMap<T, long[]> keysByEntry = new IdentityHashMap<>();
-    private final Long2ObjectHashMap<Timeline<T>> entriesByKey = new Long2ObjectHashMap<>();
+    private final SortedLongMap<long[]> keysByTimestamp = new SortedLongMap<>();
+
+    /** The only entry that touches a key, or a timeline of several. Most keys thus cost no object. */
+    private final Long2ObjectHashMap<Object> entriesByKey = new Long2ObjectHashMap<>();
 
     public void add(T entry) {
         unindexedEntries.add(entry);
     }
 
     public void remove(T entry) {
-        long[] keys = keysByEntry.remove(entry);
+        long[] keys = keysByTimestamp.get(entry.timestamp);
         if (keys == null) {
             unindexedEntries.remove(entry);
             return;
         }
+        keysByTimestamp.removeRange(entry.timestamp - 1, entry.timestamp);
         for (long key : keys) {
-            Timeline<T> entries = entriesByKey.get(key);
+            Object value = entriesByKey.get(key);
+            Timeline<T> entries = castToTimeline(value);
             if (entries != null) {
                 entries.remove(entry);
-                if (entries.isEmpty()) {
-                    entriesByKey.remove(key);
-                }
+            }
+            if (entries != null ? entries.isEmpty() : entry.equals(value)) {
+                entriesByKey.remove(key);
             }
         }
     }
 
     /** Makes the instances above {@code after} and at most {@code through} visible to queries. */
     public void indexEntries(long after, long through) {
+        if (!unindexedEntries.hasEntries(after, through)) {
+            return;
+        }
         List<T> entries = unindexedEntries.listEntries(after, through);
         unindexedEntries.removeEntries(after, through);
         for (T entry : entries) {
             long[] keys = ConflictKeys.listKeys(reader.load(entry.proposal.batch()));
-            keysByEntry.put(entry, keys);
+            keysByTimestamp.put(entry.timestamp, keys);
             for (long key : keys) {
-                Timeline<T> keyEntries = entriesByKey.computeIfAbsent(key, (long _) -> new Timeline<>());
-                if (keyEntries.get(entry.timestamp) == null) {
-                    keyEntries.add(entry);
-                }
+                indexKey(key, entry);
             }
         }
     }
 
     /** Returns the earliest indexed instance that touches {@code key} and has a timestamp above {@code after}. */
     public @Nullable T findNext(long key, long after) {
-        Timeline<T> entries = entriesByKey.get(key);
-        return entries == null ? null : entries.getHigher(after);
+        Object value = entriesByKey.get(key);
+        Timeline<T> entries = castToTimeline(value);
+        T entry = entries != null ? entries.getHigher(after) : castToEntry(value);
+        return entry != null && entry.timestamp > after ? entry : null;
     }
 
     /** Returns the latest indexed instance that touches {@code key} and has a timestamp of at most {@code through}. */
     public @Nullable T findLatest(long key, long through) {
-        Timeline<T> entries = entriesByKey.get(key);
-        return entries == null ? null : entries.getFloor(through);
+        Object value = entriesByKey.get(key);
+        Timeline<T> entries = castToTimeline(value);
+        T entry = entries != null ? entries.getFloor(through) : castToEntry(value);
+        return entry != null && entry.timestamp <= through ? entry : null;
+    }
+
+    private void indexKey(long key, T entry) {
+        Object previous = entriesByKey.put(key, entry);
+        if (previous == null || entry.equals(previous)) {
+            return;
+        }
+        Timeline<T> entries = castToTimeline(previous);
+        if (entries == null) {
+            entries = new Timeline<>();
+            entries.add(Objects.requireNonNull(castToEntry(previous)));
+        }
+        entries.add(entry);
+        entriesByKey.put(key, entries);
+    }
+
+    @SuppressWarnings("unchecked")
+    private @Nullable Timeline<T> castToTimeline(@Nullable Object value) {
+        return value instanceof Timeline<?> timeline ? (Timeline<T>) timeline : null;
+    }
+
+    @SuppressWarnings("unchecked")
+    private @Nullable T castToEntry(@Nullable Object value) {
+        return (T) value;
     }
 }
