@@ -25,8 +25,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A wide instance, which covers all earlier ones, probably conflicts with one of them. Its edges are searched
  * only once it is the earliest node or another node needs it. By then it usually has none, and no key is ever indexed.
+ * The same goes for every instance while many large batches are pending, since one search would index all their keys.
  */
 final class DependencyGraph {
+    private static final int MANY_COMMANDS = 10_000;
+    private static final int LARGE_BATCH_COMMANDS = 16;
+
     private final List<Timeline<Node>> timelines = new ArrayList<>();
     private final List<ConflictIndex<Node>> indexes = new ArrayList<>();
 
@@ -43,6 +47,8 @@ final class DependencyGraph {
     private final BatchReader reader = new BatchReader();
     private TimestampVector knownThrough;
     private int largestComponentSize;
+    private int nodeCount;
+    private long commandCount;
 
     DependencyGraph(int replicaCount, long watermark) {
         knownThrough = TimestampVector.create(replicaCount, _ -> watermark);
@@ -57,6 +63,8 @@ final class DependencyGraph {
 
     void addProposal(Proposal proposal) {
         var node = new Node(proposal);
+        nodeCount++;
+        commandCount += proposal.batch().commandCount();
         getTimeline(node.id.coordinator()).add(node);
         indexes.get(node.id.coordinator()).add(node);
         narrowNodes.get(node.id.coordinator()).add(node);
@@ -71,7 +79,7 @@ final class DependencyGraph {
             updatePrefixes(node);
             if (node.isWide()) {
                 narrowNodes.get(id.coordinator()).remove(node);
-            } else {
+            } else if (commandCount < Math.max(MANY_COMMANDS, (long) LARGE_BATCH_COMMANDS * nodeCount)) {
                 activateNode(node);
             }
         }
@@ -130,7 +138,7 @@ final class DependencyGraph {
     }
 
     int getNodeCount() {
-        return timelines.stream().mapToInt(Timeline::getSize).sum();
+        return nodeCount;
     }
 
     int getLargestComponentSize() {
@@ -254,6 +262,8 @@ final class DependencyGraph {
 
     private void removeNode(Node node) {
         node.isRemoved = true;
+        nodeCount--;
+        commandCount -= node.proposal.batch().commandCount();
         getTimeline(node.id.coordinator()).remove(node);
         indexes.get(node.id.coordinator()).remove(node);
         narrowNodes.get(node.id.coordinator()).remove(node);

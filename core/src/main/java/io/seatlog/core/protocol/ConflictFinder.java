@@ -3,10 +3,12 @@ package io.seatlog.core.protocol;
 import io.seatlog.command.BatchReader;
 import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.ConflictKeys;
+import io.seatlog.core.model.Timeline;
 import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.agrona.collections.LongHashSet;
 
@@ -48,16 +50,26 @@ final class ConflictFinder {
             CoordinatorLog log = ledger.getLog(coordinator);
             long after = instance.proposal.initialDeps().get(coordinator);
             long through = log.instances.findLastNotCovering(instance.id);
-            int candidateCount = log.instances.countEntries(after, through);
-            if (candidateCount
-                    > CANDIDATES_PER_COMMAND * instance.proposal.batch().commandCount()) {
+            if (!log.instances.hasEntries(after, through)) {
+                continue;
+            }
+            if (isIndexCheaper(instance, log.instances, after, through)) {
                 conflicts.addAll(searchIndex(log.conflicts, getKeys(instance), after, through, isLatestEnough));
-            } else if (candidateCount > 0) {
+            } else {
                 keys = keys != null ? keys : createKeySet(instance);
                 conflicts.addAll(compareCandidates(log.instances.listEntries(after, through), keys, isLatestEnough));
             }
         }
         return conflicts;
+    }
+
+    /** Only a small batch limit puts instances closer together than the batch interval. Other batches may be large. */
+    private static boolean isIndexCheaper(Instance instance, Timeline<Instance> instances, long after, long through) {
+        int candidateCount = instances.countEntries(after, through);
+        long firstTimestamp = Objects.requireNonNull(instances.getHigher(after)).timestamp;
+        return candidateCount
+                        > CANDIDATES_PER_COMMAND * instance.proposal.batch().commandCount()
+                && candidateCount > 2 * (through - firstTimestamp) / Timeouts.BATCH_INTERVAL;
     }
 
     private List<Instance> compareCandidates(List<Instance> candidates, LongHashSet keys, boolean isLatestEnough) {

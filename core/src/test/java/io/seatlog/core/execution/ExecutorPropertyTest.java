@@ -7,11 +7,14 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Results;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.HistoryStateMachine;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,9 @@ import net.jqwik.api.ShrinkingMode;
 
 class ExecutorPropertyTest {
     private static final int LAST_TIMESTAMP = 40;
+
+    private static final Batch LARGE_BATCH =
+            Request.createBatch(Collections.nCopies(10_000, new Request("large", 0, 0, new long[] {0})));
 
     private record Checkpoint(Snapshot snapshot, Set<String> appliedCommands) {}
 
@@ -157,6 +163,13 @@ class ExecutorPropertyTest {
         List<Feeder> feeders = IntStream.range(0, replicaCount)
                 .mapToObj(self -> new Feeder(settings.createConfig(self), instances, random))
                 .toList();
+
+        // A large pending batch defers the edge searches of all instances. This one comes last, and is never decided.
+        if (random.nextInt(4) == 0) {
+            var deps = TimestampVector.create(replicaCount, _ -> LAST_TIMESTAMP + 1);
+            var proposal = new Proposal(new InstanceId(0, LAST_TIMESTAMP + 1), LAST_TIMESTAMP, deps, LARGE_BATCH);
+            feeders.forEach(feeder -> feeder.executor.addInput(new ExecutorInput.Proposed(proposal)));
+        }
 
         int decisionPercent = random.nextInt(10, 95);
         int restoreCount = 0;
