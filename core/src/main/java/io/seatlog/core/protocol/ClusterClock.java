@@ -9,6 +9,9 @@ final class ClusterClock {
     /** Within this distance of the median the local clock is used, since it is more precise than the estimates. */
     private static final long TOLERANCE = 20_000;
 
+    /** The last sample of a silent peer may come from a late message, and nothing would ever correct it. */
+    private static final long MAX_SAMPLE_AGE = 600_000;
+
     private final Thresholds thresholds;
 
     /** Per peer, its wall clock minus the local monotonic clock. */
@@ -17,7 +20,12 @@ final class ClusterClock {
     /** Per peer, the round trip of the sample in use. It rises with age, so that a newer sample replaces it. */
     private final long[] sampleRoundTrips;
 
-    private final boolean[] hasSample;
+    private final long[] sampledAt;
+
+    /** The peers with a sample, and those whose sample is part of the median. */
+    private int sampledMask;
+
+    private int medianMask;
 
     private long monotonicMicros;
     private long ownOffset;
@@ -31,7 +39,7 @@ final class ClusterClock {
         this.thresholds = thresholds;
         peerOffsets = new long[thresholds.replicaCount()];
         sampleRoundTrips = new long[thresholds.replicaCount()];
-        hasSample = new boolean[thresholds.replicaCount()];
+        sampledAt = new long[thresholds.replicaCount()];
         updateMedianBounds();
     }
 
@@ -73,13 +81,28 @@ final class ClusterClock {
         // Each estimate is within half its round trip of the truth, so a larger difference means that the clock
         // stepped.
         boolean hasStepped = Math.abs(offset - peerOffsets[peer]) > (roundTripMicros + sampleRoundTrips[peer]) / 2;
-        if (!hasSample[peer] || hasStepped || roundTripMicros <= sampleRoundTrips[peer]) {
-            hasSample[peer] = true;
+        boolean isReplaced = (sampledMask >> peer & 1) == 0 || hasStepped || roundTripMicros <= sampleRoundTrips[peer];
+        sampledMask |= 1 << peer;
+        sampledAt[peer] = monotonicMicros;
+        if (isReplaced) {
             sampleRoundTrips[peer] = roundTripMicros;
             peerOffsets[peer] = offset;
             lastSampledPeer = peer;
+        }
+        int mask = selectSamples();
+        if (isReplaced || mask != medianMask) {
+            medianMask = mask;
             updateMedianBounds();
         }
+    }
+
+    /** Returns the peers with a recent sample, if the median of these and this replica tolerates one wrong clock. */
+    private int selectSamples() {
+        int recentMask = 0;
+        for (int peer = 0; peer < sampledAt.length; peer++) {
+            recentMask |= monotonicMicros - sampledAt[peer] <= MAX_SAMPLE_AGE ? sampledMask & 1 << peer : 0;
+        }
+        return Integer.bitCount(recentMask) >= Math.max(2, thresholds.getQuorumSize() - 1) ? recentMask : sampledMask;
     }
 
     /** Two clocks have no median. The one nearer to the last known time is right, or else it is the earlier one. */
@@ -92,7 +115,7 @@ final class ClusterClock {
     /** The median of the peers' offsets and the own one is the own one, clamped to the middle of the peers'. */
     private void updateMedianBounds() {
         long[] sorted = IntStream.range(0, peerOffsets.length)
-                .filter(peer -> hasSample[peer])
+                .filter(peer -> (medianMask >> peer & 1) != 0)
                 .mapToLong(peer -> peerOffsets[peer])
                 .sorted()
                 .toArray();

@@ -69,6 +69,23 @@ class ClusterClockTest {
         assertThat(clock.getClusterMicros()).isEqualTo(TRUE_TIME + 50_000);
     }
 
+    @Test
+    void dropsWrongSampleOfSilentPeerWhileQuorumIsHeard() {
+        ClusterClock clock = createClock(5, -HOUR);
+        addSample(clock, 1, 0);
+        addSample(clock, 2, 0);
+        // A late heartbeat whose echo matches a monotonic time that was reused after a restart.
+        addSample(clock, 3, -4_000_000);
+        assertThat(clock.getClusterMicros()).isEqualTo(TRUE_TIME - 4_000_000);
+
+        long elapsedMicros = 700_000;
+        clock.setTime(MONOTONIC + elapsedMicros, TRUE_TIME - HOUR + elapsedMicros);
+        addSample(clock, 1, elapsedMicros);
+        assertThat(clock.isSynchronized()).isTrue();
+        addSample(clock, 2, elapsedMicros);
+        assertThat(clock.getClusterMicros()).isEqualTo(TRUE_TIME + elapsedMicros);
+    }
+
     private static ClusterClock createClock(int replicaCount, long errorMicros) {
         var clock = new ClusterClock(Thresholds.createDefault(replicaCount));
         clock.setTime(MONOTONIC, TRUE_TIME + errorMicros);
