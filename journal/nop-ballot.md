@@ -26,8 +26,8 @@ The same mechanism keeps the watermark moving past a dead replica, so there is n
 
 - **A false suspicion by one replica is harmless** while enough others vote. With exactly a quorum up, the suspect stamps
   above the abstention and recovers its own open instances.
-- **A false suspicion by a quorum** costs the suspect's clients 400 ms, the first abstention's lead. The suspicion timeout
-  therefore adapts to recent gaps, up to 400 ms.
+- **A false suspicion by a quorum** costs the suspect's clients the first abstention's lead. The suspicion timeout
+  therefore adapts to recent gaps. Both limits were 400 ms, and are now lower ([timestamp-lead.md](timestamp-lead.md)).
 - **The staleness bound is 1 s, not 3 s.** Leases need a dead replica's range decided a whole bound ahead, and it cannot
   coordinate until its clock reaches the end of that range. With 3 s, that alone would take most of the 5 s in which a
   paused replica should serve again. The cost is that commands on unrelated seats wait if a recovery takes over 1 s.

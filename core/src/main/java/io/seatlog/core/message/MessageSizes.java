@@ -43,7 +43,7 @@ public final class MessageSizes {
         return groups;
     }
 
-    private static int estimateBytes(Message message) {
+    public static int estimateBytes(Message message) {
         return HEADER_BYTES
                 + switch (message) {
                     case Message.PreAccept preAccept -> estimateBytes(preAccept.proposal());

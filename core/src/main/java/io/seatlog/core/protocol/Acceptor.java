@@ -5,18 +5,14 @@ import io.seatlog.core.message.Message.Accept;
 import io.seatlog.core.message.Message.AcceptNop;
 import io.seatlog.core.message.Message.AcceptNopOk;
 import io.seatlog.core.message.Message.AcceptOk;
-import io.seatlog.core.message.Message.AcceptedNop;
 import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.CommitNop;
-import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.message.Message.Recover;
-import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.Truncated;
 import io.seatlog.core.message.Message.Validate;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
-import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
@@ -105,37 +101,15 @@ final class Acceptor {
     /** Returns the size in bytes of the proposals in the answer. */
     long onRecover(int sender, Recover recover) {
         long through = Ledger.getEnd(recover.intervals());
+        // An answer that decides the whole range needs no promise, which would preempt a ballot on later timestamps.
+        boolean isDecided = through <= ledger.getDecidedThrough(recover.coordinator());
         if (replyIfTruncated(sender, recover.intervals())
-                || !promiseBallot(sender, recover.coordinator(), recover.ballot(), through)) {
+                || !(isDecided || promiseBallot(sender, recover.coordinator(), recover.ballot(), through))) {
             return 0;
         }
-        CoordinatorLog log = ledger.getLog(recover.coordinator());
-        List<InstanceReport> reports = new ArrayList<>();
-        List<Interval> committedNops = new ArrayList<>();
-        List<AcceptedNop> acceptedNops = new ArrayList<>();
-        long byteCount = 0;
-        for (Interval interval : recover.intervals()) {
-            for (Instance instance : log.instances.listEntries(interval.after(), interval.through())) {
-                if (instance.timestamp > through) {
-                    break;
-                }
-                reports.add(createReport(instance));
-                byteCount += MessageSizes.estimateBytes(instance.proposal);
-                if (byteCount > MessageSizes.MAX_ANSWER_BYTES) {
-                    through = instance.timestamp;
-                }
-            }
-            Interval reported = interval.intersect(0, through);
-            committedNops.addAll(log.listNopIntervals(reported));
-            log.acceptedNopBallots
-                    .subRangeMap(reported.toRange())
-                    .asMapOfRanges()
-                    .forEach((range, ballot) -> acceptedNops.add(new AcceptedNop(Interval.fromRange(range), ballot)));
-        }
-        outbox.send(
-                sender,
-                new RecoverOk(recover.coordinator(), recover.ballot(), through, reports, committedNops, acceptedNops));
-        return byteCount;
+        var answer = new RecoverAnswer(recover, ledger.getLog(recover.coordinator()));
+        outbox.send(sender, answer.createReply());
+        return answer.getByteCount();
     }
 
     void onValidate(int sender, Validate validate) {
@@ -165,13 +139,13 @@ final class Acceptor {
 
     /** Returns whether to take part in {@code ballot}. Otherwise answers with the decision or a rejection. */
     private boolean admitRequest(int sender, InstanceId id, long ballot) {
-        List<Interval> singleton = List.of(Interval.createSingleton(id.timestamp()));
-        if (replyIfTruncated(sender, singleton)) {
+        if (replyIfTruncated(sender, id.timestamp() - 1)) {
             return false;
         }
         if (ledger.isDecided(id)) {
             Instance instance = ledger.getInstance(id);
             TimestampVector deps = instance == null ? null : instance.committedDeps;
+            List<Interval> singleton = List.of(Interval.createSingleton(id.timestamp()));
             outbox.send(sender, deps == null ? new CommitNop(id.coordinator(), singleton) : new Commit(id, deps));
             return false;
         }
@@ -199,8 +173,14 @@ final class Acceptor {
     }
 
     private boolean replyIfTruncated(int sender, List<Interval> intervals) {
+        return replyIfTruncated(
+                sender, intervals.stream().mapToLong(Interval::after).min().orElse(Long.MAX_VALUE));
+    }
+
+    /** @param after the request concerns timestamps above this one */
+    private boolean replyIfTruncated(int sender, long after) {
         long truncatedThrough = ledger.getTruncatedThrough();
-        boolean isTruncated = intervals.stream().anyMatch(interval -> interval.after() < truncatedThrough);
+        boolean isTruncated = after < truncatedThrough;
         if (isTruncated) {
             outbox.send(sender, new Truncated(truncatedThrough));
         }
@@ -210,14 +190,5 @@ final class Acceptor {
     private void acceptNops(AcceptNopOk ok) {
         ledger.write(ok);
         outbox.sendToAll(ok);
-    }
-
-    private static InstanceReport createReport(Instance instance) {
-        return new InstanceReport(
-                instance.proposal,
-                instance.proposal.initialDeps().equals(instance.vote),
-                instance.acceptedBallot,
-                instance.acceptedDeps,
-                instance.committedDeps);
     }
 }

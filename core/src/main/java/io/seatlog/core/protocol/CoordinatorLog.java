@@ -1,10 +1,8 @@
 package io.seatlog.core.protocol;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeMap;
-import com.google.common.collect.TreeRangeMap;
 import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.IntervalMap;
 import io.seatlog.core.model.IntervalSet;
 import io.seatlog.core.model.Timeline;
 import java.util.ArrayList;
@@ -23,7 +21,7 @@ final class CoordinatorLog {
     /** Timestamps that are decided or whose proposal is here. */
     final IntervalSet known = new IntervalSet();
 
-    final RangeMap<Long, Long> acceptedNopBallots = TreeRangeMap.create();
+    final IntervalMap<Long> acceptedNopBallots = new IntervalMap<>();
 
     /** One promise covers all timestamps up to {@link #promisedThrough}. Promising more than asked is safe. */
     long promisedBallot;
@@ -61,7 +59,22 @@ final class CoordinatorLog {
         return nops;
     }
 
+    /**
+     * Returns few intervals that enclose the undecided parts of {@code bounds}. They may include unused timestamps, but no
+     * decided instance, so consecutive open instances take one interval.
+     */
+    List<Interval> listOpenIntervals(Interval bounds) {
+        List<Interval> open = new ArrayList<>();
+        decided.listGaps(bounds).forEach(gap -> {
+            Instance next =
+                    open.isEmpty() ? null : instances.getHigher(open.getLast().through());
+            boolean isJoined = !open.isEmpty() && (next == null || next.timestamp > gap.after());
+            open.add(isJoined ? new Interval(open.removeLast().after(), gap.through()) : gap);
+        });
+        return open;
+    }
+
     void dropDecidedNopBallots() {
-        acceptedNopBallots.remove(Range.atMost(decided.getPrefixEnd()));
+        acceptedNopBallots.remove(new Interval(0, decided.getPrefixEnd()));
     }
 }

@@ -21,6 +21,12 @@ final class FailureDetector {
     /** Since when this replica has been running and connected, and so able to judge the silence of others. */
     private long observingSince;
 
+    /** Until {@link #extendedUntil}, added to the suspicion timeout of each peer but {@link #recoveredCoordinator}. */
+    private long extensionMicros;
+
+    private int recoveredCoordinator;
+    private long extendedUntil;
+
     FailureDetector(CoreConfig config, ClusterClock clock, Counters counters) {
         this.config = config;
         this.clock = clock;
@@ -53,6 +59,7 @@ final class FailureDetector {
                 && now - peer.heartbeatReceivedAt < Timeouts.MIN_SUSPICION) {
             return;
         }
+        Announcement previous = peer.heartbeat == null ? null : peer.heartbeat.announcement();
         peer.heartbeat = heartbeat;
         peer.heartbeatReceivedAt = now;
         peer.truncatedThrough = heartbeat.truncatedThrough();
@@ -68,7 +75,11 @@ final class FailureDetector {
             }
         }
         Announcement announcement = heartbeat.announcement();
-        if (announcement != null) {
+        // A peer that hears no quorum cannot renew its limit. Once it has reached it, its heartbeats announce nothing.
+        if (announcement != null
+                && (heartbeat.hasQuorum()
+                        || previous == null
+                        || !previous.unused().equals(announcement.unused()))) {
             onTimestampAnnounced(sender, announcement.unused().through());
         }
     }
@@ -79,7 +90,19 @@ final class FailureDetector {
         }
     }
 
-    void updateSuspicions() {
+    /** A large recovery keeps every replica busy for a while, and a false suspicion would start another one. */
+    void onRecoverAnswered(int coordinator, long answerBytes) {
+        long now = clock.getMonotonicMicros();
+        long micros = answerBytes / Timeouts.RECOVERY_BYTES_PER_MICROSECOND;
+        if (now >= extendedUntil || micros > extensionMicros) {
+            extensionMicros = micros;
+            recoveredCoordinator = coordinator;
+            extendedUntil = now + Timeouts.RECOVERY_BALLOT;
+        }
+    }
+
+    /** @param deferredMask the peers with messages that have arrived but are not handled yet */
+    void updateSuspicions(int deferredMask) {
         long now = clock.getMonotonicMicros();
         // After its own pause or isolation a replica must not blame its peers.
         if (now - lastCheckAt > Timeouts.MIN_SUSPICION - Timeouts.HEARTBEAT_INTERVAL || !hasQuorum()) {
@@ -87,11 +110,12 @@ final class FailureDetector {
         }
         lastCheckAt = now;
         for (Peer peer : peers) {
-            long timeout = peer.getSuspicionTimeout();
+            boolean isExtended = now < extendedUntil && !peer.isSuspected && peer.index != recoveredCoordinator;
+            long timeout = peer.getSuspicionTimeout() + (isExtended ? extensionMicros : 0);
             // A peer that was never heard may still be starting.
             long observationTime = peer.announcedAt == 0 ? Timeouts.CONTACT : timeout;
-            boolean isSuspected =
-                    now - peer.announcedAt > timeout && (peer.isSuspected || now - observingSince > observationTime);
+            boolean isObservable = now - observingSince > observationTime && (deferredMask >> peer.index & 1) == 0;
+            boolean isSuspected = now - peer.announcedAt > timeout && (peer.isSuspected || isObservable);
             if (isSuspected && !peer.isSuspected) {
                 counters.add(Metric.SUSPICIONS_TOTAL, 1);
             }

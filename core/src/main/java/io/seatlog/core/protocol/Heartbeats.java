@@ -4,6 +4,7 @@ import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.TimestampVector;
 
 /** Sends this replica's periodic report to each peer. */
@@ -11,7 +12,9 @@ final class Heartbeats {
     private final CoreConfig config;
     private final Ledger ledger;
     private final Stamper stamper;
+    private final Membership membership;
     private final PeerRecords records;
+    private final TimestampLead lead;
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
@@ -21,14 +24,16 @@ final class Heartbeats {
             CoreConfig config,
             Ledger ledger,
             Stamper stamper,
-            PeerRecords records,
+            Membership membership,
             FailureDetector detector,
             ClusterClock clock,
             Outbox outbox) {
         this.config = config;
         this.ledger = ledger;
         this.stamper = stamper;
-        this.records = records;
+        this.membership = membership;
+        this.records = membership.getRecords();
+        this.lead = new TimestampLead(config, ledger, detector, clock);
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
@@ -44,9 +49,13 @@ final class Heartbeats {
                 : dueTime;
     }
 
-    void sendHeartbeats(int stuckMask) {
+    void sendHeartbeats(boolean isLookaheadOn, int stuckMask) {
         long now = clock.getMonotonicMicros();
         sentAt = now;
+        long leadMicros = membership.isVoting() ? lead.updateLead() : 0;
+        if (isLookaheadOn && leadMicros > 0) {
+            skipTimestamps(Math.min(clock.getClusterMicros() + leadMicros, membership.getLimit()));
+        }
         Announcement announcement = stamper.announceUnused();
         var knownThrough = TimestampVector.create(config.getReplicaCount(), ledger::getKnownThrough);
         var decidedThrough = TimestampVector.create(config.getReplicaCount(), ledger::getDecidedThrough);
@@ -68,6 +77,13 @@ final class Heartbeats {
                             records.getLimit(config.self()),
                             records.getLimit(peer.index),
                             incarnations));
+        }
+    }
+
+    /** The stamper continues above every decided timestamp. Its announcement in this step makes that durable. */
+    private void skipTimestamps(long through) {
+        if (through >= stamper.getNextTimestamp()) {
+            ledger.markUnused(config.self(), Interval.createSingleton(through));
         }
     }
 }

@@ -53,8 +53,10 @@ final class Learner {
         var chosen = new IntervalSet();
         for (Interval interval : ok.intervals()) {
             Interval undecided = interval.intersect(ledger.getDecidedThrough(coordinator), Long.MAX_VALUE);
-            tally.addSupport(undecided, ok.ballot(), sender);
-            tally.collectQuorumIntervals(undecided, thresholds, chosen);
+            if (!ledger.getLog(coordinator).decided.encloses(undecided)) {
+                tally.addSupport(undecided, ok.ballot(), sender);
+                tally.collectQuorumIntervals(undecided, thresholds, chosen);
+            }
         }
         List<Interval> intervals = chosen.listIntervals();
         for (Interval interval : intervals) {

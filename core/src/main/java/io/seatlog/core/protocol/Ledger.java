@@ -92,9 +92,11 @@ final class Ledger {
     /** Returns the instance of {@code proposal}, which is stored if it is new, or null if it is truncated. */
     @Nullable
     Instance storeProposal(Proposal proposal) {
-        if (proposal.id().timestamp() > truncatedThrough && getInstance(proposal.id()) == null) {
-            write(new Payload(proposal));
+        Instance instance = getInstance(proposal.id());
+        if (instance != null || proposal.id().timestamp() <= truncatedThrough) {
+            return instance;
         }
+        write(new Payload(proposal));
         return getInstance(proposal.id());
     }
 
@@ -155,7 +157,8 @@ final class Ledger {
             case AcceptNopOk ok -> {
                 CoordinatorLog log = getLog(ok.coordinator());
                 ok.intervals()
-                        .forEach(interval -> log.acceptedNopBallots.putCoalescing(interval.toRange(), ok.ballot()));
+                        .forEach(
+                                interval -> log.acceptedNopBallots.merge(interval, ok.ballot(), (_, ballot) -> ballot));
                 log.dropDecidedNopBallots();
                 yield getEnd(ok.intervals());
             }
@@ -262,7 +265,9 @@ final class Ledger {
         if (interval.isEmpty()) {
             return;
         }
-        for (Instance instance : log.instances.listEntries(interval.after(), interval.through())) {
+        for (Instance instance = log.instances.getHigher(interval.after());
+                instance != null && instance.timestamp <= interval.through();
+                instance = log.instances.getHigher(instance.timestamp)) {
             checkState(instance.committedDeps == null, "instance %s is committed, but now becomes Nop", instance.id);
             if (!instance.isNop) {
                 instance.isNop = true;

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The volatile view of one other replica. Times are monotonic microseconds. */
 final class Peer {
-    private static final long GAP_MEMORY = 5_000_000;
+    /** Gaps are remembered for one to two of these, so that a recurring gap is never forgotten. */
+    private static final long GAP_WINDOW = 2_500_000;
+
     private static final long FAILURE_MEMORY = 5_000_000;
 
     final int index;
@@ -37,24 +39,30 @@ final class Peer {
     long failedAt;
 
     private long longestGap;
-    private long longestGapAt;
+    private long previousLongestGap;
+    private long gapWindowStartedAt;
 
     Peer(int index) {
         this.index = index;
     }
 
     void recordAnnouncement(long now) {
+        if (now - gapWindowStartedAt > GAP_WINDOW) {
+            gapWindowStartedAt = now;
+            previousLongestGap = longestGap;
+            longestGap = 0;
+        }
         long gap = now - announcedAt;
         // A long silence was a failure, and says nothing about the delays of a working peer.
-        if (gap < 2 * Timeouts.MAX_SUSPICION && (gap > longestGap || now - longestGapAt > GAP_MEMORY)) {
-            longestGap = gap;
-            longestGapAt = now;
+        if (gap < 2 * Timeouts.MAX_SUSPICION) {
+            longestGap = Math.max(longestGap, gap);
         }
         announcedAt = now;
     }
 
     long getSuspicionTimeout() {
-        return Math.clamp(longestGap * 3 / 2, Timeouts.MIN_SUSPICION, Timeouts.MAX_SUSPICION);
+        return Math.clamp(
+                Math.max(longestGap, previousLongestGap) * 3 / 2, Timeouts.MIN_SUSPICION, Timeouts.MAX_SUSPICION);
     }
 
     long getRetransmissionTimeout() {

@@ -12,9 +12,10 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Thresholds;
 import io.seatlog.core.model.TimestampVector;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,17 +31,23 @@ final class Proposer {
         int acceptorMask;
         long sentAt;
         boolean isFast;
+        boolean isOverdue;
 
         /** The value sent in Accept. Once it is set, there is no fast commit. */
         @Nullable
         TimestampVector acceptDeps;
 
-        Round(Proposal proposal, long sentAt) {
+        Round(Proposal proposal) {
             this.proposal = proposal;
             this.voteUnion = proposal.initialDeps();
-            this.sentAt = sentAt;
         }
     }
+
+    /** The request of {@code round} that was sent at {@code sentAt}. It is obsolete once the round sends another. */
+    private record SentRequest(Round round, long sentAt) {}
+
+    /** Per check. The cause of a missing reply may be a peer that is busy with the earlier requests. */
+    private static final int MAX_RETRANSMISSION_COUNT = 64;
 
     private final int self;
     private final Thresholds thresholds;
@@ -53,6 +60,9 @@ final class Proposer {
 
     /** The undecided instances by timestamp, oldest first. */
     private final Map<Long, Round> rounds = new LinkedHashMap<>();
+
+    /** Oldest first, so that a check visits only the overdue ones. */
+    private final Queue<SentRequest> sentRequests = new ArrayDeque<>();
 
     Proposer(
             CoreConfig config,
@@ -75,12 +85,13 @@ final class Proposer {
     /** A leased proposal has all votes in advance, so it is also its own Accept. */
     void propose(Proposal proposal, boolean isLeased) {
         counters.add(Metric.PROPOSED_INSTANCES_TOTAL, 1);
-        var round = new Round(proposal, clock.getMonotonicMicros());
+        var round = new Round(proposal);
         rounds.put(proposal.id().timestamp(), round);
         if (isLeased) {
             round.isFast = true;
             sendAccept(round, proposal.initialDeps(), proposal);
         } else {
+            recordRequest(round);
             acceptor.onPreAccept(self, proposal);
             outbox.sendToPeers(new PreAccept(proposal));
         }
@@ -123,35 +134,65 @@ final class Proposer {
         return rounds.isEmpty() ? Long.MAX_VALUE : rounds.keySet().iterator().next();
     }
 
+    /**
+     * Whether the oldest instance is overdue and a peer has closed ballot 0 for it. The peers that could still complete its
+     * quorum are then probably faulty.
+     */
+    boolean isOldestRoundRejected() {
+        Round oldest = rounds.isEmpty() ? null : rounds.values().iterator().next();
+        return oldest != null
+                && oldest.isOverdue
+                && (detector.getContactMask()
+                                & detector.getPeerMask(peer -> peer.closedThrough
+                                        >= oldest.proposal.id().timestamp()))
+                        != 0;
+    }
+
     /** Sends overdue requests again, oldest first and in a bounded amount, since the cause may be congestion. */
     void retransmitRequests() {
         if (rounds.isEmpty()) {
+            sentRequests.clear();
             return;
         }
-        long now = clock.getMonotonicMicros();
-        long timeout = detector.getRetransmissionTimeout();
-        int contactMask = detector.getContactMask();
+        long overdueThrough = clock.getMonotonicMicros() - detector.getRetransmissionTimeout();
         long byteCount = 0;
-        for (Round round : List.copyOf(rounds.values())) {
-            if (now - round.sentAt < timeout || !acceptor.isOpenAtBallotZero(round.proposal.id())) {
+        int count = 0;
+        while (!sentRequests.isEmpty()
+                && sentRequests.element().sentAt <= overdueThrough
+                && count < MAX_RETRANSMISSION_COUNT
+                && byteCount <= MessageSizes.MAX_BATCH_BYTES / 4) {
+            SentRequest request = sentRequests.remove();
+            Round round = request.round;
+            if (request.sentAt != round.sentAt
+                    || !rounds.containsKey(round.proposal.id().timestamp())) {
                 continue;
             }
-            round.sentAt = now;
-            TimestampVector deps = round.acceptDeps;
-            if (deps == null && thresholds.isQuorum(round.voterMask)) {
+            round.isOverdue = true;
+            recordRequest(round);
+            if (!acceptor.isOpenAtBallotZero(round.proposal.id())) {
+                continue;
+            }
+            if (round.acceptDeps == null && thresholds.isQuorum(round.voterMask)) {
                 advanceRound(round, false);
-                continue;
-            }
-            Proposal proposal = round.proposal;
-            Message request = deps == null
-                    ? new PreAccept(proposal)
-                    : new Accept(proposal.id(), Ballots.COORDINATOR, deps, proposal);
-            outbox.sendToEach(contactMask & ~(deps == null ? round.voterMask : round.acceptorMask), request);
-            byteCount += MessageSizes.estimateBytes(proposal);
-            if (byteCount > MessageSizes.MAX_BATCH_BYTES / 4) {
-                return;
+            } else {
+                retransmitRequest(round);
+                byteCount += MessageSizes.estimateBytes(round.proposal);
+                count++;
             }
         }
+    }
+
+    private void retransmitRequest(Round round) {
+        Proposal proposal = round.proposal;
+        TimestampVector deps = round.acceptDeps;
+        Message request =
+                deps == null ? new PreAccept(proposal) : new Accept(proposal.id(), Ballots.COORDINATOR, deps, proposal);
+        outbox.sendToEach(detector.getContactMask() & ~(deps == null ? round.voterMask : round.acceptorMask), request);
+    }
+
+    private void recordRequest(Round round) {
+        round.sentAt = clock.getMonotonicMicros();
+        sentRequests.add(new SentRequest(round, round.sentAt));
     }
 
     private void advanceRound(Round round, boolean mayWaitForVotes) {
@@ -175,7 +216,7 @@ final class Proposer {
 
     private void sendAccept(Round round, TimestampVector deps, @Nullable Proposal payload) {
         round.acceptDeps = deps;
-        round.sentAt = clock.getMonotonicMicros();
+        recordRequest(round);
         var accept = new Accept(round.proposal.id(), Ballots.COORDINATOR, deps, payload);
         outbox.sendToPeers(accept);
         acceptor.onAccept(self, accept);

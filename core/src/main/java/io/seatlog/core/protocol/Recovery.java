@@ -1,6 +1,7 @@
 package io.seatlog.core.protocol;
 
 import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.ValidateOk;
@@ -77,7 +78,7 @@ final class Recovery {
     /** Starts a ballot over the coordinator's undecided timestamps up to {@code through}, replacing any current one. */
     void startBallot(int coordinator, long through) {
         CoordinatorLog log = ledger.getLog(coordinator);
-        List<Interval> gaps = log.decided.listGaps(new Interval(0, Math.min(through, membership.getLimit())));
+        List<Interval> gaps = log.listOpenIntervals(new Interval(0, Math.min(through, membership.getLimit())));
         if (gaps.isEmpty() || !membership.isVoting()) {
             return;
         }
@@ -124,9 +125,27 @@ final class Recovery {
         }
     }
 
+    /**
+     * A promise outlives its ballot, and one promise covers all timestamps. If its range is decided here, it shows no
+     * rival, and the own ballot starts again at once with a higher number.
+     */
+    void onRejection(Promise promise) {
+        Slot slot = slots.get(promise.coordinator());
+        if (promise.through() > ledger.getDecidedThrough(promise.coordinator())) {
+            onBallotSeen(promise.coordinator(), promise.ballot());
+        } else if (promise.ballot() > Math.max(slot.highestBallot, Ballots.NOP_ONLY)) {
+            slot.highestBallot = promise.ballot();
+            slot.ballot = null;
+            slot.backoffMicros = 0;
+        }
+    }
+
     /** A repeated Recover shows that its ballot has stalled, unless a large answer may still be on its way. */
     void onRecover(Recover recover, long answerBytes) {
-        if (recover.ballot() > slots.get(recover.coordinator()).highestBallot || answerBytes > LARGE_ANSWER_BYTES) {
+        detector.onRecoverAnswered(recover.coordinator(), answerBytes);
+        boolean isNew = recover.ballot() > slots.get(recover.coordinator()).highestBallot;
+        if (Ledger.getEnd(recover.intervals()) > ledger.getDecidedThrough(recover.coordinator())
+                && (isNew || answerBytes > LARGE_ANSWER_BYTES)) {
             onBallotSeen(recover.coordinator(), recover.ballot());
         }
     }
@@ -166,13 +185,33 @@ final class Recovery {
         }
     }
 
+    /** Continues the ballots that have more requests than one turn sends. */
+    void sendAccepts() {
+        for (Slot slot : slots) {
+            if (slot.ballot != null && slot.ballot.hasUnsentAccepts()) {
+                slot.ballot.sendAccepts();
+                slot.sentAt = clock.getMonotonicMicros();
+            }
+        }
+    }
+
+    boolean hasUnsentAccepts() {
+        for (Slot slot : slots) {
+            if (slot.ballot != null && slot.ballot.hasUnsentAccepts()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void continueBallot(Slot slot) {
         RecoveryBallot ballot = slot.ballot;
         if (ballot == null) {
             return;
         }
         long now = clock.getMonotonicMicros();
-        long retransmissionTimeout = detector.getRetransmissionTimeout();
+        long retransmissionTimeout =
+                detector.getRetransmissionTimeout() + ballot.getInstanceCount() * Timeouts.RECOVERY_PER_INSTANCE;
         ballot.resolveWaiting(wellWitnessed);
         if (ballot.isFinished()
                 || !membership.isVoting()

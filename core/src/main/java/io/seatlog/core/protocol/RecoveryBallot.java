@@ -13,13 +13,15 @@ import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
-import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Thresholds;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.RecoveryEvidence.Candidate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -29,6 +31,12 @@ import java.util.TreeSet;
  * instances, and proposes at most one value per timestamp.
  */
 final class RecoveryBallot {
+    /** @param holderMask the replicas that need no copy of the proposal */
+    private record UnsentAccept(Accept accept, int holderMask) {}
+
+    /** A storm is sent in several turns, so that heartbeats continue and the acceptors work in parallel. */
+    private static final int MAX_ACCEPTS_PER_TURN = 2_000;
+
     private final Recover request;
     private final int coordinator;
     private final Thresholds thresholds;
@@ -40,6 +48,7 @@ final class RecoveryBallot {
     /** The instances for which no value has been proposed yet, by timestamp. */
     private final Map<Long, Validation> validations = new TreeMap<>();
 
+    private final Queue<UnsentAccept> unsentAccepts = new ArrayDeque<>();
     private final List<Accept> sentAccepts = new ArrayList<>();
     private final IntervalSet sentNops = new IntervalSet();
     private final List<Interval> unsentNops = new ArrayList<>();
@@ -90,6 +99,7 @@ final class RecoveryBallot {
             through = Math.min(through, evidence.getThrough());
             applyQuorumReplies();
         }
+        sendAccepts();
         sendNops();
     }
 
@@ -104,7 +114,27 @@ final class RecoveryBallot {
             outbox.sendToAll(new Waiting(reply.id(), validation.matchCount));
         } else {
             concludeValidation(validation, outcome);
+            // Behind a storm, the Accept waits for its turn.
+            if (unsentAccepts.size() == 1) {
+                sendAccepts();
+            }
         }
+    }
+
+    boolean hasUnsentAccepts() {
+        return !unsentAccepts.isEmpty();
+    }
+
+    /** Sends some of the dependencies that have been chosen. */
+    void sendAccepts() {
+        for (int count = 0; count < MAX_ACCEPTS_PER_TURN && hasUnsentAccepts(); count++) {
+            sendAccept(unsentAccepts.remove());
+        }
+    }
+
+    /** Returns how many instances the replies have mentioned. */
+    int getInstanceCount() {
+        return evidence.getCandidateCount();
     }
 
     /** Proposes a value for each waiting instance whose suspects allow it, and sends the Nops chosen so far. */
@@ -145,70 +175,93 @@ final class RecoveryBallot {
     }
 
     private void applyQuorumReplies() {
-        var unmentioned = new IntervalSet();
-        for (Interval interval : request.intervals()) {
-            ledger.getLog(coordinator)
-                    .decided
-                    .listGaps(interval.intersect(0, through))
-                    .forEach(unmentioned::add);
-        }
-        for (Candidate candidate : evidence.getCandidates()) {
-            InstanceId id = candidate.proposal.id();
-            if (!unmentioned.contains(id.timestamp())) {
-                counters.countBranch(RecoveryBranch.COMMITTED);
-                continue;
-            }
-            unmentioned.remove(Interval.createSingleton(id.timestamp()));
-            if (evidence.isNopAccepted(candidate)) {
-                proposeNop(id, RecoveryBranch.ACCEPTED_NOP);
-            } else if (candidate.acceptedDeps != null) {
-                proposeDeps(candidate.proposal, candidate.acceptedDeps, RecoveryBranch.ACCEPTED_DEPS);
-            } else if ((quorumMask >> coordinator & 1) != 0) {
-                proposeNop(id, RecoveryBranch.COORDINATOR_IN_QUORUM);
-            } else if (candidate.matchCount < thresholds.getMinimumWitnessCount()) {
-                proposeNop(id, RecoveryBranch.TOO_FEW_MATCHES);
-            } else {
-                validations.put(id.timestamp(), new Validation(candidate.proposal, candidate.matchCount, quorumMask));
-                outbox.sendToEach(quorumMask, new Validate(candidate.proposal, getBallot()));
+        CoordinatorLog log = ledger.getLog(coordinator);
+        for (Interval requested : request.intervals()) {
+            Interval interval = requested.intersect(0, through);
+            log.instances.listEntries(interval.after(), interval.through()).forEach(this::chooseValue);
+            // The ledger holds every proposal that a reply mentions.
+            for (Interval unknown : log.known.listGaps(interval)) {
+                counters.countBranch(RecoveryBranch.UNMENTIONED);
+                unsentNops.add(unknown);
             }
         }
-        for (Interval interval : unmentioned.listIntervals()) {
-            counters.countBranch(RecoveryBranch.UNMENTIONED);
-            unsentNops.add(interval);
+    }
+
+    private void chooseValue(Instance instance) {
+        InstanceId id = instance.id;
+        Candidate candidate = evidence.getCandidate(id);
+        if (instance.isDecided()) {
+            counters.countBranch(RecoveryBranch.COMMITTED);
+        } else if (candidate == null) {
+            proposeNop(id, RecoveryBranch.UNMENTIONED);
+        } else if (evidence.isNopAccepted(candidate)) {
+            proposeNop(id, RecoveryBranch.ACCEPTED_NOP);
+        } else if (candidate.acceptedDeps != null) {
+            proposeDeps(candidate, candidate.acceptedDeps, RecoveryBranch.ACCEPTED_DEPS);
+        } else if ((quorumMask >> coordinator & 1) != 0) {
+            proposeNop(id, RecoveryBranch.COORDINATOR_IN_QUORUM);
+        } else if (candidate.matchCount < thresholds.getMinimumWitnessCount()) {
+            proposeNop(id, RecoveryBranch.TOO_FEW_MATCHES);
+        } else if (hasMatchingQuorum(candidate)) {
+            proposeDeps(candidate, candidate.proposal.initialDeps(), RecoveryBranch.MATCHING_QUORUM);
+        } else {
+            validations.put(id.timestamp(), new Validation(candidate.proposal, candidate.matchCount, quorumMask));
+            outbox.sendToEach(quorumMask, new Validate(candidate.proposal, getBallot()));
         }
     }
 
     /** The quorum together with the late replier is a quorum too, so the first rules apply to it. */
     private void applyLateReply(int sender) {
-        for (Candidate candidate : evidence.getCandidates()) {
-            InstanceId id = candidate.proposal.id();
-            if (!validations.containsKey(id.timestamp()) || ledger.isDecided(id)) {
+        for (Validation validation : List.copyOf(validations.values())) {
+            InstanceId id = validation.proposal.id();
+            if (id.timestamp() > evidence.getThrough() || ledger.isDecided(id)) {
                 continue;
             }
+            Candidate candidate = Objects.requireNonNull(evidence.getCandidate(id));
             if (evidence.isNopAccepted(candidate)) {
                 proposeNop(id, RecoveryBranch.LATE_ACCEPTED);
             } else if (candidate.acceptedDeps != null) {
-                proposeDeps(candidate.proposal, candidate.acceptedDeps, RecoveryBranch.LATE_ACCEPTED);
+                proposeDeps(candidate, candidate.acceptedDeps, RecoveryBranch.LATE_ACCEPTED);
             } else if (sender == coordinator) {
                 proposeNop(id, RecoveryBranch.LATE_COORDINATOR);
+            } else if (hasMatchingQuorum(candidate)) {
+                proposeDeps(candidate, candidate.proposal.initialDeps(), RecoveryBranch.MATCHING_QUORUM);
             }
         }
     }
 
+    /**
+     * Whether the initial dependencies are the union of a quorum's votes, as a value of the slow path is, and so need no
+     * validation. The coordinator, which must not be among the repliers, always has a matching vote.
+     */
+    private boolean hasMatchingQuorum(Candidate candidate) {
+        return candidate.matchCount + 1 >= thresholds.getQuorumSize();
+    }
+
     private void concludeValidation(Validation validation, RecoveryBranch outcome) {
         if (Validation.isValid(outcome)) {
-            proposeDeps(validation.proposal, validation.proposal.initialDeps(), outcome);
+            proposeDeps(
+                    Objects.requireNonNull(evidence.getCandidate(validation.proposal.id())),
+                    validation.proposal.initialDeps(),
+                    outcome);
         } else {
             proposeNop(validation.proposal.id(), outcome);
         }
     }
 
-    private void proposeDeps(Proposal proposal, TimestampVector deps, RecoveryBranch branch) {
+    private void proposeDeps(Candidate candidate, TimestampVector deps, RecoveryBranch branch) {
         counters.countBranch(branch);
-        validations.remove(proposal.id().timestamp());
-        var accept = new Accept(proposal.id(), getBallot(), deps, proposal);
+        InstanceId id = candidate.proposal.id();
+        validations.remove(id.timestamp());
+        unsentAccepts.add(
+                new UnsentAccept(new Accept(id, getBallot(), deps, candidate.proposal), candidate.holderMask));
+    }
+
+    private void sendAccept(UnsentAccept unsent) {
+        Accept accept = unsent.accept;
         sentAccepts.add(accept);
-        outbox.sendToAll(accept);
+        outbox.sendToEach(unsent.holderMask, new Accept(accept.id(), accept.ballot(), accept.deps(), null));
+        outbox.sendToEach(~unsent.holderMask, accept);
     }
 
     private void proposeNop(InstanceId id, RecoveryBranch branch) {

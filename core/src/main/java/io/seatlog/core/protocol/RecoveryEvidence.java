@@ -1,15 +1,13 @@
 package io.seatlog.core.protocol;
 
-import com.google.common.collect.RangeMap;
-import com.google.common.collect.TreeRangeMap;
 import io.seatlog.core.message.Message.AcceptedNop;
 import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.IntervalMap;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.SortedLongMap;
 import io.seatlog.core.model.TimestampVector;
-import java.util.Collection;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The votes and accepted values in the replies to one Recover. */
@@ -17,6 +15,10 @@ final class RecoveryEvidence {
     /** What the replies say about one proposal. */
     static final class Candidate {
         final Proposal proposal;
+
+        /** The repliers that have the proposal. */
+        int holderMask;
+
         int matchCount;
         long acceptedBallot = -1;
 
@@ -28,27 +30,17 @@ final class RecoveryEvidence {
         }
     }
 
-    private final NavigableMap<Long, Candidate> candidates = new TreeMap<>();
-    private final RangeMap<Long, Long> nopBallots = TreeRangeMap.create();
+    private final SortedLongMap<Candidate> candidates = new SortedLongMap<>();
+    private final IntervalMap<Long> nopBallots = new IntervalMap<>();
     private int replierMask;
     private long through = Long.MAX_VALUE;
 
     void addReply(int sender, RecoverOk reply) {
         replierMask |= 1 << sender;
         through = Math.min(through, reply.through());
-        for (InstanceReport report : reply.instances()) {
-            Candidate candidate = candidates.computeIfAbsent(
-                    report.proposal().id().timestamp(), _ -> new Candidate(report.proposal()));
-            candidate.matchCount += report.hasMatchingVote() ? 1 : 0;
-            if (report.acceptedDeps() != null && report.acceptedBallot() > candidate.acceptedBallot) {
-                candidate.acceptedBallot = report.acceptedBallot();
-                candidate.acceptedDeps = report.acceptedDeps();
-            }
-        }
+        reply.instances().forEach(report -> addReport(sender, report));
         for (AcceptedNop nop : reply.acceptedNops()) {
-            if (!nop.interval().isEmpty()) {
-                nopBallots.merge(nop.interval().toRange(), nop.ballot(), Math::max);
-            }
+            nopBallots.merge(nop.interval(), nop.ballot(), Math::max);
         }
     }
 
@@ -61,13 +53,34 @@ final class RecoveryEvidence {
         return through;
     }
 
-    Collection<Candidate> getCandidates() {
-        return candidates.headMap(through, true).values();
+    /** Returns null if no reply mentions the instance. */
+    @Nullable
+    Candidate getCandidate(InstanceId id) {
+        return candidates.get(id.timestamp());
+    }
+
+    int getCandidateCount() {
+        return candidates.getSize();
     }
 
     /** Whether the value with the highest accepted ballot is Nop. */
     boolean isNopAccepted(Candidate candidate) {
         Long ballot = nopBallots.get(candidate.proposal.id().timestamp());
         return ballot != null && ballot > candidate.acceptedBallot;
+    }
+
+    private void addReport(int sender, InstanceReport report) {
+        long timestamp = report.proposal().id().timestamp();
+        Candidate candidate = candidates.get(timestamp);
+        if (candidate == null) {
+            candidate = new Candidate(report.proposal());
+            candidates.put(timestamp, candidate);
+        }
+        candidate.holderMask |= 1 << sender;
+        candidate.matchCount += report.hasMatchingVote() ? 1 : 0;
+        if (report.acceptedDeps() != null && report.acceptedBallot() > candidate.acceptedBallot) {
+            candidate.acceptedBallot = report.acceptedBallot();
+            candidate.acceptedDeps = report.acceptedDeps();
+        }
     }
 }

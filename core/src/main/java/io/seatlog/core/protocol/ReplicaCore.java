@@ -18,7 +18,6 @@ import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.CommitNop;
 import io.seatlog.core.message.Message.Heartbeat;
-import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
@@ -56,8 +55,12 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaCore {
     private static final long CLEANUP_INTERVAL = 100_000;
 
+    /** With a small batch limit, a failover could otherwise occupy one turn for longer than the suspicion timeout. */
+    private static final int MAX_PROPOSALS_PER_TURN = 250;
+
     private final int self;
     private final Counters counters = new Counters();
+    private final Inbox inbox;
     private final Outbox outbox;
     private final ClusterClock clock;
     private final Ledger ledger;
@@ -86,6 +89,7 @@ public final class ReplicaCore {
     private long requiredWatermark;
     private long proposedAt;
     private long checkedAt;
+    private long repairedAt;
     private long cleanedAt;
 
     /**
@@ -95,6 +99,7 @@ public final class ReplicaCore {
     public ReplicaCore(CoreConfig config, @Nullable Snapshot snapshot, long seed) {
         var random = new SplittableRandom(seed);
         self = config.self();
+        inbox = new Inbox(config.getReplicaCount(), this::handleEnvelope);
         outbox = new Outbox(self, config.getReplicaCount());
         clock = new ClusterClock(config.thresholds());
         ledger = new Ledger(config.getReplicaCount(), outbox);
@@ -115,7 +120,7 @@ public final class ReplicaCore {
         compaction = new Compaction(config, ledger, feed, snapshotSender, clock, outbox);
         submissions = new Submissions(config.maxBatchCommands(), clock, counters);
         admission = new Admission(config, membership, detector, stamper, feed, submissions, clock);
-        heartbeats = new Heartbeats(config, ledger, stamper, membership.getRecords(), detector, clock, outbox);
+        heartbeats = new Heartbeats(config, ledger, stamper, membership, detector, clock, outbox);
         pendingSnapshot = snapshot;
         if (snapshot != null) {
             ledger.adoptSnapshot(snapshot.watermark());
@@ -185,6 +190,10 @@ public final class ReplicaCore {
     }
 
     public void receive(int sender, Envelope envelope) {
+        inbox.addEnvelope(sender, envelope);
+    }
+
+    private void handleEnvelope(int sender, Envelope envelope) {
         boolean isCurrent = membership.onEnvelope(sender, envelope);
         for (Message message : envelope.messages()) {
             if (isCurrent || Membership.isProbeTraffic(message)) {
@@ -228,15 +237,18 @@ public final class ReplicaCore {
 
     /** Proposes the queued commands and runs what is due. */
     public void runTimers() {
+        inbox.handleDeferredEnvelopes();
         long now = clock.getMonotonicMicros();
         boolean isHeartbeatDue = now >= heartbeats.getDueTime(policy, proposedAt);
         if (isHeartbeatDue || now - checkedAt >= Timeouts.CHECK_INTERVAL) {
             checkedAt = now;
             runChecks();
         }
+        recovery.sendAccepts();
+        finishStep();
         proposeBatches();
         if (isHeartbeatDue) {
-            heartbeats.sendHeartbeats(trigger.getStuckMask());
+            heartbeats.sendHeartbeats(policy.isOn(), trigger.getStuckMask());
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
             cleanedAt = now;
@@ -248,11 +260,15 @@ public final class ReplicaCore {
 
     /** Returns the monotonic time by which {@link #runTimers} must be called again. */
     public long getNextDeadline() {
+        if (inbox.getDeferredMask() != 0 || recovery.hasUnsentAccepts() || submissions.hasFullBatch()) {
+            return clock.getMonotonicMicros();
+        }
         long deadline = heartbeats.getDueTime(policy, proposedAt);
         return submissions.hasQueuedCommands() ? Math.min(deadline, proposedAt + Timeouts.BATCH_INTERVAL) : deadline;
     }
 
     public Output takeOutput() {
+        inbox.finishTurn();
         feed.feedProposals();
         return outbox.takeOutput(membership.getRecords().getIncarnation(self), membership::isPeerOpen);
     }
@@ -294,14 +310,19 @@ public final class ReplicaCore {
 
     private void runChecks() {
         membership.runChecks();
-        detector.updateSuspicions();
+        detector.updateSuspicions(inbox.getDeferredMask());
         abstentions.abstainFromSuspects();
         finishStep();
-        trigger.updateStuckMask(proposer.getOldestTimestamp() <= stamper.findBlockedThrough());
+        trigger.updateStuckMask(
+                proposer.getOldestTimestamp() <= stamper.findBlockedThrough() || proposer.isOldestRoundRejected());
         recovery.runChecks(trigger);
         finishStep();
-        proposer.retransmitRequests();
-        catchUp.runChecks();
+        // What seems to be missing may be among the deferred messages.
+        if (inbox.getDeferredMask() == 0 || clock.getMonotonicMicros() - repairedAt > Timeouts.CONTACT) {
+            repairedAt = clock.getMonotonicMicros();
+            proposer.retransmitRequests();
+            catchUp.runChecks();
+        }
         snapshotFetcher.runChecks();
         compaction.runChecks();
         admission.updateState(Math.min(ledger.getDecidedWatermark(), clock.getClusterMicros()));
@@ -314,7 +335,10 @@ public final class ReplicaCore {
     private void proposeBatches() {
         long now = clock.getMonotonicMicros();
         boolean isDue = now - proposedAt >= Timeouts.BATCH_INTERVAL;
-        while (isDue ? submissions.hasQueuedCommands() : submissions.hasFullBatch()) {
+        for (int count = 0;
+                count < MAX_PROPOSALS_PER_TURN
+                        && (isDue ? submissions.hasQueuedCommands() : submissions.hasFullBatch());
+                count++) {
             long timestamp = stamper.getNextTimestamp();
             if (!admission.canPropose(timestamp)) {
                 submissions.refuseQueued(Outcome.NO_QUORUM);
@@ -378,7 +402,7 @@ public final class ReplicaCore {
             case RecoverOk reply -> onRecoverOk(sender, reply);
             case Promise promise -> {
                 onPeerClosed(sender, promise.coordinator(), promise.through());
-                recovery.onBallotSeen(promise.coordinator(), promise.ballot());
+                recovery.onRejection(promise);
             }
             case Validate validate -> {
                 recovery.onBallotSeen(validate.proposal().id().coordinator(), validate.ballot());
@@ -429,12 +453,12 @@ public final class ReplicaCore {
     }
 
     private void onRecoverOk(int sender, RecoverOk reply) {
-        for (InstanceReport report : reply.instances()) {
+        reply.instances().forEach(report -> {
             storeProposal(report.proposal());
             if (report.committedDeps() != null) {
                 learner.onCommit(report.proposal().id(), report.committedDeps());
             }
-        }
+        });
         ledger.commitNops(reply.coordinator(), reply.committedNops());
         recovery.onRecoverOk(sender, reply);
     }

@@ -21,7 +21,7 @@ final class Timeouts {
     /** Silence after which a peer is suspected. It rises towards the maximum for a peer whose messages had gaps. */
     static final long MIN_SUSPICION = 120_000;
 
-    static final long MAX_SUSPICION = 400_000;
+    static final long MAX_SUSPICION = 320_000;
 
     /** Two-way contact with a peer needs a message this recent. */
     static final long CONTACT = 600_000;
@@ -41,11 +41,17 @@ final class Timeouts {
     /** A recovery ballot without progress for this long is replaced. */
     static final long RECOVERY_BALLOT = 1_200_000;
 
+    /** Each instance of a ballot extends its timeouts by this much, since every replica has to process it. */
+    static final long RECOVERY_PER_INSTANCE = 10;
+
+    /** The answer to a Recover extends the suspicion timeouts by its size over this: half a second at most. */
+    static final long RECOVERY_BYTES_PER_MICROSECOND = 16;
+
     /** The pause after a ballot that no quorum answered. It lets another recoverer back off and finish a ballot. */
     static final long RECOVERY_PAUSE = 2_000_000;
 
     /** How far ahead of the clock a replica abstains from a suspect's timestamps; it grows with the silence. */
-    static final long MIN_ABSTENTION_LEAD = 400_000;
+    static final long MIN_ABSTENTION_LEAD = 200_000;
 
     static final long MAX_ABSTENTION_LEAD = Proposal.STALENESS_BOUND_MICROS + 700_000;
     static final long ABSTENTION_STEP = 100_000;

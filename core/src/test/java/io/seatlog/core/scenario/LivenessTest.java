@@ -7,11 +7,16 @@ import com.google.common.primitives.Ints;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
@@ -90,7 +95,9 @@ class LivenessTest extends Scenario {
                 .mapToObj(index -> createRequest("x" + index, index % 10))
                 .toList();
         cluster.submitRequests(R0, requests);
-        runTimers(R0);
+        while (getReplica(R0).getMetric(Metric.PROPOSED_INSTANCES_TOTAL) < requests.size()) {
+            getReplica(R0).runStep(ReplicaCore::runTimers);
+        }
         deliverMessages(PreAccept.class, R0, R1, R2, R3);
         crashReplicas(R0);
         dropHeldMessages();
@@ -163,6 +170,81 @@ class LivenessTest extends Scenario {
         for (int round = 0; round < 3; round++) {
             requireProgress(R0, R1, R2, R3);
         }
+    }
+
+    @Test
+    void endsDuelOfRecoverersThatSuspectEachOther() {
+        startWideAreaCluster(new Settings());
+        // R1 and R2 each have a quorum through R3 and R4, and learn of each other's ballots from their rejections.
+        Set<Integer> rivals = Set.of(R1, R2);
+        cluster.addDropRule(packet -> rivals.contains(packet.sender()) && rivals.contains(packet.receiver()));
+        runFor(SECOND);
+        Proposed x = propose(R0, "x", KEY);
+        deliverPreAccept(x, R3, R4);
+        crashReplicas(R0);
+        dropHeldMessages();
+
+        runUntil(() -> hasExecuted(R3, x.attempt().request));
+        for (int rival : rivals) {
+            assertThat(listSent(Recover.class, rival).stream()
+                            .filter(recover -> recover.coordinator() == R0)
+                            .map(Recover::ballot)
+                            .distinct())
+                    .hasSizeBetween(1, 3);
+        }
+    }
+
+    @Test
+    void doesNotWaitForRivalWhosePromiseConcernsDecidedTimestamps() {
+        startWideAreaCluster(new Settings());
+        // R2 promises its own ballots on R0's timestamps, and nobody hears of them.
+        cluster.addDropRule(packet -> packet.sender() == R2 && packet.hasType(Recover.class));
+        for (int count = 0; count < 3; count++) {
+            startBallot(R2, R0, cluster.getTime());
+        }
+        runFor(500 * MILLISECOND);
+        Proposed x = propose(R0, "x", KEY);
+        deliverPreAccept(x, R1, R3);
+        crashReplicas(R0, R4);
+        dropHeldMessages();
+
+        // The first ballot of R1 needs R2, which rejects it.
+        runUntil(() -> !listSent(Recover.class, R1).isEmpty());
+        long startedAt = cluster.getTime();
+        runUntil(() -> hasExecuted(R1, x.attempt().request));
+        assertThat(cluster.getTime() - startedAt).isLessThan(4 * ScriptedCluster.getRoundTripMicros(R1, R2));
+    }
+
+    @Test
+    void answersRecoverOfDecidedRangeWithoutPromise() {
+        startCluster();
+        Proposed x = propose(R0, "x", KEY);
+        commitFast(x, R1, R2);
+        deliverMessages(Commit.class, R0, R1);
+        dropHeldMessages();
+        startBallot(R4, R0, x.getTimestamp());
+
+        deliverMessages(Recover.class, R4, R1);
+        deliverReplies(RecoverOk.class, R4, R1);
+        assertThat(getReplica(R1).listRecords(Promise.class))
+                .noneMatch(promise -> promise.coordinator() == R0 && promise.through() >= x.getTimestamp());
+        assertThat(getReplica(R4).listRecords(Commit.class))
+                .anyMatch(commit -> commit.id().equals(x.getId()));
+        settleCluster();
+    }
+
+    @Test
+    void recoversOwnOverdueInstanceThatOnePeerRejects() {
+        startWideAreaCluster(new Settings());
+        // R3 and R4 stay in contact, so they seem able to complete the quorum that R2 denies.
+        cluster.addDropRule(packet -> packet.sender() >= R3 && packet.hasType(Vote.class));
+        cluster.addDropRule(packet -> packet.sender() == R2 && packet.hasType(Recover.class));
+        startBallot(R2, R0, cluster.getTime() + 10 * MILLISECOND);
+        long startedAt = cluster.getTime();
+        submitRequest(R0, createRequest("x", KEY));
+
+        runUntil(() -> !listSent(Recover.class, R0).isEmpty());
+        assertThat(cluster.getTime() - startedAt).isLessThan(500 * MILLISECOND);
     }
 
     @Test

@@ -26,7 +26,7 @@ class NopBallotTest extends Scenario {
         startCluster();
         crashReplicas(R0);
         runUntilSuspected(R0, R1, R2, R3, R4);
-        var future = new InstanceId(R0, cluster.getTime() + 300 * MILLISECOND);
+        var future = new InstanceId(R0, cluster.getTime() + 150 * MILLISECOND);
 
         deliverAmong(Abstain.class, R1, R2);
         assertThat(listSent(AcceptNopOk.class, R1))

@@ -44,6 +44,9 @@ abstract class Scenario {
     static final int R2 = 2;
     static final int R3 = 3;
     static final int R4 = 4;
+    static final int R5 = 5;
+    static final int R6 = 6;
+    static final int R7 = 7;
     static final long KEY = 1;
     static final long OTHER_KEY = 2;
     static final long MILLISECOND = 1_000;

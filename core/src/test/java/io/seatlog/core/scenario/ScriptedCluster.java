@@ -43,6 +43,7 @@ final class ScriptedCluster {
     private Predicate<Packet> dropRule = _ -> false;
     private Predicate<Packet> holdRule = _ -> true;
     private boolean hasLatency;
+    private int transmittedCount;
     private long now = 1_800_000_000_000_000L;
 
     ScriptedCluster(Settings settings) {
@@ -51,8 +52,9 @@ final class ScriptedCluster {
         }
     }
 
+    /** A sixth replica is in the first region again, and so on. */
     static long getRoundTripMicros(int first, int second) {
-        return ROUND_TRIP_MILLIS[first][second] * 1000L;
+        return ROUND_TRIP_MILLIS[first % ROUND_TRIP_MILLIS.length][second % ROUND_TRIP_MILLIS.length] * 1000L;
     }
 
     long getTime() {
@@ -84,9 +86,14 @@ final class ScriptedCluster {
         if (holdRule.test(packet)) {
             heldPackets.add(packet);
         } else {
-            long delay = hasLatency ? getRoundTripMicros(packet.sender(), packet.receiver()) / 2 : 0;
-            deliveries.add(new Delivery(now + delay, sentPackets.size(), packet));
+            transmitPacket(packet);
         }
+    }
+
+    /** Schedules the delivery of {@code packet}, regardless of the drop and hold rules. */
+    void transmitPacket(Packet packet) {
+        long delay = hasLatency ? getRoundTripMicros(packet.sender(), packet.receiver()) / 2 : 0;
+        deliveries.add(new Delivery(now + delay, transmittedCount++, packet));
     }
 
     void deliverPacket(Packet packet) {

@@ -13,6 +13,7 @@ import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.testing.Settings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,15 +157,17 @@ class ValidationTest extends Scenario {
     @ParameterizedTest(name = "the first Waiting is lost: {0}")
     @ValueSource(booleans = {false, true})
     void yieldsToWaitingSuspectWithMoreWitnesses(boolean isWaitingLost) {
+        // With five replicas, an instance with more than the fewest witnesses needs no validation.
+        startCluster(new Settings().setReplicaCount(8));
         Proposed x = propose(R0, "x", KEY);
         Proposed y = propose(R1, "y", KEY);
-        deliverPreAccept(x, R2, R3);
-        deliverPreAccept(y, R4);
+        deliverPreAccept(x, R2, R3, R5);
+        deliverPreAccept(y, R4, R6);
         crashReplicas(R1);
-        collectPromises(R2, x, R3, R4);
-        collectValidations(R2, R3, R4);
-        collectPromises(R4, y, R0, R3);
-        collectValidations(R4, R0, R3);
+        collectPromises(R2, x, R3, R4, R5, R6);
+        collectValidations(R2, R3, R4, R5, R6);
+        collectPromises(R4, y, R0, R3, R6, R7);
+        collectValidations(R4, R0, R3, R6, R7);
         crashReplicas(R0);
         assertBranchTaken(R2, RecoveryBranch.WAITING);
         assertBranchTaken(R4, RecoveryBranch.WAITING);
@@ -177,6 +180,59 @@ class ValidationTest extends Scenario {
         settleCluster();
         assertNop(y);
         assertCommittedUnchanged(x);
+    }
+
+    @Test
+    void skipsValidationWithMatchingVotesOfQuorum() {
+        Proposed y = propose(R4, "y", KEY);
+        Proposed x = propose(R0, "x", KEY);
+        deliverPreAccept(x, R1, R2);
+        deliverPreAccept(y, R3);
+        crashReplicas(R0);
+
+        collectPromises(R1, x, R2, R3);
+        assertBranchTaken(R1, RecoveryBranch.MATCHING_QUORUM);
+        assertThat(listSent(Validate.class, R1)).isEmpty();
+        // The concurrent instance needs a vote of R1 or R2, or of R0, which knows x too.
+        collectVotes(y, R2);
+        assertVoteCovers(R2, y, x);
+        collectAccepts(R1, R2, R3);
+        assertCommittedUnchanged(x);
+        settleCluster();
+    }
+
+    @Test
+    void validatesWithOneMatchingVoteLessThanQuorum() {
+        startCluster(new Settings().setReplicaCount(7));
+        Proposed y = propose(R6, "y", KEY);
+        Proposed x = propose(R0, "x", KEY);
+        deliverPreAccept(x, R1, R2);
+        deliverPreAccept(y, R3, R4, R5);
+        crashReplicas(R0);
+
+        collectPromises(R1, x, R2, R3, R4);
+        collectValidations(R1, R2, R3, R4);
+        assertBranchTaken(R1, RecoveryBranch.SUSPECT_COORDINATOR_OUTSIDE_QUORUM);
+        settleCluster();
+    }
+
+    @Test
+    void endsValidationWhenLateReplyCompletesMatchingQuorum() {
+        Proposed y = propose(R2, "y", KEY);
+        Proposed x = propose(R0, "x", KEY);
+        deliverPreAccept(x, R1, R4);
+        collectPromises(R1, x, R2, R3);
+        collectValidations(R1, R2, R3);
+        assertBranchTaken(R1, RecoveryBranch.WAITING);
+
+        deliverMessages(Recover.class, R1, R4);
+        deliverReplies(RecoverOk.class, R1, R4);
+        assertBranchTaken(R1, RecoveryBranch.MATCHING_QUORUM);
+        collectAccepts(R1, R2, R3);
+        assertCommittedUnchanged(x);
+        collectVotes(y, R3, R4);
+        assertVoteCovers(R4, y, x);
+        settleCluster();
     }
 
     @Test
