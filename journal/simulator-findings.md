@@ -14,6 +14,7 @@ for each peer.
 like it). It had promised a higher ballot, which committed the instance, and then lost its disk. Requests for single
 instances were answered with the decision, but AcceptNop was accepted whether or not its range was decided, on the reasoning
 that this is harmless in Paxos. It is, but only while promises are remembered. The range is now clipped at the rejoin point.
+The `REJOIN` check came later. With the clipping removed it fails on seed 18, where Agreement had needed 70,000 seeds.
 
 ## Stalls without a bound
 
@@ -52,10 +53,43 @@ These were too rare to tune against: 15 of 40,000 seeds. A temporary variant dre
 The last two differences are within the noise. The restart was a wrong guess: the traces showed that those ballots had
 never got past Recover. The last change was kept because it removes the wait that these traces showed.
 
-**Not fixed:** seeds 84090 (n=8) and 86226 (n=7) on fcf7e23, the only failures among its 100,000. In both, the replicas outside the quorum keep failing, and the
-prefixes of several of them get stuck one after another. Each costs 1 s before it counts as stuck, and more if its first
-ballot fails; the sum passes 5 s for a command that was first refused. Abstaining from a coordinator as soon as it
-lags, rather than only when it is silent, is the next thing to try.
+### Prefixes that get stuck one after another
+
+Seeds 84090 (n=8) and 86226 (n=7) were the only failures among 100,000 on fcf7e23. In both, the replicas outside the quorum
+keep failing. Each of their prefixes costs 1 s before it counts as stuck, and more if its first ballot fails; the sum passes
+5 s for a command that was first refused.
+
+A temporary variant again drew only 125 ms links, a fault every 50 to 400 ms and a minimal quorum, and recorded the slowest
+command of each of 2,500 seeds:
+
+| Change | Over 3 s | Over 3.5 s | Over 4 s | Over 5 s |
+|---|---|---|---|---|
+| None | 61 | 27 | 9 | 0 |
+| Not kept: 300 ms between candidates, not 700 | 61 | 28 | 15 | 0 |
+| **Stale promises, and own instances that a peer rejects** | 34 | 15 | 2 | 0 |
+| Not kept, on top of that: abstain from a lagging coordinator, and for 1.5 s more | 121 | 59 | 34 | 9 |
+| Not kept: abstain from one that has no quorum, or cannot get one | 65 | 22 | 9 | 0 |
+| Not kept: stuck after 0.6 s if the coordinator has failed recently | 32 | 12 | 2 | 0 |
+
+The wrong guess was that the faulty coordinators had to be detected sooner. Abstaining from a laggard is much worse, probably
+because a healthy member of the quorum lags too while it waits for a ballot. The traces of the slowest seeds showed healthy
+recoverers losing time instead:
+
+- A promise from a ballot that had long ended rejected a new ballot, whose owner then deferred to that "rival" for up to
+  1 s. It now retries at once if the promise's range is decided.
+- A laggard's Recover for a decided range preempted the ballot on the open one. It is now answered without a promise. That is
+  safe because the answer holds a decision for every timestamp that it covers, so nothing is proposed on its evidence.
+- A coordinator waited 1 s for votes of faulty peers, although a healthy one had rejected its instance. It now recovers the
+  instance at its first retransmission.
+
+Both seeds pass now, but any change gives them another schedule, and their own traces showed duels and faulty recoverers
+rather than these three causes. The class of failure is rarer, not gone.
+
+### A stale clock sample
+
+With one wrong clock and two replicas down, a heartbeat of a dead replica arrived 4 s late (seed 1272, 1 of 2,500). Its echo
+matched a monotonic time that a restart had reused, so it passed as a sample of a second wrong clock, and nothing replaced it.
+The median now leaves out silent peers while a quorum is heard.
 
 ## Memory
 

@@ -19,6 +19,7 @@ final class Cluster {
     final ExecutionChecker executions;
     final DiskLosses diskLosses;
     final BugInjector bugInjector;
+    private final List<RejoinChecker> rejoinCheckers = new ArrayList<>();
 
     Cluster(Context context, PlantedBug bug) {
         this.context = context;
@@ -30,6 +31,7 @@ final class Cluster {
         bugInjector = new BugInjector(bug, context.scenario().getReplicaCount(), consensus, history);
         for (int index = 0; index < context.scenario().getReplicaCount(); index++) {
             hosts.add(new Host(this, index));
+            rejoinCheckers.add(new RejoinChecker(index));
         }
     }
 
@@ -53,6 +55,7 @@ final class Cluster {
     void onRecordSynced(int replica, Envelope record) {
         context.trace().printMessages(() -> "R" + replica + " syncs #" + record.position(), record.messages());
         record.messages().forEach(message -> consensus.checkMessage(replica, message));
+        rejoinCheckers.get(replica).checkEnvelope(record);
         coverage.countLeasedProposals(replica, record.messages());
         diskLosses.onRecordSynced(replica, record);
         bugInjector.onRecordSynced(replica, record);
@@ -65,6 +68,7 @@ final class Cluster {
 
     void sendEnvelope(int sender, int receiver, Envelope envelope) {
         envelope.messages().forEach(message -> consensus.checkMessage(sender, message));
+        rejoinCheckers.get(sender).checkEnvelope(envelope);
         diskLosses.onEnvelopeSent(sender, envelope);
         network.sendEnvelope(sender, receiver, bugInjector.rewriteEnvelope(sender, envelope));
     }

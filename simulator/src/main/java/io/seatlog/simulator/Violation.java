@@ -18,6 +18,7 @@ final class Violation extends RuntimeException {
         REFUSAL,
         SINGLE_REPORT,
         ROLLBACK_DETECTION,
+        REJOIN,
         PROGRESS,
         CONVERGENCE,
         BOUNDED_STATE,

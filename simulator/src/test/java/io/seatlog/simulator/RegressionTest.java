@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.LogStatus;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.simulator.Network.Effect;
+import io.seatlog.simulator.Network.Impairment;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -87,5 +90,27 @@ class RegressionTest {
 
         assertThat(script.scheduler.runUntil(() -> script.getState(0) == LogStatus.State.REJOINING, SECOND))
                 .isTrue();
+    }
+
+    @Test
+    void replicasThatRestartWithEarlierMonotonicTimesHearEachOther() {
+        var script = new ScriptedCluster(5);
+        // The monotonic time of a process starts at its wall clock.
+        for (long offsetMicros : new long[] {3600 * SECOND, 0}) {
+            // Heartbeats of the old processes reach the new ones.
+            script.cluster.network.addImpairment(
+                    new Impairment(Effect.DUPLICATE, 0b00011, 0b00011, Heartbeat.class, 1, SECOND), SECOND);
+            script.scheduler.advanceTime(SECOND);
+            for (int replica = 0; replica < 2; replica++) {
+                script.getHost(replica).clockOffsetMicros = offsetMicros;
+                script.restartReplica(replica);
+                script.getHost(replica).clockOffsetMicros = 0;
+            }
+            script.scheduler.advanceTime(2 * SECOND);
+        }
+        script.getHost(3).stopProcess();
+        script.getHost(4).stopProcess();
+
+        script.assertProgress(0b00111);
     }
 }
