@@ -22,7 +22,7 @@ and checker are the same code.
 | Pipeline | 8,192 requests and 64 MiB in flight per follower | The default of 256 requests covers a quarter of the round trip to sydney |
 | Log | RocksDB with fsync, no compression, eight memtables | See below |
 | Snapshots | seatlog's incremental `SnapshotStore`, every 10 s | Files in JRaft's snapshot directory would rewrite the whole deduplication table each time |
-| JVM | seatlog's options, with a fixed soft heap limit of 3 GiB plus 64 bytes per retained result | At least the room that seatlog gives itself. Memory use is therefore not compared |
+| JVM | seatlog's options and heap sizing | A larger fixed limit came first. On a virtual machine it would charge only the peer for the first touch of that memory |
 
 The peer is a benchmark and not a service. It has no failover, takes no network or disk faults, and cannot send a
 snapshot, so a follower that falls behind the retained log never serves again. These omissions cost it no speed.

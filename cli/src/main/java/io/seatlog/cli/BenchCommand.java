@@ -18,7 +18,7 @@ import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.Setting;
-import io.seatlog.server.HeapPreTouch;
+import io.seatlog.server.heap.SoftHeapLimit;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -158,7 +158,7 @@ final class BenchCommand implements Callable<Integer> {
                 options.load() instanceof LoadSource.Generated load
                         ? HeapReservation.computeGarbageBytes(load.rate())
                         : 0);
-        Thread.ofPlatform().daemon().name("heap-pre-touch").start(() -> HeapPreTouch.touchHeap(() -> false));
+
         BenchReport report = Bench.runBenchmark(
                 options, new ProgressPrinter(spec.commandLine().getErr()));
         List<Requirement.Result> results = requirements.stream()

@@ -15,7 +15,7 @@ import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
-import io.seatlog.server.HeapPreTouch;
+import io.seatlog.server.heap.HeapPreTouch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;

@@ -6,6 +6,7 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.BuildInfo;
 import io.seatlog.server.SeatServer;
+import io.seatlog.server.heap.SoftHeapLimit;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.concurrent.Callable;

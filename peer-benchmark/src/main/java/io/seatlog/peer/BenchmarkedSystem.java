@@ -13,17 +13,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 
 /** A system under comparison. */
 enum BenchmarkedSystem {
     SEATLOG,
     JRAFT;
-
-    private static final long BASE_HEAP_MIB = 3072;
-    private static final long HEAP_BYTES_PER_RESULT = 64;
-    private static final long RETRY_WINDOW_SECONDS = 60;
 
     String getName() {
         return name().toLowerCase(Locale.ROOT);
@@ -34,25 +29,16 @@ enum BenchmarkedSystem {
             throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory(getName());
         try {
-            var cluster = new ClusterSource.Owned(createClusterOptions(load, warmup), directory);
+            var cluster = new ClusterSource.Owned(createClusterOptions(), directory);
             return Bench.runBenchmark(new BenchOptions(load, cluster, null, warmup, seed), listener);
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 
-    private LocalClusterOptions createClusterOptions(LoadSource.Generated load, Duration warmup) {
-        if (this == SEATLOG) {
-            return LocalClusterOptions.DEFAULTS;
-        }
-        // seatlog adjusts this limit as its deduplication table grows. The peer has room for the whole table at once.
-        double resultCount = load.rate()
-                * Math.min(RETRY_WINDOW_SECONDS, load.duration().plus(warmup).toSeconds());
-        long heapMib = Math.min(
-                BASE_HEAP_MIB + (Math.round(resultCount * HEAP_BYTES_PER_RESULT) >> 20),
-                Runtime.getRuntime().maxMemory() >> 20);
-        return LocalClusterOptions.DEFAULTS
-                .withProgram(RaftServer.PROGRAM)
-                .withJvmOptions(List.of("-XX:SoftMaxHeapSize=" + heapMib + "m"));
+    private LocalClusterOptions createClusterOptions() {
+        return this == SEATLOG
+                ? LocalClusterOptions.DEFAULTS
+                : LocalClusterOptions.DEFAULTS.withProgram(RaftServer.PROGRAM);
     }
 }

@@ -3,11 +3,13 @@ package io.seatlog.peer;
 import io.seatlog.bench.BenchListener;
 import io.seatlog.bench.LoadSource;
 import io.seatlog.bench.check.CheckReport;
+import io.seatlog.bench.load.HeapReservation;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.LatencySummary;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
 import io.seatlog.bench.workload.WorkloadProfile;
+import io.seatlog.server.heap.SoftHeapLimit;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -90,6 +92,7 @@ public final class CompareCommand implements Callable<Integer> {
     private boolean hasFailed;
 
     public static void main(String[] arguments) {
+        SoftHeapLimit.startAdjusting(HeapReservation.computeGarbageBytes(Double.POSITIVE_INFINITY));
         System.exit(createCommandLine().execute(arguments));
     }
 

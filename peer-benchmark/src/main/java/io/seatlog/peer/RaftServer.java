@@ -7,6 +7,7 @@ import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.FrontEnd;
 import io.seatlog.server.FrontEndOptions;
 import io.seatlog.server.Warmup;
+import io.seatlog.server.heap.SoftHeapLimit;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
 import io.seatlog.transport.NetworkEmulation;
@@ -37,6 +38,7 @@ public final class RaftServer implements Callable<Integer> {
 
     public static void main(String[] arguments) {
         ReplicaProgram.haltWhenOwnerExits();
+        SoftHeapLimit.startAdjusting();
         Runtime.getRuntime().halt(new CommandLine(new RaftServer()).execute(arguments));
     }
 

@@ -1,8 +1,7 @@
-package io.seatlog.cli;
+package io.seatlog.server.heap;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
-import io.seatlog.server.HeapPreTouch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.Optional;
@@ -13,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * Keeps ZGC's soft heap limit a margin above the live data. Without a limit, ZGC fills the maximum heap before it
  * collects; with a fixed limit below the live data, it collects continuously. See journal/jvm-options.md.
  */
-final class SoftHeapLimit {
+public final class SoftHeapLimit {
     private static final String OPTION_NAME = "SoftMaxHeapSize";
     private static final long MIN_MARGIN_BYTES = 640L << 20;
     private static final int LIVE_BYTES_PER_MARGIN_BYTE = 5;
@@ -21,12 +20,12 @@ final class SoftHeapLimit {
     private SoftHeapLimit() {}
 
     /** Does nothing with another collector, or if the command line sets the limit. */
-    static void startAdjusting() {
+    public static void startAdjusting() {
         startAdjusting(0);
     }
 
     /** Like {@link #startAdjusting()}, and keeps at least {@code minMarginBytes} above the live data. */
-    static void startAdjusting(long minMarginBytes) {
+    public static void startAdjusting(long minMarginBytes) {
         var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         VMOption.Origin origin = diagnostics.getVMOption(OPTION_NAME).getOrigin();
         Optional<MemoryPoolMXBean> oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()

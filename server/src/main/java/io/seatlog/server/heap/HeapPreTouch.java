@@ -1,4 +1,4 @@
-package io.seatlog.server;
+package io.seatlog.server.heap;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
