@@ -54,8 +54,32 @@ Wrong guesses:
 - That ZGC's barriers or small pages explain the gap. In single runs the first version took 324 ns on ZGC, 247 on the
   parallel collector, and 255 on that with huge pages. Raising the inlining limits gave 213 ns, within the noise.
 
-## Not tried
+## A second round, with versions interleaved
 
-Decoding, hashing and fingerprinting (roughly 40 ns) need no state and could run on another thread. Deduplication could
-be a pipeline stage apart from the state machine. Tag bytes compared eight at a time would remove the probe loop's
-mispredicted branch.
+Separate runs could not resolve 20%. So the versions were loaded by separate class loaders into one JVM, and took turns
+of 100 batches of 1,000 commands on one thread. IDs were `FRESH`, at a simulated 3,000,000/s. The figures are median ns
+per command; each column is one JVM, and only figures within a column compare.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| An index per 8 ms slice instead of per 256 ms bucket | 293, 360, 288 | 243, 295, 253 | Yes: 12 to 18% |
+| Seat pages of 1 MiB instead of 8 KiB | 203, 211 | 201, 201 | No: at most 5%, and a new snapshot format |
+| The reader caches a command's key range | 176, 219, 187 | 177, 224, 184 | No |
+| Seats prefetched 64 commands at a time, first key only | 177, 224, 184 | 178, 211, 193 | No |
+| No prefetch of index slots, once they fit in L2 (without seats) | 72, 105 | 81, 122 | No |
+
+Leaving out one phase at a time splits 147 ns into 19 for decoding, about 55 for deduplication and 70 for the seats.
+
+The wrong guess was the seat pages' array headers. The profiler charges 44 ns per command to their bounds check, but that
+is only the first instruction to wait for the page. Huge pages showed no gain in the guest either: a dependent load took
+176 to 182 ns with them, and 183 to 218 ns without.
+
+In a running cluster the same code takes 280 to 300 ns, since five executors and the load share cores and the L3 cache.
+There the early execution filter still took 9% at 2,500,000/s: it was skipped by batch size, and one small batch made it
+read the keys of all large ones. It is now skipped by rate.
+
+## Not built
+
+A pipeline of two threads, decoding and deduplication in one and the seats in the other, would nearly halve the time of
+the slower one. An index slot would then need a pending state, because an entry's address depends on the length of earlier
+results. [throughput.md](throughput.md) says why that was not worth its risk.

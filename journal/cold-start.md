@@ -25,6 +25,20 @@ It runs in the background and stops when real load arrives, because a replica th
 once. `cluster` and `bench` wait for `seatlog_warming_up` to reach 0, as an operator should before a sale. The published
 figures are therefore those of a freshly started process after its warm-up, not of interpreted code.
 
+## What the first warm-up left
+
+With lookahead on from the start, the first second at 400,000/s still had a p99 of 362 ms, and one at 2,500,000/s led to
+seconds of refusals. `-Xlog:deoptimization` and per-thread system time showed two causes:
+
+- Stopping the disposable cluster took branches that the compiler had never seen, and so discarded the compiled network
+  path and the workers' loop. The warm-up now stops a first cluster after 2 s and warms up on a second. Its client also
+  sends a large batch now and then, since those span several frames.
+- The heap grew from 1.2 to 2 GiB in the first seconds, and the page faults fell on the executor and the protocol thread.
+  The warm-up now grows it, and ZGC no longer returns idle memory.
+
+Together they took the first second at 400,000/s to 211 to 243 ms (four runs on a busy host). They were not measured
+apart. `-XX:PerMethodTrapLimit=0`, which disables speculation, was tried once; that run failed for another reason.
+
 ## Wrong guesses
 
 - **A fixed time is enough.** What matters is compiler time, which a busy machine does not grant.

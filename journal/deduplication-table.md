@@ -43,3 +43,12 @@ less unused at the end of each bucket.
 
 The first version restored one entry at a time, and took 4.6 s with all IDs in one millisecond. Prefetching the slots of
 a chunk cut that to 3.0 s, and a restore of 8,000,000 recent IDs from 0.75 to 1.07 s down to 0.49 to 0.55 s.
+
+## Indexing on demand
+
+Only retries read old buckets. Two ways to use that:
+
+| Option | Gain at 400,000/s | Verdict |
+|---|---|---|
+| Drop a bucket's index after a few seconds | 11 of 31 bytes per entry | Not built. One batch of old IDs would stop every replica for about 0.7 s, at any time. |
+| Index a *restored* bucket at its first lookup | The index part of the restore times above, and 270 MB | On main. The same work as before, at most once, on one replica. |

@@ -25,7 +25,7 @@ Option 3 is on main. Single runs on a busy machine:
 | 2,000,000/s | filter saturated | 167 ms |
 
 The filter took 659 of the executor's 3,701 profile samples at 2,000,000/s, and gained nothing there: its table was full.
-Hence the limit of 700 commands.
+Hence it is skipped at high rates: at first above 700 commands per batch, now above 1,200,000 commands/s.
 
 ## Finding components
 

@@ -26,6 +26,16 @@ of the CPU time.
 A wrong guess: that no limit would be the cheapest in CPU. With little live data it was the most expensive by three
 times, presumably in first touches of fresh pages.
 
+The margin was later cut from half the live data to a fifth, and at least 640 MiB. At 400,000/s that is the same 2 GiB.
+At higher rates it slows the heap's growth, which matters more than the collector's CPU time; see
+[throughput.md](throughput.md).
+
+## Other collectors
+
+One 30 s run each at 2,500,000/s beside builds, all overloaded, so they rank nothing. Generational Shenandoah and G1 had
+huge pages and a 12 GiB limit. Their replicas used 14.8 and 14.3 cores and 10.1 and 9.0 GiB, and ZGC's 12.0 cores and
+4.1 GiB. Neither looked worth a quiet run.
+
 ## Transparent huge pages
 
 Not enabled. ZGC maps its heap as shared memory, which `/sys/kernel/mm/transparent_hugepage/shmem_enabled` governs, and

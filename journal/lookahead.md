@@ -29,9 +29,12 @@ has not been measured by itself on five live replicas.
 Lookahead covers suspected replicas too. Their range is decided ahead of the clock anyway, and the exception would be one
 more way to break a lease.
 
-## What remains
+## Idle counts as contended
 
-p99.9 misses its target of 250 ms, and all of the miss is in the first second, whose p99 is 420 to 530 ms in every run on a
-quiet machine. The likely cause is that the sale opens with lookahead off: the first batches take the slow path, later ones
-queue behind them, and leases arrive one message delay after the switch. The next thing to try is to keep lookahead on until
-enough proposals have shown that contention is low.
+The first policy was off until it saw contention. A sale then opened on the slow path, and the first second's p99 of 420
+to 530 ms set the p99.9. Lookahead is now on while the cluster is idle and for the first second of traffic. By itself
+that gave 362 ms in one run; [cold-start.md](cold-start.md) has the rest.
+
+An idle cluster does not need announcements every 8 ms. With heartbeats every 25 ms an idle replica used 10% of a core on
+a busy machine, in about 1,000 thread wake-ups per second, and with 60 ms 6.6%. The price is that a lone command can wait up
+to 60 ms longer for the farthest replica's announcement. That stays below the 200 ms of the distant regions.
