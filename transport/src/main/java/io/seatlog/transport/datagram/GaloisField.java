@@ -1,10 +1,15 @@
 package io.seatlog.transport.datagram;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** Arithmetic in GF(256) with the polynomial 0x11d. A symbol is a vector of bytes, implicitly padded with zeros. */
 final class GaloisField {
+    private static final VarHandle LONG_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final int[] POWERS = new int[255];
     private static final int[] LOGARITHMS = new int[256];
 
@@ -48,12 +53,26 @@ final class GaloisField {
             length = Math.max(length, symbol.length);
         }
         byte[] sum = new byte[length];
+        byte[][] group = new byte[4][];
         for (int bit = 0x80; bit != 0; bit >>= 1) {
             doubleSymbol(sum);
+            int groupSize = 0;
             for (int index = 0; index < symbols.length; index++) {
-                if ((coefficients[index] & bit) != 0) {
-                    addSymbol(sum, symbols[index]);
+                if ((coefficients[index] & bit) == 0) {
+                    continue;
                 }
+                if (symbols[index].length < length) {
+                    addSymbol(sum, symbols[index]);
+                    continue;
+                }
+                group[groupSize++] = symbols[index];
+                if (groupSize == group.length) {
+                    addFourSymbols(sum, group[0], group[1], group[2], group[3]);
+                    groupSize = 0;
+                }
+            }
+            while (groupSize > 0) {
+                addSymbol(sum, group[--groupSize]);
             }
         }
         return sum;
@@ -65,9 +84,36 @@ final class GaloisField {
         }
     }
 
+    /** Works on longs, because a vectorized loop over bytes spends most of its time in its scalar head and tail. */
     private static void addSymbol(byte[] sum, byte[] symbol) {
-        for (int index = 0; index < symbol.length; index++) {
+        int alignedLength = symbol.length & -Long.BYTES;
+        for (int index = 0; index < alignedLength; index += Long.BYTES) {
+            LONG_VIEW.set(sum, index, getLong(sum, index) ^ getLong(symbol, index));
+        }
+        for (int index = alignedLength; index < symbol.length; index++) {
             sum[index] ^= symbol[index];
         }
+    }
+
+    /** All arrays have the same length. */
+    private static void addFourSymbols(byte[] sum, byte[] first, byte[] second, byte[] third, byte[] fourth) {
+        int alignedLength = sum.length & -Long.BYTES;
+        for (int index = 0; index < alignedLength; index += Long.BYTES) {
+            LONG_VIEW.set(
+                    sum,
+                    index,
+                    getLong(sum, index)
+                            ^ getLong(first, index)
+                            ^ getLong(second, index)
+                            ^ getLong(third, index)
+                            ^ getLong(fourth, index));
+        }
+        for (int index = alignedLength; index < sum.length; index++) {
+            sum[index] ^= (byte) (first[index] ^ second[index] ^ third[index] ^ fourth[index]);
+        }
+    }
+
+    private static long getLong(byte[] symbol, int index) {
+        return (long) LONG_VIEW.get(symbol, index);
     }
 }
