@@ -25,7 +25,7 @@ public final class Bench {
     public static BenchReport runBenchmark(BenchOptions options, BenchListener listener)
             throws IOException, InterruptedException {
         switch (options.cluster()) {
-            case ClusterSource.Existing(Path configFile) -> {
+            case ClusterSource.Existing(Path configFile, int _) -> {
                 try (LocalCluster cluster = LocalCluster.attach(configFile)) {
                     return new BenchRun(options, cluster, listener).executeRun();
                 }

@@ -93,7 +93,10 @@ final class BenchRun {
         try (var checker = new OnlineChecker(
                 checkedRun,
                 config.replicas().stream().map(ReplicaConfig::getGrpcAddress).toList(),
-                credentials)) {
+                credentials,
+                options.cluster() instanceof ClusterSource.Existing existing
+                        ? existing.historyCount()
+                        : Integer.MAX_VALUE)) {
             var plan = new RegionLoad.Plan(
                     workload, requestIds, checker.getLedger(), options.warmup().toNanos() / 1_000);
             for (int region = 0; region < config.replicas().size(); region++) {

@@ -13,6 +13,21 @@ public sealed interface ClusterSource {
      */
     record Owned(LocalClusterOptions options, @Nullable Path dataDirectory) implements ClusterSource {}
 
-    /** A running cluster, on any machines and with any state. */
-    record Existing(Path configFile) implements ClusterSource {}
+    /**
+     * A running cluster, on any machines and with any state.
+     *
+     * @param historyCount how many replicas send their history during the load. The default is all. Fewer save the load
+     *     machine 37 bytes per command each, but leave those replicas' order unchecked; see journal/separate-machines.md.
+     */
+    record Existing(Path configFile, int historyCount) implements ClusterSource {
+        public Existing {
+            if (historyCount < 1) {
+                throw new IllegalArgumentException("--histories is " + historyCount + "; expected at least 1");
+            }
+        }
+
+        public Existing(Path configFile) {
+            this(configFile, Integer.MAX_VALUE);
+        }
+    }
 }

@@ -53,6 +53,20 @@ class BenchTest {
     }
 
     @Test
+    void comparesEveryFinalStateWithOneHistory() throws Exception {
+        var source = new ClusterSource.Existing(directory.resolve("cluster.toml"), 1);
+        BenchReport report =
+                Bench.runBenchmark(new BenchOptions(LOAD, source, null, Duration.ZERO, 1), new BenchListener() {});
+
+        assertThat(report.check().verdict()).as(TextReport.formatReport(report)).isEqualTo(Verdict.CLEAN);
+        assertThat(report.check().verifiedReplicas()).hasSize(3);
+        assertThat(report.check().checkedCommands()).isEqualTo(report.executed());
+        assertThat(report.check().notes())
+                .filteredOn(note -> note.contains("not their order"))
+                .hasSize(2);
+    }
+
+    @Test
     void checksASecondRunOnTheStateOfTheFirst() throws Exception {
         BenchReport first = runBench(LOAD, Duration.ZERO, new BenchListener() {});
         BenchReport second = runBench(LOAD, Duration.ofMillis(500), new BenchListener() {});

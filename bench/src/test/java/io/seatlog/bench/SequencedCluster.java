@@ -47,7 +47,7 @@ final class SequencedCluster implements AutoCloseable {
         Member(String name, int seatCount) throws IOException {
             inventory = new SeatInventory(seatCount);
             applier = new CommandApplier(inventory, 10_000_000);
-            recorder = new HistoryRecorder(inventory, true);
+            recorder = new HistoryRecorder(inventory, false);
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
             frontEnd = FrontEnd.start(
                     this,

@@ -54,6 +54,13 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--config", paramLabel = "F", description = "The cluster.toml of a running cluster.")
     private @Nullable Path configFile;
 
+    @Option(
+            names = "--histories",
+            paramLabel = "N",
+            description =
+                    "With --config: check the order of only the first N replicas, to save bandwidth. Default: all.")
+    private @Nullable Integer historyCount;
+
     @Option(names = "--rate", paramLabel = "R", description = "Commands per second in all regions. Default: 400000.")
     private @Nullable Double rate;
 
@@ -197,6 +204,9 @@ final class BenchCommand implements Callable<Integer> {
             options = options.withSetting(Setting.MAX_BATCH_COMMANDS, scenario.batchLimit());
         }
         if (configFile == null) {
+            if (historyCount != null) {
+                throw new ParameterException(spec.commandLine(), "--histories requires --config");
+            }
             return new ClusterSource.Owned(clusterOptions.applyOptions(options), dataDirectory);
         }
         if (!options.settings().isEmpty()) {
@@ -204,7 +214,7 @@ final class BenchCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "the scenario " + scenario.name() + " changes the cluster's settings, so it cannot use --config");
         }
-        return new ClusterSource.Existing(configFile);
+        return new ClusterSource.Existing(configFile, Objects.requireNonNullElse(historyCount, Integer.MAX_VALUE));
     }
 
     private void rejectCombination(String option, String... excludedOptions) {

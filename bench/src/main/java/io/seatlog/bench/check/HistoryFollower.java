@@ -61,13 +61,25 @@ final class HistoryFollower implements AutoCloseable {
         receiver = Thread.ofPlatform()
                 .daemon()
                 .name("history-" + history.getName())
-                .start(this::receiveChunks);
+                .unstarted(this::receiveChunks);
         processor =
                 Thread.ofPlatform().daemon().name("check-" + history.getName()).start(this::processChunks);
     }
 
+    /** Subscribes to the history, unless that has happened. */
+    void subscribeHistory() {
+        if (!isSubscribed()) {
+            receiver.start();
+        }
+    }
+
+    boolean isSubscribed() {
+        return receiver.getState() != Thread.State.NEW;
+    }
+
     /** Requests the state, again on each new connection, until it has arrived. */
     void requestState(long minWatermarkMicros) {
+        subscribeHistory();
         lastProgressNanos = System.nanoTime();
         stateRequest = StateRequest.newBuilder()
                 .setMinWatermarkMicros(minWatermarkMicros)

@@ -21,14 +21,19 @@ public final class OnlineChecker implements AutoCloseable {
     private final HistoryChecker checker;
     private final List<HistoryFollower> followers;
 
-    /** @param addresses the gRPC address of each replica */
-    public OnlineChecker(CheckedRun run, List<InetSocketAddress> addresses, ClientCredentials credentials) {
+    /**
+     * @param addresses the gRPC address of each replica
+     * @param historyCount the first this many replicas send their history from the start, the others only at the end
+     */
+    public OnlineChecker(
+            CheckedRun run, List<InetSocketAddress> addresses, ClientCredentials credentials, int historyCount) {
         this.run = run;
         checker = new HistoryChecker(run);
         followers = IntStream.range(0, addresses.size())
                 .mapToObj(index -> new HistoryFollower(
                         checker.histories.get(index), addresses.get(index), credentials, checker.findings))
                 .toList();
+        followers.stream().limit(historyCount).forEach(HistoryFollower::subscribeHistory);
     }
 
     public RequestLedger getLedger() {
@@ -46,7 +51,10 @@ public final class OnlineChecker implements AutoCloseable {
         }
         // A late subscription only starts with a gap, which the report mentions.
         var _ = waitUntil(
-                () -> readyReplicas.stream().allMatch(name -> getFollower(name).getLatestTimestampMicros() > 0),
+                () -> readyReplicas.stream()
+                        .map(this::getFollower)
+                        .filter(HistoryFollower::isSubscribed)
+                        .allMatch(follower -> follower.getLatestTimestampMicros() > 0),
                 SUBSCRIBE_TIMEOUT);
     }
 

@@ -49,8 +49,9 @@ class HistoryFollowerTest {
                 .start();
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort());
         HistoryChecker checker = new ScriptedRun(true).checker;
-        try (var _ = new HistoryFollower(
+        try (var follower = new HistoryFollower(
                 checker.histories.getFirst(), address, ClientCredentials.PLAINTEXT, checker.findings)) {
+            follower.subscribeHistory();
             assertThat(probes.await(60, TimeUnit.SECONDS)).isTrue();
         } finally {
             server.shutdownNow();
