@@ -1,29 +1,54 @@
-// Open-loop holds and releases over the gRPC stream, from a thread of their own. They are neither recorded nor retried.
+// Open-loop holds and releases over the gRPC stream, from a thread of their own. Only their statuses are recorded.
 import { randomBytes } from 'node:crypto';
 import { once } from 'node:events';
-import { isMainThread, parentPort, Worker, workerData } from 'node:worker_threads';
-import { encodeBytes, encodeFrame, findBytes, openCall, readMessages } from './grpc.js';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { parentPort, Worker, workerData } from 'node:worker_threads';
+import { decodeColumn, encodeBytes, encodeFrame, encodeInteger, findBytes, openCall, readMessages } from './grpc.js';
+import { getTimeMs } from './history.js';
 
 /** @import {Endpoint} from './client.js' */
+/**
+ * @typedef {object} BackgroundLoad Command i is due at `startMs + 1000 * i / ratePerSecond`.
+ * @property {number} startMs
+ * @property {number} ratePerSecond
+ * @property {Uint8Array} statuses Per command: `UNSENT`, `UNANSWERED` or a `Status` of seatlog.proto.
+ */
 
-const FIRST_SEAT = 1_000_000;
-const SEAT_COUNT = 2_000_000;
+export const FIRST_BACKGROUND_SEAT = 1_000_000;
+export const MAX_RATE_PER_SECOND = 1_000_000;
+export const [UNSENT, UNANSWERED] = [0, 255];
+/** The last four bytes of a request ID are the command's index. */
+export const COMMAND_INDEX_OFFSET = 12;
+const MAX_DURATION_SECONDS = 1800;
+const SEAT_COUNT = 1_999_996;
 const HOT_SEAT_COUNT = 2000;
-const BATCH_INTERVAL_MS = 5;
+const SEAT_COUNT_DISTRIBUTION = [1, 1, 1, 1, 2, 2, 2, 2, 3, 4];
+const BATCH_INTERVAL_MS = 2;
+const SILENCE_TIMEOUT_MS = 1000;
 const MAX_BATCH_COMMANDS = 8192;
 const MAX_UNSENT_BYTES = 4 << 20;
 const [HOLD, RELEASE] = [1, 2];
-// In seatlog.proto, the statuses below this one mean executed.
-const OVERLOADED = 16;
 
-/** Returns a function that stops the load. @param {Endpoint[]} endpoints @param {number} ratePerSecond */
+/** Whether a `Status` of seatlog.proto is one that the change feed carries. @param {number} status */
+export const isExecuted = (status) => status >= 1 && status <= 5;
+
+/** One byte per command, shared between threads. Unused pages take no memory. @param {number} ratePerSecond */
+export const allocateStatuses = (ratePerSecond) =>
+  new Uint8Array(new SharedArrayBuffer(ratePerSecond * MAX_DURATION_SECONDS));
+
+/**
+ * Returns a function that stops the load.
+ * @param {Endpoint[]} endpoints @param {number} ratePerSecond @returns {() => Promise<BackgroundLoad>}
+ */
 export function startBackgroundLoad(endpoints, ratePerSecond) {
-  if (ratePerSecond === 0) return async () => {};
-  const worker = new Worker(import.meta.filename, { workerData: { endpoints, ratePerSecond } });
+  const load = { startMs: getTimeMs(), ratePerSecond, statuses: allocateStatuses(ratePerSecond) };
+  if (ratePerSecond === 0) return async () => load;
+  const worker = new Worker(import.meta.filename, { workerData: { endpoints, load } });
   return async () => {
     worker.postMessage('stop');
-    console.log((await once(worker, 'message'))[0]);
+    const [dueCount] = await once(worker, 'message');
     await worker.terminate();
+    return { ...load, statuses: load.statuses.subarray(0, dueCount) };
   };
 }
 
@@ -38,54 +63,81 @@ function encodeColumn(fieldNumber, values) {
   return encodeBytes(fieldNumber, buffer.subarray(0, length));
 }
 
-/** @param {number} commandCount */
-function createBatch(commandCount) {
+/** @param {number} bound */
+const drawInteger = (bound) => Math.floor(Math.random() * bound);
+
+/** @param {number} firstIndex @param {number} commandCount */
+function createBatch(firstIndex, commandCount) {
   const requestIds = randomBytes(16 * commandCount);
   const nowMs = Date.now();
-  const [operations, seats] = /** @type {number[][]} */ ([[], []]);
-  for (let offset = 0; offset < requestIds.length; offset += 16) {
-    requestIds.writeUIntBE(nowMs, offset, 6);
-    requestIds[offset + 6] = 0x70;
-    requestIds[offset + 8] = 0x80;
-    operations.push(Math.random() < 0.5 ? HOLD : RELEASE);
-    seats.push(FIRST_SEAT + Math.floor(Math.random() * (Math.random() < 0.3 ? HOT_SEAT_COUNT : SEAT_COUNT)));
+  const [operations, seatCounts, seats, owners, ttlsMs] = /** @type {number[][]} */ ([[], [], [], [], []]);
+  for (let index = 0; index < commandCount; index++) {
+    requestIds.writeUIntBE(nowMs, 16 * index, 6);
+    requestIds[16 * index + 6] = 0x70;
+    requestIds[16 * index + 8] = 0x80;
+    requestIds.writeUInt32BE(firstIndex + index, 16 * index + COMMAND_INDEX_OFFSET);
+    const isHold = Math.random() < 0.5;
+    const seatCount = SEAT_COUNT_DISTRIBUTION[drawInteger(SEAT_COUNT_DISTRIBUTION.length)];
+    const firstSeat = FIRST_BACKGROUND_SEAT + drawInteger(Math.random() < 0.3 ? HOT_SEAT_COUNT : SEAT_COUNT);
+    operations.push(isHold ? HOLD : RELEASE);
+    seatCounts.push(seatCount);
+    for (let offset = 0; offset < seatCount; offset++) seats.push(firstSeat + offset);
+    owners.push(1);
+    ttlsMs.push(isHold ? 5000 : 0);
   }
-  const ones = seats.map(() => 1);
-  const ttlsMs = operations.map((operation) => (operation === HOLD ? 5000 : 0));
-  const columns = [operations, ones, seats, ones, ttlsMs].map((values, index) => encodeColumn(3 + index, values));
-  return encodeFrame([encodeBytes(2, requestIds), ...columns]);
+  const columns = [operations, seatCounts, seats, owners, ttlsMs].map((values, index) =>
+    encodeColumn(3 + index, values),
+  );
+  return encodeFrame([encodeInteger(1, firstIndex), encodeBytes(2, requestIds), ...columns]);
 }
 
-/** @param {{endpoints: Endpoint[], ratePerSecond: number}} options */
-function generateLoad({ endpoints, ratePerSecond }) {
-  const startMs = performance.now();
-  let [duePerReplica, sentCount, executedCount] = [0, 0, 0];
-  const countExecuted = (/** @type {Buffer} */ results) => {
-    for (const status of findBytes(results, 2)) executedCount += Number(status < OVERLOADED);
-  };
-  const openStream = (/** @type {Endpoint} */ { grpcPort }) =>
-    readMessages(openCall(grpcPort, 'SeatLog/SubmitStream'), countExecuted);
-  const streams = endpoints.map(openStream);
-  setInterval(
-    () => endpoints.forEach((endpoint, index) => streams[index].destroyed && (streams[index] = openStream(endpoint))),
-    500,
-  );
+/** @param {Endpoint} endpoint @param {Uint8Array} statuses */
+function openConnection({ grpcPort }, statuses) {
+  const connection = { stream: openCall(grpcPort, 'SeatLog/SubmitStream'), lastExecutedMs: 0 };
+  readMessages(connection.stream, (results) => {
+    const resultStatuses = findBytes(results, 2);
+    decodeColumn(results, 1).forEach((commandIndex, index) => (statuses[commandIndex] = resultStatuses[index]));
+    if (resultStatuses.some(isExecuted)) connection.lastExecutedMs = getTimeMs();
+  }).on('end', () => connection.stream.destroy());
+  return connection;
+}
+
+/** @param {{endpoints: Endpoint[], load: BackgroundLoad}} options */
+function generateLoad({ endpoints, load: { startMs, ratePerSecond, statuses } }) {
+  let nextIndex = 0;
+  let connections = endpoints.map((endpoint) => openConnection(endpoint, statuses));
   setInterval(() => {
-    const nowDue = Math.floor(((performance.now() - startMs) * ratePerSecond) / 1000 / endpoints.length);
-    const commandCount = Math.min(nowDue - duePerReplica, MAX_BATCH_COMMANDS);
-    duePerReplica = nowDue;
-    for (const stream of streams) {
-      if (stream.readableEnded) stream.destroy();
-      if (commandCount === 0 || stream.destroyed || stream.writableLength > MAX_UNSENT_BYTES) continue;
-      stream.write(createBatch(commandCount));
-      sentCount += commandCount;
+    connections = connections.map((old, index) =>
+      old.stream.destroyed ? openConnection(endpoints[index], statuses) : old,
+    );
+  }, 500);
+  const timer = setInterval(() => {
+    const nowMs = getTimeMs();
+    const dueCount = Math.min(statuses.length, Math.floor(((nowMs - startMs) * ratePerSecond) / 1000));
+    if (dueCount - nextIndex < connections.length) return;
+    const writable = connections.filter(
+      ({ stream }) => stream.writable && !stream.pending && stream.writableLength < MAX_UNSENT_BYTES,
+    );
+    const responsive = writable.filter(({ lastExecutedMs }) => nowMs - lastExecutedMs < SILENCE_TIMEOUT_MS);
+    // The share of a silent replica moves to the others, as its clients would. Single commands detect its return.
+    const targets = responsive.length > 0 ? responsive : writable;
+    const share = Math.min(
+      MAX_BATCH_COMMANDS,
+      Math.floor((dueCount - nextIndex - (writable.length - targets.length)) / targets.length),
+    );
+    for (const connection of writable) {
+      const commandCount = targets.includes(connection) ? share : 1;
+      statuses.fill(UNANSWERED, nextIndex, nextIndex + commandCount);
+      connection.stream.write(createBatch(nextIndex, commandCount));
+      nextIndex += commandCount;
     }
+    if (writable.length === 0 || share === MAX_BATCH_COMMANDS) nextIndex = dueCount;
   }, BATCH_INTERVAL_MS);
-  parentPort?.on('message', () =>
-    parentPort?.postMessage(
-      `background load: ${duePerReplica * endpoints.length} commands due, ${sentCount} sent, ${executedCount} executed`,
-    ),
-  );
+  parentPort?.on('message', async () => {
+    clearInterval(timer);
+    await sleep(SILENCE_TIMEOUT_MS);
+    parentPort?.postMessage(nextIndex);
+  });
 }
 
-if (!isMainThread) generateLoad(workerData);
+if (workerData?.load) generateLoad(workerData);

@@ -1,25 +1,27 @@
 // One function per promise in docs/promises.md. Each reads only the recorded history.
 import { isDeepStrictEqual } from 'node:util';
-import { groupByKeys, hasResult, mayHaveExecuted, mergeCalls } from './history.js';
+import { checkFeed } from './feed-checker.js';
+import {
+  ANSWER_BOUND_MS,
+  CLOCK_TOLERANCE_MS,
+  createViolation,
+  filterSuccessful,
+  formatRequest,
+  groupByKeys,
+  hasResult,
+  isConflict,
+  mayHaveExecuted,
+  mergeCalls,
+} from './history.js';
 import { findImpossibleReply } from './linearizability.js';
+import { checkBackups, checkSeatMaps } from './state-checker.js';
 import { GROUP_SIZE } from './workload.js';
 
 /** @import {Attempt, Call, History, Interval, Request, Violation} from './history.js' */
 /** @typedef {Generator<Violation>} Violations */
 
-const ANSWER_BOUND_MS = 5000;
-const CLOCK_TOLERANCE_MS = 500;
 const RETRY_WINDOW_MS = 60_000;
-
-/** @param {string} kind @param {number} atMs @param {string} message @param {unknown} evidence @returns {Violation} */
-const createViolation = (kind, atMs, message, evidence) => ({ kind, atMs, message, evidence });
-/** @param {Request | Call} request */
-const formatRequest = ({ requestId, command }) => `${requestId} ${JSON.stringify(command)}`;
-/** @param {Request} request */
-const isConflict = (request) => request.reply?.status === 'REQUEST_ID_CONFLICT';
-/** @param {Request[]} requests @param {string} operation */
-const filterSuccessful = (requests, operation) =>
-  requests.filter(({ command, reply }) => command.operation === operation && reply?.status === 'OK');
+const MIN_SENT_RATIO = 0.9;
 
 /** @param {Request[]} requests @returns {Violations} */
 function* checkLinearizability(requests) {
@@ -184,7 +186,7 @@ function* checkProgress(requests, intervals) {
     }
     if (kind !== 'final-reads') continue;
     for (const [seat, reads] of groupByKeys(requests, ({ command, attempts }) =>
-      attempts[0].sentMs >= startMs ? command.seats : [],
+      command.operation === 'get' && attempts[0].sentMs >= startMs ? command.seats : [],
     )) {
       const unread = replicas.filter(
         (replica) => !reads.some((read) => read.reply && read.attempts[0].replica === replica),
@@ -193,6 +195,38 @@ function* checkProgress(requests, intervals) {
         yield createViolation('NO_PROGRESS', startMs, `${unread} answered no final read of seat ${seat}`, reads);
     }
   }
+}
+
+/** No replica reports an unknown outcome, and a client that retries refusals gets a result. @param {History} history @returns {Violations} */
+function* checkRollingRestart({ calls, intervals }) {
+  for (const { startMs, endMs } of intervals.filter(({ name }) => name === 'rolling-restart')) {
+    const retried = mergeCalls(calls.filter((call) => call.retriesRefusals));
+    const late = retried.filter((request) => request.endMs - request.attempts[0].sentMs > ANSWER_BOUND_MS);
+    const unknown = calls.filter(({ attempts }) => attempts.some(({ httpStatus }) => httpStatus === 504));
+    for (const request of [...late, ...unknown]) {
+      const { sentMs } = request.attempts[0];
+      if (startMs <= sentMs && sentMs < endMs)
+        yield createViolation('RESTART_FAILED_REQUEST', sentMs, formatRequest(request), request);
+    }
+  }
+}
+
+/** Rejects a run whose background load stayed below its rate while a quorum was up. @param {History} history @returns {Violations} */
+function* checkBackgroundRate({ backgroundSeconds = [], intervals }) {
+  const outages = intervals.filter(({ kind }) => kind === 'no-quorum');
+  let [dueCount, sentCount] = [0, 0];
+  for (const second of backgroundSeconds) {
+    if (outages.some(({ startMs, endMs }) => startMs < second.startMs + 1000 && second.startMs < endMs)) continue;
+    dueCount += second.due;
+    sentCount += second.sent;
+  }
+  if (sentCount < MIN_SENT_RATIO * dueCount)
+    yield createViolation(
+      'RATE_NOT_REACHED',
+      backgroundSeconds[0].startMs,
+      `${sentCount} of ${dueCount} background commands were sent`,
+      undefined,
+    );
 }
 
 /** @param {Call[]} calls @returns {Violations} */
@@ -222,5 +256,10 @@ export function checkHistory(history) {
     ...checkMinority(requests, history.intervals),
     ...checkProgress(requests, history.intervals),
     ...checkHttpStatuses(history.calls),
+    ...checkRollingRestart(history),
+    ...checkBackgroundRate(history),
+    ...checkFeed(requests, history),
+    ...checkSeatMaps(requests, history),
+    ...checkBackups(requests, history),
   ];
 }

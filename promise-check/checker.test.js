@@ -1,47 +1,15 @@
-import assert from 'node:assert/strict';
-import { test } from 'node:test';
-import { checkHistory } from './checker.js';
 import { createRequestId } from './client.js';
+import {
+  createCall,
+  createHold,
+  createInterval,
+  recordHold,
+  recordRead,
+  recordSuccess,
+  testHistory,
+} from './history-fixtures.js';
 
-/** @import {Attempt, Call, Command, Interval, Reply} from './history.js' */
-
-/** @param {Command} command @param {number} sentMs @param {Reply | Attempt['outcome']} result @returns {Call} */
-function createCall(
-  command,
-  sentMs,
-  result,
-  { durationMs = 200, requestId = createRequestId(0), hasFailover = false } = {},
-) {
-  const fields =
-    typeof result === 'string' ? { outcome: result } : { outcome: /** @type {const} */ ('executed'), reply: result };
-  return {
-    requestId,
-    command,
-    hasFailover,
-    attempts: [{ replica: 'tokyo', sentMs, endedMs: sentMs + durationMs, ...fields }],
-  };
-}
-
-/** @param {number} owner @returns {Command} */
-const createHold = (owner, seats = [0]) => ({ operation: 'hold', seats, owner, ttlMs: 10_000 });
-/** @param {number} owner @param {number} sentMs @param {Parameters<typeof createCall>[3]} [options] */
-const recordHold = (owner, sentMs, seats = [0], options) =>
-  createCall(createHold(owner, seats), sentMs, { status: 'OK', expiresAtMs: sentMs + 10_000 }, options);
-/** @param {Command['operation']} operation @param {number} owner @param {number} sentMs */
-const recordSuccess = (operation, owner, sentMs) =>
-  createCall({ operation, seats: [0], owner }, sentMs, { status: 'OK' });
-/** @param {number} sentMs @param {Reply} reply */
-const recordRead = (sentMs, reply, seat = 0) =>
-  createCall({ operation: 'get', seats: [seat] }, sentMs, { seat, ...reply });
-/** @param {Interval['kind']} kind @returns {Interval} */
-const createInterval = (kind) => ({
-  kind,
-  name: kind,
-  replicas: ['tokyo', 'sydney'],
-  startMs: -1,
-  endMs: 3000,
-  loadAverage: 0,
-});
+/** @import {Call, Interval} from './history.js' */
 
 const FREE = { state: 'FREE' };
 const HELD = { state: 'HELD', owner: 1, expiresAtMs: 10_000 };
@@ -144,11 +112,32 @@ const CASES = [
   ['an undocumented HTTP status', ['UNEXPECTED_RESPONSE'], [createCall(createHold(1), 0, 'unexpected')]],
 ];
 
-for (const [name, expectedKinds, calls, intervals = []] of CASES) {
-  test(`${expectedKinds.length === 0 ? 'accepts' : 'rejects'} ${name}`, () => {
-    assert.deepEqual(
-      checkHistory({ calls, intervals }).map(({ kind }) => kind),
-      expectedKinds,
-    );
+for (const [name, expectedKinds, calls, intervals = []] of CASES)
+  testHistory(name, expectedKinds, { calls, intervals });
+
+const ROLLING_RESTART = [createInterval('fault', 'rolling-restart')];
+/** @param {Call} call */
+const markRetried = (call) => ({ ...call, retriesRefusals: true });
+const REFUSED_HOLD = markRetried(createCall(createHold(2, [3]), 0, 'refused', SHARED_ID));
+const UNKNOWN_HOLD = createCall(createHold(2, [3]), 0, 'unknown');
+UNKNOWN_HOLD.attempts[0].httpStatus = 504;
+
+/** @type {[string, string[], Call[]][]} */
+const RESTART_CASES = [
+  ['a refusal and a retry', [], [REFUSED_HOLD, markRetried(recordHold(2, 300, [3], SHARED_ID))]],
+  ['a late retry', ['RESTART_FAILED_REQUEST'], [REFUSED_HOLD, markRetried(recordHold(2, 4900, [3], SHARED_ID))]],
+  ['only a refusal', ['RESTART_FAILED_REQUEST'], [REFUSED_HOLD]],
+  ['an unknown outcome', ['RESTART_FAILED_REQUEST'], [UNKNOWN_HOLD]],
+];
+for (const [name, expectedKinds, calls] of RESTART_CASES)
+  testHistory(`${name} in a rolling restart`, expectedKinds, {
+    calls: [...SALE, ...calls],
+    intervals: ROLLING_RESTART,
   });
-}
+
+const backgroundSeconds = [{ startMs: 0, due: 100, sent: 89, executed: 89 }];
+testHistory('a low background rate', ['RATE_NOT_REACHED'], { backgroundSeconds });
+testHistory('a low background rate without a quorum', [], {
+  backgroundSeconds,
+  intervals: [createInterval('no-quorum')],
+});

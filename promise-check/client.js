@@ -71,8 +71,8 @@ export class Client {
    * @param {Command} command @param {Endpoint} home
    * @returns {Promise<Attempt>} The executed attempt, or else the last one.
    */
-  async submitWithFailover(command, home, requestId = createRequestId()) {
-    const call = this.#recordCall(requestId, command, true);
+  async submitWithFailover(command, home, requestId = createRequestId(), retriesRefusals = false) {
+    const call = Object.assign(this.#recordCall(requestId, command, true), { retriesRefusals });
     const deadlineMs = getTimeMs() + RETRY_TIMEOUT_MS;
     const homeIndex = this.endpoints.indexOf(home);
     const preferred = [...this.endpoints.slice(homeIndex), ...this.endpoints.slice(0, homeIndex)];
@@ -101,7 +101,12 @@ export class Client {
   async submitUntilExecuted(command, home, requestId = createRequestId()) {
     const deadlineMs = getTimeMs() + RETRY_TIMEOUT_MS / 2;
     for (let index = this.endpoints.indexOf(home); ; index++) {
-      const attempt = await this.submitWithFailover(command, this.endpoints[index % this.endpoints.length], requestId);
+      const attempt = await this.submitWithFailover(
+        command,
+        this.endpoints[index % this.endpoints.length],
+        requestId,
+        true,
+      );
       if (attempt.outcome === 'executed') return attempt.reply;
       if (getTimeMs() > deadlineMs) return undefined;
       await sleep(attempt.reply?.retryAfterMs ?? 400);

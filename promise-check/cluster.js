@@ -85,6 +85,12 @@ export class Cluster {
     this.signalReplicas(replicas, signal);
     await waitUntil(`processes ${pids} exit after ${signal}`, () => !pids.some((pid) => signalProcess(pid, 0)));
     for (const replica of replicas) this.#pids.delete(replica);
+    // The exit code of a replica that `seatlog cluster` started is not visible here.
+    const failed = this.#children.find((child) => pids.includes(Number(child.pid)) && child.exitCode !== 0);
+    if (signal === 'SIGTERM' && failed)
+      throw new Error(
+        `process ${failed.pid} ended with ${failed.exitCode ?? failed.signalCode} after SIGTERM; expected 0`,
+      );
   }
 
   /** @param {Endpoint[]} replicas */
@@ -109,6 +115,17 @@ export class Cluster {
     const fields = blockedSenders.map((sender) => encodeBytes(1, Buffer.from(sender.name)));
     fields.push(encodeDouble(2, lossRatio), encodeInteger(3, diskDelayMs), encodeInteger(4, clockOffsetMs));
     await Promise.all(replicas.map((replica) => callUnary(replica.grpcPort, 'FaultInjection/SetFaults', fields)));
+  }
+
+  /** Runs `bin/seatlog` and returns its exit code. @param {string[]} launcherArguments @param {string} logFile */
+  async runCommand(launcherArguments, logFile) {
+    const child = this.#spawnLauncher(launcherArguments, logFile);
+    await waitUntil(
+      `seatlog ${launcherArguments[0]} exits`,
+      () => (child.exitCode ?? child.signalCode) !== null,
+      120_000,
+    );
+    return child.exitCode;
   }
 
   killProcesses() {

@@ -2,13 +2,14 @@ import fs from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { createBackup } from './backup.js';
 import { getTimeMs } from './history.js';
 
 /** @import {Endpoint} from './client.js' */
 /** @import {Cluster} from './cluster.js' */
-/** @import {Interval} from './history.js' */
+/** @import {Backup, Interval} from './history.js' */
 /** @import {Random} from './random.js' */
-/** @typedef {{cluster: Cluster, random: Random, intervals: Interval[]}} Context */
+/** @typedef {{cluster: Cluster, random: Random, intervals: Interval[], backups: Backup[]}} Context */
 
 const HOUR_MS = 3_600_000;
 
@@ -122,9 +123,21 @@ export const FAULTS = {
     await sleep(5000);
     cluster.signalReplicas([b, c], 'SIGCONT');
   },
-  async terminate({ cluster }, [a]) {
-    await cluster.stopReplicas([a], 'SIGTERM');
-    cluster.startReplicas([a]);
+  async 'rolling-restart'({ cluster }, replicas) {
+    for (const replica of replicas) {
+      await cluster.awaitReadiness();
+      await cluster.stopReplicas([replica], 'SIGTERM');
+      cluster.startReplicas([replica]);
+    }
+  },
+  async 'backup-during-partition'({ cluster, backups }, [a, b, ...others]) {
+    await cluster.setFaults([a], { blockedSenders: [b, ...others] });
+    await sleep(1500);
+    const healing = sleep(3000).then(() => cluster.setFaults([a], {}));
+    const [stale, current] = await Promise.all([createBackup(cluster, a), createBackup(cluster, b), healing]);
+    if (!current) throw new Error(`${b.name} gave no backup while four replicas were connected`);
+    // The replica that is cut off may refuse, but must not give an incomplete backup.
+    backups.push(current, ...(stale ? [stale] : []));
   },
   async 'empty-and-corrupt'({ cluster, random }, [a, b]) {
     await cluster.stopReplicas([a, b]);

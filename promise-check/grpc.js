@@ -1,5 +1,8 @@
-// The part of gRPC and protobuf that fault injection and background load need.
+// The part of gRPC and protobuf that fault injection, the background load and the change feed need.
 import http2 from 'node:http2';
+
+// The default of 64 KiB would throttle the change feed at peak.
+const RECEIVE_WINDOW_BYTES = 4 << 20;
 
 /** @param {number} value @returns {number[]} */
 export function encodeVarint(value) {
@@ -43,22 +46,38 @@ export function findBytes(message, fieldNumber) {
   return Buffer.alloc(0);
 }
 
+/** Decodes a packed repeated field of values from 0 to 2^53. @param {Buffer} message @param {number} fieldNumber */
+export function decodeColumn(message, fieldNumber) {
+  const bytes = findBytes(message, fieldNumber);
+  const values = [];
+  for (let offset = 0; offset < bytes.length;) {
+    let [value, scale] = [0, 1];
+    for (; bytes[offset] > 127; scale *= 128) value += (bytes[offset++] & 127) * scale;
+    values.push(value + bytes[offset++] * scale);
+  }
+  return values;
+}
+
 /** @param {http2.ClientHttp2Stream} stream @param {(message: Buffer) => void} handleMessage */
 export function readMessages(stream, handleMessage) {
-  let unread = Buffer.alloc(0);
-  return stream.on('data', (/** @type {Buffer} */ chunk) => {
-    unread = Buffer.concat([unread, chunk]);
-    while (unread.length >= 5 && unread.length >= 5 + unread.readUInt32BE(1)) {
-      const frameLength = 5 + unread.readUInt32BE(1);
-      handleMessage(unread.subarray(5, frameLength));
-      unread = unread.subarray(frameLength);
+  /** @type {number | undefined} */
+  let messageLength;
+  return stream.on('readable', () => {
+    for (let bytes; (bytes = messageLength === 0 ? Buffer.alloc(0) : stream.read(messageLength ?? 5));) {
+      // A broken stream ends with an incomplete frame.
+      if (bytes.length < (messageLength ?? 5)) return;
+      if (messageLength !== undefined) handleMessage(bytes);
+      messageLength = messageLength === undefined ? bytes.readUInt32BE(1) : undefined;
     }
   });
 }
 
 /** Opens a call on its own connection. An error only closes the stream. @param {number} port @param {string} method */
 export function openCall(port, method) {
-  const session = http2.connect(`http://127.0.0.1:${port}`).on('error', () => session.destroy());
+  const options = { settings: { initialWindowSize: RECEIVE_WINDOW_BYTES }, maxSessionMemory: 64 };
+  const session = http2.connect(`http://127.0.0.1:${port}`, options);
+  session.on('error', () => session.destroy());
+  session.on('connect', () => session.destroyed || session.setLocalWindowSize(RECEIVE_WINDOW_BYTES));
   const headers = {
     ':method': 'POST',
     ':path': `/seatlog.v1.${method}`,

@@ -30,6 +30,7 @@
  * @property {string} requestId
  * @property {Command} command
  * @property {boolean} hasFailover
+ * @property {boolean} [retriesRefusals] After a refusal, another call with the same request ID follows.
  * @property {Attempt[]} attempts
  *
  * @typedef {object} Interval
@@ -40,7 +41,46 @@
  * @property {number} endMs
  * @property {number} loadAverage
  *
- * @typedef {{calls: Call[], intervals: Interval[]}} History
+ * @typedef {object} Change One command in the change feed.
+ * @property {string} requestId
+ * @property {Command} command
+ * @property {string} status
+ * @property {number} detail The expiry time or the failed seat of the result; otherwise 0.
+ * @property {number} timestampMs
+ * @property {string} replica The replica that delivered it.
+ *
+ * @typedef {object} FeedSegment What one subscriber received from a seat map's cursor on, from any replicas.
+ * @property {string} subscriber
+ * @property {number} startMs When the seat map arrived.
+ * @property {number} lastCursorMs When the last new cursor arrived.
+ * @property {'drained' | 'expired' | 'aborted'} ending `expired`: all replicas rejected the cursor.
+ * @property {number} streamCount The streams that advanced the cursor.
+ * @property {Change[]} changes Without the background load.
+ *
+ * @typedef {object} SeatMap
+ * @property {string} replica
+ * @property {number} sentMs
+ * @property {number} endedMs
+ * @property {number} seatCount
+ * @property {number} asOfMs
+ * @property {number} stalenessMs
+ * @property {string} states The packed states from seat 0, in base64.
+ *
+ * @typedef {object} Backup
+ * @property {number} startMs
+ * @property {number} endMs
+ * @property {Record<number, {state: string, owner: number} | undefined>} seats Held and sold ones.
+ *
+ * @typedef {{startMs: number, due: number, sent: number, executed: number}} BackgroundSecond
+ *
+ * @typedef {object} History
+ * @property {Call[]} calls
+ * @property {Interval[]} intervals
+ * @property {FeedSegment[]} [feedSegments]
+ * @property {SeatMap[]} [seatMaps]
+ * @property {Backup[]} [backups]
+ * @property {BackgroundSecond[]} [backgroundSeconds]
+ *
  * @typedef {{kind: string, atMs: number, message: string, evidence?: unknown}} Violation
  *
  * @typedef {object} Request All calls with one request ID and one command.
@@ -52,7 +92,24 @@
  * @property {Reply} [reply] The first result.
  */
 
+export const ANSWER_BOUND_MS = 5000;
+/** How far a replica's timestamp may lie outside the time from a request to its response. */
+export const CLOCK_TOLERANCE_MS = 500;
+
 export const getTimeMs = () => performance.timeOrigin + performance.now();
+
+/** @param {string} kind @param {number} atMs @param {string} message @param {unknown} evidence @returns {Violation} */
+export const createViolation = (kind, atMs, message, evidence) => ({ kind, atMs, message, evidence });
+
+/** @param {Request | Call | Change} request */
+export const formatRequest = ({ requestId, command }) => `${requestId} ${JSON.stringify(command)}`;
+
+/** @param {Request} request */
+export const isConflict = (request) => request.reply?.status === 'REQUEST_ID_CONFLICT';
+
+/** @param {Request[]} requests @param {string} operation */
+export const filterSuccessful = (requests, operation) =>
+  requests.filter(({ command, reply }) => command.operation === operation && reply?.status === 'OK');
 
 /** @param {Attempt} attempt */
 export const mayHaveExecuted = (attempt) => attempt.outcome !== 'refused' && attempt.outcome !== 'unsent';

@@ -1,10 +1,16 @@
 import { getAnswerDelayMs, isBoundApplicable } from './checker.js';
 import { groupByKeys } from './history.js';
 
-/** @import {History, Violation} from './history.js' */
+/** @import {BackgroundSecond, History, Violation} from './history.js' */
+
+/** @param {BackgroundSecond[]} seconds @param {'due' | 'sent' | 'executed'} field */
+const sumField = (seconds, field) => seconds.reduce((sum, second) => sum + second[field], 0);
 
 /** @param {History} history @param {Violation[]} violations */
-export function printReport({ calls, intervals }, violations) {
+export function printReport(
+  { calls, intervals, feedSegments = [], seatMaps = [], backups = [], backgroundSeconds = [] },
+  violations,
+) {
   const faults = intervals.filter(({ kind }) => kind === 'fault');
   const findFault = (/** @type {number} */ timeMs) => faults.findLast(({ startMs }) => startMs <= timeMs);
   const callsByFault = groupByKeys(calls, ({ attempts }) => [findFault(attempts[0].sentMs)]);
@@ -14,6 +20,7 @@ export function printReport({ calls, intervals }, violations) {
       const delays = faultCalls.filter((call) => isBoundApplicable(call, intervals)).map(getAnswerDelayMs);
       const countAttempts = (/** @type {string} */ expected) =>
         faultCalls.flatMap(({ attempts }) => attempts).filter(({ outcome }) => outcome === expected).length;
+      const seconds = backgroundSeconds.filter(({ startMs }) => fault.startMs <= startMs && startMs < fault.endMs);
       return {
         fault: fault.name,
         seconds: Math.round((fault.endMs - fault.startMs) / 1000),
@@ -21,6 +28,7 @@ export function printReport({ calls, intervals }, violations) {
         refused: countAttempts('refused'),
         unknown: countAttempts('unknown'),
         slowestAnswerMs: Math.round(delays.reduce((a, b) => Math.max(a, b), 0)),
+        backgroundPerSecond: Math.round(sumField(seconds, 'executed') / Math.max(1, seconds.length)),
         loadAverage: Math.round(fault.loadAverage),
       };
     }),
@@ -32,6 +40,17 @@ export function printReport({ calls, intervals }, violations) {
   console.log(
     `${calls.length} calls; responses: ${[...replies].map(([status, attempts]) => `${status} ${attempts.length}`).join(', ')}`,
   );
+  const [due, sent, executed] = /** @type {const} */ (['due', 'sent', 'executed']).map((field) =>
+    sumField(backgroundSeconds, field),
+  );
+  console.log(`background load: ${due} commands due, ${sent} sent, ${executed} executed`);
+  for (const { subscriber, changes, streamCount, ending, lastCursorMs } of feedSegments) {
+    const cause = ending === 'expired' ? ` during ${findFault(lastCursorMs)?.name}` : '';
+    console.log(
+      `feed ${subscriber}: ${changes.length} recorded commands from ${streamCount} streams, ${ending}${cause}`,
+    );
+  }
+  console.log(`${seatMaps.length} seat maps, ${backups.length} backups`);
   for (const [key, group] of groupByKeys(violations, ({ kind, atMs }) => [
     `${kind} during ${findFault(atMs)?.name ?? 'start-up'}`,
   ])) {

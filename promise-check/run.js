@@ -5,24 +5,28 @@ import os from 'node:os';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
-import { startBackgroundLoad } from './background-load.js';
+import { checkBackgroundStatuses, summarizeBackgroundLoad } from './background-checker.js';
+import { MAX_RATE_PER_SECOND, startBackgroundLoad } from './background-load.js';
 import { checkBadInput } from './bad-input.js';
 import { checkHistory } from './checker.js';
 import { Client } from './client.js';
 import { Cluster } from './cluster.js';
 import { applyFault, FAULTS, recordInterval } from './faults.js';
+import { startSubscribers } from './feed.js';
 import { getTimeMs } from './history.js';
 import { Random } from './random.js';
 import { printReport } from './report.js';
+import { startSeatMapReaders } from './seat-map.js';
 import { Workload } from './workload.js';
 
-/** @import {History, Violation} from './history.js' */
+/** @import {Backup, History, Interval, Violation} from './history.js' */
 
 const USAGE = `Usage: promise-check/run.js [OPTION]...
   --seed TEXT           Fixes the order and targets of the faults, and the clients' choices (default 1)
   --background-rate N   Additional commands per second, on other seats (default 0)
   --lookahead MODE      auto, on or off (default auto)
   --faults A,B          Only these faults, in this order: ${Object.keys(FAULTS).join(', ')}
+  --time-limit-s N      Starts no fault later than N seconds after the start, and fails if any remains
   --history FILE        Checks the history.json of an earlier run, without a cluster`;
 
 /** @param {string} message @returns {never} */
@@ -39,14 +43,21 @@ function parseOptions() {
         'background-rate': { type: 'string', default: '0' },
         lookahead: { type: 'string', default: 'auto' },
         faults: { type: 'string' },
+        'time-limit-s': { type: 'string', default: '1500' },
         history: { type: 'string' },
         help: { type: 'boolean' },
       },
     });
-    const { lookahead, 'background-rate': rate } = values;
+    const { lookahead } = values;
     const unknownFault = values.faults?.split(',').find((name) => !Object.hasOwn(FAULTS, name));
     if (unknownFault !== undefined) exitWithUsage(`--faults has the unknown fault "${unknownFault}"`);
-    if (!/^\d+$/.test(rate)) exitWithUsage(`--background-rate is "${rate}"; expected a non-negative integer`);
+    for (const [name, maximum] of /** @type {const} */ ([
+      ['background-rate', MAX_RATE_PER_SECOND],
+      ['time-limit-s', 1500],
+    ])) {
+      if (!/^\d+$/.test(values[name]) || Number(values[name]) > maximum)
+        exitWithUsage(`--${name} is "${values[name]}"; expected an integer from 0 to ${maximum}`);
+    }
     if (!['auto', 'on', 'off'].includes(lookahead))
       exitWithUsage(`--lookahead is "${lookahead}"; expected auto, on or off`);
     return values;
@@ -56,7 +67,10 @@ function parseOptions() {
 }
 
 /** @param {Cluster} cluster @param {ReturnType<typeof parseOptions>} options */
-async function recordHistory(cluster, { seed, lookahead, faults, 'background-rate': backgroundRate }) {
+async function recordHistory(
+  cluster,
+  { seed, lookahead, faults, 'background-rate': backgroundRate, 'time-limit-s': timeLimitSeconds },
+) {
   await cluster.createReplicas(`warmup_ms = 0\nlookahead = "${lookahead}"\n`);
   if (lookahead !== 'auto') {
     await cluster.stopReplicas(cluster.endpoints, 'SIGTERM');
@@ -65,26 +79,38 @@ async function recordHistory(cluster, { seed, lookahead, faults, 'background-rat
   }
   const violations = await checkBadInput(cluster.endpoints[0]);
   const client = new Client(cluster.endpoints);
-  /** @type {History} */
-  const history = { calls: client.calls, intervals: [] };
+  const [intervals, backups] = /** @type {[Interval[], Backup[]]} */ ([[], []]);
+  const stopSubscribers = await startSubscribers(cluster.endpoints, Number(backgroundRate));
   const workload = new Workload(client, seed);
+  const stopSeatMapReaders = startSeatMapReaders(cluster.endpoints, () => workload.getSeatCount());
   const stopBackgroundLoad = startBackgroundLoad(cluster.endpoints, Number(backgroundRate));
   try {
     await sleep(3000);
     for (const name of faults?.split(',') ?? new Random(seed).shuffleItems(Object.keys(FAULTS))) {
+      if (process.uptime() > Number(timeLimitSeconds)) {
+        violations.push({ kind: 'FAULT_SKIPPED', atMs: getTimeMs(), message: `${name}: --time-limit-s has passed` });
+        continue;
+      }
       console.error(`${new Date().toISOString()} ${name}`);
-      await applyFault({ cluster, random: new Random(`${seed}/${name}`), intervals: history.intervals }, name);
+      await applyFault({ cluster, random: new Random(`${seed}/${name}`), intervals, backups }, name);
     }
   } catch (error) {
     violations.push({ kind: 'RUN_ABORTED', atMs: getTimeMs(), message: /** @type {Error} */ (error).message });
   }
-  await stopBackgroundLoad();
-  await workload.stopLoad();
+  const [background] = await Promise.all([stopBackgroundLoad(), workload.stopLoad()]);
+  const seatMaps = await stopSeatMapReaders();
+  let lastRequestId;
   if (!violations.some(({ kind }) => kind === 'RUN_ABORTED')) {
-    await recordInterval(history.intervals, 'final-reads', 'final-reads', cluster.endpoints, () =>
-      workload.readAllSeats(),
-    );
+    await recordInterval(intervals, 'final-reads', 'final-reads', cluster.endpoints, () => workload.readAllSeats());
+    lastRequestId = await workload.submitLastCommand();
   }
+  const subscriptions = await stopSubscribers(lastRequestId);
+  cluster.killProcesses();
+  violations.push(...subscriptions.flatMap((subscription) => checkBackgroundStatuses(background, subscription)));
+  const feedSegments = subscriptions.flatMap(({ segments }) => segments);
+  const backgroundSeconds = summarizeBackgroundLoad(background);
+  /** @type {History} */
+  const history = { calls: client.calls, intervals, feedSegments, seatMaps, backups, backgroundSeconds };
   return { history, violations };
 }
 
@@ -101,7 +127,6 @@ async function runCheck(options) {
   for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(1));
 
   const { history, violations: runViolations } = await recordHistory(cluster, options);
-  cluster.killProcesses();
   fs.writeFileSync(path.join(outputDirectory, 'history.json'), JSON.stringify({ commit, options, ...history }));
   const violations = [...runViolations, ...checkHistory(history)];
   fs.writeFileSync(path.join(outputDirectory, 'violations.json'), JSON.stringify(violations, null, 1));

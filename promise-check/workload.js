@@ -9,6 +9,10 @@ import { Random } from './random.js';
 /** A command stays within one aligned group of seats, so that the checker can treat each group by itself. */
 export const GROUP_SIZE = 3;
 const CONTENDED_GROUP_COUNT = 30;
+/** From here on, a seat gets at most one hold, which does not expire, and one purchase. */
+export const FIRST_PROBE_SEAT = CONTENDED_GROUP_COUNT * GROUP_SIZE;
+/** The recorded seats are below this one. */
+export const RECORDED_SEAT_LIMIT = 900_000;
 const PROBE_INTERVAL_MS = 80;
 const DAY_MS = 86_400_000;
 const MAX_REPLAY_AGE_MS = 30_000;
@@ -59,6 +63,18 @@ export class Workload {
       }
     };
     await Promise.all(Array.from({ length: 80 }, readSeats));
+  }
+
+  /** The seats from 0 that commands have named so far, and some unused ones. */
+  getSeatCount() {
+    return (this.#nextGroup + 10) * GROUP_SIZE;
+  }
+
+  /** Executes one more command, and returns its request ID. */
+  async submitLastCommand() {
+    const requestId = createRequestId();
+    await this.client.submitUntilExecuted(this.#createHoldOnNewSeat(), this.client.endpoints[0], requestId);
+    return requestId;
   }
 
   /** @returns {Command} */
