@@ -190,7 +190,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         if (Statuses.isRefused(status)) {
             batch.recordRefusal(index, status, detail);
         }
-        boolean withinBudget = status != Status.OVERLOADED || mayRetryOverload(batch, attemptCount, nowNanos);
+        boolean withinBudget = status != Status.OVERLOADED || mayRetryOverload(attempt, attemptCount, nowNanos);
         boolean mayRetry = attemptCount < options.maxAttempts()
                 && TimeUnit.MILLISECONDS.toNanos(status == Status.OVERLOADED ? detail : 0)
                         < batch.deadlineNanos - nowNanos;
@@ -201,10 +201,11 @@ final class Dispatcher implements ReplicaConnection.Listener {
         }
     }
 
-    /** A command that is admitted later than one attempt timeout after its flush might not execute within 5 s. */
-    private boolean mayRetryOverload(PendingBatch batch, int attemptCount, long nowNanos) {
+    /** Keeps a refusal prompt: a retry that takes as long as this attempt must end within one attempt timeout in all. */
+    private boolean mayRetryOverload(Attempt attempt, int attemptCount, long nowNanos) {
+        long expectedAnswerNanos = nowNanos + (nowNanos - attempt.sentNanos);
         return (options.eagerRetries() || retryBudget.recordOverload(attemptCount > 1, nowNanos))
-                && nowNanos - getFlushNanos(batch) < attemptTimeoutNanos;
+                && expectedAnswerNanos - getFlushNanos(attempt.batch) < attemptTimeoutNanos;
     }
 
     private long getFlushNanos(PendingBatch batch) {
