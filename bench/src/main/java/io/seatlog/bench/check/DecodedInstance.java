@@ -14,6 +14,7 @@ import io.seatlog.command.Outcome;
 import io.seatlog.seats.SeatPayload;
 import io.seatlog.seats.SeatResult;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable decoder of {@link ExecutedInstance}. An entry is one executed command. Not thread-safe. */
 final class DecodedInstance {
@@ -21,11 +22,16 @@ final class DecodedInstance {
 
     private static final Outcome[] OUTCOMES = Outcome.values();
 
+    /** Set once the model has the instance's commands. */
+    @Nullable
+    Segment segment;
+
     private final BatchReader batch = new BatchReader();
     private final ByteReader resultsReader = new ByteReader();
     private final ByteReader resultReader = new ByteReader();
     private final SeatPayload payload = new SeatPayload();
     private final SeatResult result = new SeatResult();
+    private boolean isLoaded;
     private int coordinator;
     private long timestampMicros;
     private int entryCount;
@@ -65,6 +71,20 @@ final class DecodedInstance {
             Command command = getCommand(entryCount);
             ledgerIndexes[entryCount] = replay.findLedgerIndex(command.getRequestIdHigh(), command.getRequestIdLow());
         }
+        isLoaded = true;
+    }
+
+    void clear() {
+        isLoaded = false;
+        segment = null;
+    }
+
+    boolean isLoaded() {
+        return isLoaded;
+    }
+
+    boolean isOwnRequest(int entry) {
+        return ledgerIndexes[entry] < RequestLedger.FIRST_FOREIGN_INDEX;
     }
 
     private int decodeResult(ByteReader bytes) {

@@ -1,6 +1,5 @@
 package io.seatlog.bench.check;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
@@ -12,47 +11,36 @@ import io.seatlog.api.history.HistoryGrpc;
 import io.seatlog.api.history.StateRequest;
 import io.seatlog.client.ClientCredentials;
 import java.net.InetSocketAddress;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds one replica's history stream to its {@link ReplicaHistory}, and reconnects for as long as it is open.
+ * Feeds one replica's history stream to its {@link HistoryPipeline}, and reconnects for as long as it is open.
  *
  * <p>A queue separates receiving from checking, so that little is lost with a killed replica even if the checker lags.
  * When the queue is full, flow control stops the stream; the replica then buffers, and finally sends a gap.
  */
 final class HistoryFollower implements AutoCloseable {
-    private static final int QUEUE_BYTES =
-            (int) Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 32);
     private static final int MAX_CHUNK_BYTES = 64 << 20;
     private static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final int POLLS_PER_PROBE = 20;
 
-    /** A history that is silent for this long no longer keeps others from extending the model. */
-    private static final long SILENCE_TIMEOUT_MILLIS = 2_000;
-
     final ReplicaHistory history;
 
-    private final Findings findings;
     private final ManagedChannel channel;
-    private final BlockingQueue<HistoryChunk> chunks = new LinkedBlockingQueue<>();
-    private final Semaphore freeBytes = new Semaphore(QUEUE_BYTES);
+    private final HistoryPipeline pipeline;
     private final Thread receiver;
-    private final Thread processor;
     private volatile @Nullable StateRequest stateRequest;
     private volatile String lastError = "none";
     private volatile long latestTimestampMicros;
-    private volatile long lastProgressNanos = System.nanoTime();
+    private volatile long lastRequestNanos = System.nanoTime();
 
     HistoryFollower(
             ReplicaHistory history, InetSocketAddress address, ClientCredentials credentials, Findings findings) {
         this.history = history;
-        this.findings = findings;
+        pipeline = new HistoryPipeline(history, findings);
         channel = credentials
                 .createChannelBuilder(address.getHostString(), address.getPort())
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
@@ -62,8 +50,6 @@ final class HistoryFollower implements AutoCloseable {
                 .daemon()
                 .name("history-" + history.getName())
                 .unstarted(this::receiveChunks);
-        processor =
-                Thread.ofPlatform().daemon().name("check-" + history.getName()).start(this::processChunks);
     }
 
     /** Subscribes to the history, unless that has happened. */
@@ -80,7 +66,7 @@ final class HistoryFollower implements AutoCloseable {
     /** Requests the state, again on each new connection, until it has arrived. */
     void requestState(long minWatermarkMicros) {
         subscribeHistory();
-        lastProgressNanos = System.nanoTime();
+        lastRequestNanos = System.nanoTime();
         stateRequest = StateRequest.newBuilder()
                 .setMinWatermarkMicros(minWatermarkMicros)
                 .build();
@@ -92,15 +78,16 @@ final class HistoryFollower implements AutoCloseable {
     }
 
     long getNanosSinceProgress() {
-        return System.nanoTime() - lastProgressNanos;
+        long nowNanos = System.nanoTime();
+        return Math.min(nowNanos - lastRequestNanos, nowNanos - pipeline.getLastProgressNanos());
     }
 
     boolean hasFailed() {
-        return !processor.isAlive();
+        return pipeline.hasFailed();
     }
 
     String describeStall() {
-        return freeBytes.availablePermits() < QUEUE_BYTES
+        return pipeline.hasQueuedChunks()
                 ? "its history waits for commands that no history has delivered"
                 : "last stream error: " + lastError;
     }
@@ -154,50 +141,21 @@ final class HistoryFollower implements AutoCloseable {
                     stateRequest = null;
                 }
             }
-            freeBytes.acquire(countPermits(chunk));
-            chunks.add(chunk);
+            pipeline.addChunk(chunk);
         }
     }
 
     /** A machine that has lost power resets a connection only when it receives data, which the stream does not send. */
     private void probeConnection() {
         var _ = SeatLogGrpc.newFutureStub(channel)
-                .withDeadlineAfter(SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .withDeadlineAfter(HistoryPipeline.SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .getStatus(GetStatusRequest.getDefaultInstance());
-    }
-
-    private static int countPermits(HistoryChunk chunk) {
-        return Math.min(QUEUE_BYTES, chunk.getSerializedSize() + 100 * chunk.getEventsCount());
-    }
-
-    private void processChunks() {
-        try {
-            while (true) {
-                HistoryChunk chunk = chunks.poll(SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-                history.setDelivering(chunk != null);
-                if (chunk != null) {
-                    for (HistoryEvent event : chunk.getEventsList()) {
-                        while (!history.processEvent(event)) {
-                            Thread.sleep(2);
-                        }
-                    }
-                    freeBytes.release(countPermits(chunk));
-                    lastProgressNanos = System.nanoTime();
-                }
-            }
-        } catch (InterruptedException _) {
-            // Closed.
-        } catch (RuntimeException exception) {
-            history.setDelivering(false);
-            findings.addUnchecked("the rest of the history of " + history.getName() + ", after " + exception);
-        }
     }
 
     @Override
     public void close() {
         receiver.interrupt();
-        processor.interrupt();
-        Uninterruptibles.joinUninterruptibly(processor);
+        pipeline.close();
         channel.shutdownNow();
     }
 }

@@ -1,52 +1,30 @@
 package io.seatlog.bench.check;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import io.seatlog.api.history.ExecutedInstance;
 import io.seatlog.api.history.Gap;
 import io.seatlog.api.history.HistoryEvent;
 import io.seatlog.api.history.StatePage;
-import io.seatlog.command.BatchReader;
-import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
- * Verifies the events of one replica against the replay, and extends the replay with new commands. One thread calls
- * {@link #processEvent}.
+ * Verifies the events of one replica against the replay, and extends the replay with new commands. Each event takes
+ * three steps in order, and each step can have a thread of its own.
  *
  * <p>After a gap the replica's state reflects commands that the model may lack, so its new commands wait until the
  * history is <em>contiguous</em> again: until the model has everything that the gap can hide.
  */
 final class ReplicaHistory {
-    /** The events between two gaps. */
-    private static final class Segment {
-        final Gap gap;
-        final Long2LongHashMap countsByInterval = new Long2LongHashMap(0);
-        long watermarkMicros;
-
-        Segment(Gap gap) {
-            this.gap = gap;
-            watermarkMicros = gap.getWatermarkMicros();
-        }
-    }
-
     private final String name;
     private final SequentialReplay replay;
     private final RequestLedger ledger;
     private final Findings findings;
     private final BooleanSupplier isAnyContiguousHistoryActive;
-    private final SubmissionChecker submissionChecker;
-    private final DecodedInstance instance = new DecodedInstance();
+    private final ExecutionVerifier verifier;
     private final List<Segment> segments = new ArrayList<>();
-    // Per seat: the model position of the last command that this replica executed in the current segment.
-    private final MemorySegment lastPositions;
-    private final int seatCount;
     private int skippedSeatCount;
 
     @SuppressWarnings("UnusedVariable") // The store keeps the prefetching loads alive.
@@ -68,10 +46,8 @@ final class ReplicaHistory {
         this.replay = replay;
         this.ledger = ledger;
         this.findings = findings;
-        submissionChecker = replay.createSubmissionChecker();
         this.isAnyContiguousHistoryActive = isAnyContiguousHistoryActive;
-        this.seatCount = seatCount;
-        lastPositions = SeatTables.allocateTable((long) Integer.BYTES * seatCount);
+        verifier = new ExecutionVerifier(name, seatCount, replay, ledger, findings);
         segments.add(
                 new Segment(Gap.newBuilder().setHorizonMicros(Long.MAX_VALUE).build()));
     }
@@ -97,8 +73,29 @@ final class ReplicaHistory {
         return stateCompared;
     }
 
-    /** Returns false if the event must be offered again once other histories have advanced. */
-    boolean processEvent(HistoryEvent event) {
+    /** The first step for an event. It leaves to {@link #replayEvent} what may need no decoding, or cannot be decoded. */
+    void decodeEvent(HistoryEvent event, DecodedInstance instance) {
+        instance.clear();
+        if (event.hasInstance()
+                && replay.isInitialized()
+                && event.getInstance().getTimestampMicros() > replay.getInitialWatermarkMicros()) {
+            try {
+                instance.load(event.getInstance(), replay);
+            } catch (RuntimeException _) {
+                // The next step fails in the same way, after the earlier events.
+            }
+        }
+    }
+
+    /** The last step for an event. */
+    void verifyEvent(DecodedInstance instance) {
+        if (instance.segment != null) {
+            verifier.verifyInstance(instance, instance.segment);
+        }
+    }
+
+    /** The second step. Returns false if the event must be offered again once other histories have advanced. */
+    boolean replayEvent(HistoryEvent event, DecodedInstance instance) {
         if (!replay.isInitialized()) {
             if (initialStateSource && event.hasStatePage()) {
                 loadInitialState(event.getStatePage());
@@ -108,7 +105,7 @@ final class ReplicaHistory {
         }
         switch (event.getEventCase()) {
             case INSTANCE -> {
-                return processInstance(event.getInstance());
+                return replayInstance(event.getInstance(), instance);
             }
             case STATE_PAGE -> {
                 return compareState(event.getStatePage());
@@ -134,7 +131,6 @@ final class ReplicaHistory {
     private void startSegment(Gap gap) {
         contiguous = false;
         segments.add(new Segment(gap));
-        lastPositions.fill((byte) 0);
         updateContiguity();
     }
 
@@ -174,105 +170,34 @@ final class ReplicaHistory {
         return true;
     }
 
-    private boolean processInstance(ExecutedInstance event) {
+    private boolean replayInstance(ExecutedInstance event, DecodedInstance instance) {
         if (event.getTimestampMicros() <= replay.getInitialWatermarkMicros()) {
             return true;
         }
-        instance.load(event, replay);
-        if (hasUnknownCommand()) {
+        if (!instance.isLoaded()) {
+            instance.load(event, replay);
+        }
+        if (hasUnknownCommand(instance)) {
             if (event.getTimestampMicros() > replay.getWatermarkMicros() && !acquireContiguity()) {
                 return false;
             }
             prefetchSink = replay.prefetchSeats(instance.getBatch());
             replay.executePendingCommands(instance);
-            submissionChecker.checkSubmissions(instance);
         }
-        prefetchPositions(instance.getBatch());
-        int executedCount = 0;
-        for (int entry = 0; entry < instance.getEntryCount(); entry++) {
-            Outcome outcome = instance.getOutcome(entry);
-            if (outcome == Outcome.EXECUTED) {
-                executedCount += verifyExecution(entry) ? 1 : 0;
-            } else if (outcome == Outcome.DUPLICATE && isOwnRequest(entry)) {
-                verifyResult(entry);
-            } else if (outcome == Outcome.REQUEST_EXPIRED) {
-                replay.recordExpiry(instance, entry);
-            }
-        }
-        if (executedCount > 0) {
-            Long2LongHashMap counts = segments.getLast().countsByInterval;
-            long interval = event.getTimestampMicros() >> SequentialReplay.INTERVAL_BITS;
-            counts.put(interval, counts.get(interval) + executedCount);
-        }
+        instance.segment = segments.getLast();
         return true;
     }
 
-    /** Overlaps the cache misses of a batch. */
-    private void prefetchPositions(BatchReader batch) {
-        long[] seats = batch.getAllKeys();
-        int sum = 0;
-        for (int index = 0; index < batch.getTotalKeyCount(); index++) {
-            sum += lastPositions.getAtIndex(JAVA_INT, Math.clamp(seats[index], 0, seatCount - 1));
-        }
-        prefetchSink = sum;
-    }
-
-    private boolean isOwnRequest(int entry) {
-        return instance.getLedgerIndex(entry) < RequestLedger.FIRST_FOREIGN_INDEX;
-    }
-
-    private boolean hasUnknownCommand() {
+    private boolean hasUnknownCommand(DecodedInstance instance) {
         for (int entry = 0; entry < instance.getEntryCount(); entry++) {
             if (replay.isPending(instance, entry)
                     || (instance.getOutcome(entry) == Outcome.DUPLICATE
-                            && isOwnRequest(entry)
+                            && instance.isOwnRequest(entry)
                             && RequestLedger.getPosition(ledger.getExecution(instance.getLedgerIndex(entry))) == 0)) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** Returns true if the entry is a command of the model that this segment has not counted yet. */
-    private boolean verifyExecution(int entry) {
-        long execution = ledger.getExecution(instance.getLedgerIndex(entry));
-        int position = RequestLedger.getPosition(execution);
-        if (position == 0) {
-            return false; // The initial state reflects it.
-        }
-        int previousPosition = 0;
-        Command command = instance.getCommand(entry);
-        for (int index = 0; index < command.getKeyCount(); index++) {
-            int seat = Math.clamp(command.getKey(index), 0, seatCount - 1);
-            previousPosition = Math.max(previousPosition, lastPositions.getAtIndex(JAVA_INT, seat));
-            lastPositions.setAtIndex(JAVA_INT, seat, position);
-        }
-        if (previousPosition == position || !RequestLedger.hasSite(execution, instance.computeSiteHash(entry))) {
-            reportViolation(ViolationKind.DUPLICATE_EXECUTION, entry, "had already executed");
-            return false;
-        }
-        if (previousPosition > position) {
-            reportViolation(ViolationKind.DIVERGENT_ORDER, entry, "executed after a later command on one of its seats");
-        }
-        if (RequestLedger.getResultCode(execution) != instance.getResultCode(entry)) {
-            verifyResult(entry);
-        }
-        return true;
-    }
-
-    private void verifyResult(int entry) {
-        int expectedCode = replay.findResultCode(instance.getLedgerIndex(entry));
-        if (instance.getResultCode(entry) != expectedCode) {
-            reportViolation(
-                    ViolationKind.WRONG_RESULT,
-                    entry,
-                    "has the result " + RequestLedger.describeResult(instance.getResultCode(entry)) + "; expected "
-                            + RequestLedger.describeResult(expectedCode));
-        }
-    }
-
-    private void reportViolation(ViolationKind kind, int entry, String reason) {
-        findings.addViolation(kind, () -> "on " + name + ", " + instance.describeEntry(entry) + " " + reason);
     }
 
     private boolean compareState(StatePage page) {

@@ -1,6 +1,8 @@
 package io.seatlog.bench.check;
 
+import com.google.common.collect.Lists;
 import io.seatlog.api.history.Gap;
+import io.seatlog.api.history.HistoryChunk;
 import io.seatlog.api.history.HistoryEvent;
 import io.seatlog.api.history.StatePage;
 import io.seatlog.applier.CommandApplier;
@@ -22,12 +24,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Prints how fast five threads check five histories of the reference workload. It takes no arguments. */
+/** Prints how fast the checker takes five histories of the reference workload. It takes no arguments. */
 final class CheckerBenchmark {
     private static final List<String> NAMES = List.of("a", "b", "c", "d", "e");
     private static final int SEAT_COUNT = 3_000_000;
     private static final int RATE = 4_000_000;
     private static final int INSTANCE_COMMANDS = 1_600;
+    private static final int CHUNK_EVENTS = 16;
     private static final int COMMAND_COUNT = 12_000_000;
     private static final int ROUND_COUNT = 4;
     private static final long START_MICROS = 1_800_000_000_000_000L;
@@ -86,22 +89,30 @@ final class CheckerBenchmark {
         checker.replay.setStartUnixMillis(START_MICROS / 1_000);
         Arrays.stream(indexes).forEach(checker.ledger::recordSubmission);
         checker.histories.getFirst().expectInitialState();
-        checker.histories
-                .getFirst()
-                .processEvent(HistoryEvent.newBuilder()
+        ScriptedRun.processEvent(
+                checker.histories.getFirst(),
+                HistoryEvent.newBuilder()
                         .setStatePage(StatePage.newBuilder().setLast(true))
                         .build());
-        checker.histories.forEach(history -> history.processEvent(
+        checker.histories.forEach(history -> ScriptedRun.processEvent(
+                history,
                 HistoryEvent.newBuilder().setGap(Gap.getDefaultInstance()).build()));
+        List<HistoryPipeline> pipelines = checker.histories.stream()
+                .map(history -> new HistoryPipeline(history, checker.findings))
+                .toList();
         System.gc();
 
         long startNanos = System.nanoTime();
-        List<Thread> threads = checker.histories.stream()
-                .map(history -> Thread.ofPlatform().start(() -> events.forEach(history::processEvent)))
-                .toList();
-        for (Thread thread : threads) {
-            thread.join();
+        for (List<HistoryEvent> chunkEvents : Lists.partition(events, CHUNK_EVENTS)) {
+            for (HistoryPipeline pipeline : pipelines) {
+                pipeline.addChunk(
+                        HistoryChunk.newBuilder().addAllEvents(chunkEvents).build());
+            }
         }
+        while (pipelines.stream().anyMatch(HistoryPipeline::hasQueuedChunks)) {
+            Thread.sleep(1);
+        }
+        pipelines.forEach(HistoryPipeline::close);
         System.out.printf(
                 "%,.0f commands/s, %d violations%n",
                 checker.replay.getCommandCount() * 1e9 / (System.nanoTime() - startNanos),

@@ -171,8 +171,16 @@ final class ScriptedRun implements Workload {
         Deque<HistoryEvent> events = replicas.get(replicaIndex).undelivered;
         checker.histories.get(replicaIndex).setDelivering(true);
         return !events.isEmpty()
-                && checker.histories.get(replicaIndex).processEvent(events.getFirst())
+                && processEvent(checker.histories.get(replicaIndex), events.getFirst())
                 && events.poll() != null;
+    }
+
+    static boolean processEvent(ReplicaHistory history, HistoryEvent event) {
+        var instance = new DecodedInstance();
+        history.decodeEvent(event, instance);
+        boolean isReplayed = history.replayEvent(event, instance);
+        history.verifyEvent(instance);
+        return isReplayed;
     }
 
     /** Delivers all events that can be; a history then counts as silent once it has no more. */
