@@ -21,10 +21,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.ThreadLocalRandom;
 
-/** Answers every command at once on loopback, with the statuses and value sizes of a real replica. */
+/** Answers every command at once on loopback, with the statuses and value sizes of a real replica, refusals included. */
 final class EchoServer implements AutoCloseable {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+    private static final int REFUSAL_PERIOD = 4;
     private static final int HTTP_BACKLOG = 128;
     private static final byte[][] HTTP_RESPONSES = {
         formatResponse("\"OK\",\"expiresAtMs\":1800000000000"),
@@ -110,15 +112,21 @@ final class EchoServer implements AutoCloseable {
             return new StreamObserver<>() {
                 @Override
                 public void onNext(CommandBatch batch) {
+                    boolean isRefused = ThreadLocalRandom.current().nextInt(REFUSAL_PERIOD) == 0;
                     // A replica answers a batch in up to two parts.
                     for (int part = 0; part < 2; part++) {
                         ResultBatch.Builder results = ResultBatch.newBuilder();
                         for (int index = part; index < batch.getOwnersCount(); index += 2) {
-                            int statusNumber = Status.OK_VALUE + (int) (batch.getOwners(index) % 3);
+                            int statusNumber = isRefused
+                                    ? Status.OVERLOADED_VALUE
+                                    : Status.OK_VALUE + (int) (batch.getOwners(index) % 3);
                             boolean hasExpiry = statusNumber == Status.OK_VALUE;
                             results.addSequences(batch.getFirstSequence() + index)
                                     .addStatusesValue(statusNumber)
-                                    .addDetails(hasExpiry ? batch.getTtlsMs(index) << 28 : batch.getSeats(index));
+                                    .addDetails(
+                                            isRefused
+                                                    ? 1
+                                                    : hasExpiry ? batch.getTtlsMs(index) << 28 : batch.getSeats(index));
                         }
                         responses.onNext(results.build());
                     }

@@ -28,7 +28,9 @@ public final class GeneratorWarmup {
     // The second round recompiles the code that the end of the first one deoptimized.
     private static final int ROUND_COUNT = 3;
     private static final int SEAT_COUNT = 3_000_000;
-    private static final double MAX_RATE = 300_000;
+    private static final double MAX_RATE = 2_000_000;
+    private static final int MAX_IN_FLIGHT = 20_000;
+    private static final Duration RETRY_ROUND_TRIP = Duration.ofMillis(20);
     private static final double MAX_DIRECT_RATE = 20_000;
     // The libraries behind a direct connection have much more code to compile.
     private static final int DIRECT_ROUND_COUNT = 6;
@@ -40,7 +42,14 @@ public final class GeneratorWarmup {
             throws IOException, InterruptedException {
         try (var server = new EchoServer()) {
             ReplicaConfig addresses = server.getAddresses();
-            var options = new ClientOptions(List.of(new Endpoint(addresses.host(), addresses.grpcPort())));
+            // Retries, an emulated delay and a full client are compiled too, so that a fault or an overload stalls
+            // nothing.
+            var options = new ClientOptions(List.of(
+                            new Endpoint(addresses.host(), addresses.grpcPort()),
+                            new Endpoint(addresses.host(), addresses.grpcPort(), RETRY_ROUND_TRIP)))
+                    .withEagerRetries(clients.stress() == ClientSetup.Stress.EAGER_RETRIES)
+                    .withMaxAttempts(2)
+                    .withMaxInFlight(MAX_IN_FLIGHT);
             runRounds(profile, Math.min(rate, MAX_RATE), ROUND_COUNT, handler -> new LibrarySender(options, handler));
             if (clients.countConnections(0, 1) > 0) {
                 var connector = new Connector(addresses, ClientCredentials.PLAINTEXT, null);
