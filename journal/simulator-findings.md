@@ -91,6 +91,11 @@ With one wrong clock and two replicas down, a heartbeat of a dead replica arrive
 matched a monotonic time that a restart had reused, so it passed as a sample of a second wrong clock, and nothing replaced it.
 The median now leaves out silent peers while a quorum is heard.
 
+Leaving them out in every case was wrong. With two clocks 30 s ahead and two other replicas crashed, the remaining majority of
+clocks was wrong, and commands executed 30 s before their timestamps; with an hour and one crash, all four replicas refused commands.
+No seed has two wrong clocks, so a review found it (`ClockTest`). Silent peers now stay in the median while a majority of all
+replicas agrees within 100 ms. A stale wrong sample agrees with nobody, so it is still dropped when it matters.
+
 ## Memory
 
 The sender of a snapshot kept all later instances for 10 s after the last request, even a late duplicate from a peer that

@@ -3,6 +3,7 @@ package io.seatlog.core.protocol;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.model.Thresholds;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Cluster time: the median of the replicas' wall clocks, so that one wrong clock has no effect. In microseconds. */
 final class ClusterClock {
@@ -11,6 +12,9 @@ final class ClusterClock {
 
     /** The last sample of a silent peer may come from a late message, and nothing would ever correct it. */
     private static final long MAX_SAMPLE_AGE = 600_000;
+
+    /** Clocks whose estimates are within this distance of each other agree. */
+    private static final long MAX_AGREEMENT_SPREAD = 100_000;
 
     private final Thresholds thresholds;
 
@@ -96,13 +100,32 @@ final class ClusterClock {
         }
     }
 
-    /** Returns the peers with a recent sample, if the median of these and this replica tolerates one wrong clock. */
+    /**
+     * Leaves out the silent peers, unless the remaining clocks would not tolerate one wrong clock, or a majority of all
+     * replicas agrees. Without that majority's silent members, two wrong clocks could move the median.
+     */
     private int selectSamples() {
         int recentMask = 0;
         for (int peer = 0; peer < sampledAt.length; peer++) {
             recentMask |= monotonicMicros - sampledAt[peer] <= MAX_SAMPLE_AGE ? sampledMask & 1 << peer : 0;
         }
-        return Integer.bitCount(recentMask) >= Math.max(2, thresholds.getQuorumSize() - 1) ? recentMask : sampledMask;
+        boolean hasEnoughRecent = Integer.bitCount(recentMask) >= Math.max(2, thresholds.getQuorumSize() - 1);
+        return recentMask != sampledMask && hasEnoughRecent && !hasAgreeingMajority() ? recentMask : sampledMask;
+    }
+
+    private boolean hasAgreeingMajority() {
+        long[] sorted = LongStream.concat(streamOffsets(sampledMask), LongStream.of(ownOffset))
+                .sorted()
+                .toArray();
+        int span = thresholds.replicaCount() / 2;
+        return IntStream.range(span, sorted.length)
+                .anyMatch(index -> sorted[index] - sorted[index - span] <= MAX_AGREEMENT_SPREAD);
+    }
+
+    private LongStream streamOffsets(int peerMask) {
+        return IntStream.range(0, peerOffsets.length)
+                .filter(peer -> (peerMask >> peer & 1) != 0)
+                .mapToLong(peer -> peerOffsets[peer]);
     }
 
     /** Two clocks have no median. The one nearer to the last known time is right, or else it is the earlier one. */
@@ -114,11 +137,7 @@ final class ClusterClock {
 
     /** The median of the peers' offsets and the own one is the own one, clamped to the middle of the peers'. */
     private void updateMedianBounds() {
-        long[] sorted = IntStream.range(0, peerOffsets.length)
-                .filter(peer -> (medianMask >> peer & 1) != 0)
-                .mapToLong(peer -> peerOffsets[peer])
-                .sorted()
-                .toArray();
+        long[] sorted = streamOffsets(medianMask).sorted().toArray();
         sampleCount = sorted.length;
         int lowerIndex = sampleCount / 2 - 1;
         int upperIndex = (sampleCount + 1) / 2;
