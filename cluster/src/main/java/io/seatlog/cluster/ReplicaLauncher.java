@@ -41,12 +41,7 @@ final class ReplicaLauncher {
         this.directory = directory;
         this.program = options.program();
         javaCommand.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        for (String optionsFile : List.of("common.options", "replica.options")) {
-            Resources.readText(optionsFile)
-                    .lines()
-                    .filter(line -> line.startsWith("-"))
-                    .forEach(javaCommand::add);
-        }
+        javaCommand.addAll(readStandardJvmOptions());
         Splitter.on(CharMatcher.whitespace())
                 .omitEmptyStrings()
                 .split(System.getenv().getOrDefault("SEATLOG_JAVA_OPTS", ""))
@@ -56,6 +51,17 @@ final class ReplicaLauncher {
             javaCommand.add(ReplicaProgram.HAS_OWNER_OPTION);
         }
         javaCommand.add(program.mainClass());
+    }
+
+    static List<String> readStandardJvmOptions() throws IOException {
+        List<String> options = new ArrayList<>();
+        for (String optionsFile : List.of("common.options", "replica.options")) {
+            Resources.readText(optionsFile)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .forEach(options::add);
+        }
+        return options;
     }
 
     /** Initializes the directories of a new cluster, in parallel. */

@@ -12,6 +12,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
+import io.seatlog.storage.StorageException;
 import io.seatlog.transport.TransportOptions;
 import io.seatlog.transport.Transports;
 import java.io.IOException;
@@ -148,6 +149,24 @@ class ReplicaTest {
                 .isInstanceOf(ExecutionException.class)
                 .hasRootCauseMessage("negative amount -1");
         assertThat(replicas[0].getStatus().state()).isEqualTo(LogStatus.State.STOPPING);
+    }
+
+    @Test
+    void stopsAfterDiskFailureWhileTheOthersServe() throws Exception {
+        Path snapshotFile = directory.resolve("replica-2").resolve("snapshot-data");
+        Files.createDirectory(snapshotFile);
+        addToCounter(2, 1);
+
+        assertThatThrownBy(replicas[2]::awaitTermination)
+                .cause()
+                .isInstanceOf(StorageException.class)
+                .hasMessageContainingAll("cannot ", "snapshot-data");
+        assertThat(addToCounter(0, 1)).isEqualTo(2);
+
+        replicas[2].close();
+        Files.delete(snapshotFile);
+        startReplica(2, "replica-2");
+        assertThat(addToCounter(2, 1)).isEqualTo(3);
     }
 
     private ReplicaOptions createOptions(int index, String name) {

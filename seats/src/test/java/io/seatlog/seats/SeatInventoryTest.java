@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,20 @@ class SeatInventoryTest {
         assertThat(inventory.getStoredSeat(3)).isEqualTo(FREE_SEAT);
         assertThat(runCommand(0, HOLD, 1, 1)).isEqualTo(SeatStatus.SEAT_UNAVAILABLE);
         assertThat(runCommand(100, HOLD, 3, 3, 1)).isEqualTo(SeatStatus.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"012", "021", "102", "120", "201", "210"})
+    void grantsOneOfThreeOverlappingHoldsAndFreesItAtExpiry(String order) {
+        long[] firstSeats = order.chars().mapToLong(digit -> digit - '0').toArray();
+        assertThat(LongStream.of(firstSeats).mapToObj(seat -> runCommand(0, HOLD, seat + 1, seat, (seat + 1) % 3)))
+                .containsExactly(SeatStatus.OK, SeatStatus.SEAT_UNAVAILABLE, SeatStatus.SEAT_UNAVAILABLE);
+
+        var heldSeat = new StoredSeat(SeatState.HELD, firstSeats[0] + 1, 100);
+        assertThat(IntStream.range(0, 3)
+                        .mapToObj(offset -> inventory.getStoredSeat((int) (firstSeats[0] + offset) % 3)))
+                .containsExactly(heldSeat, heldSeat, FREE_SEAT);
+        assertThat(runCommand(100, HOLD, 4, 0, 1, 2)).isEqualTo(SeatStatus.OK);
     }
 
     @ParameterizedTest

@@ -74,6 +74,15 @@ final class ScriptedReplica {
         isRunning = false;
     }
 
+    /** Like a kill, but {@link #resumeProcess} continues with the volatile state. */
+    void pauseProcess() {
+        isRunning = false;
+    }
+
+    void resumeProcess() {
+        isRunning = true;
+    }
+
     void eraseDisk() {
         log.clear();
         savedSnapshot = null;

@@ -183,6 +183,25 @@ class ValidationTest extends Scenario {
     }
 
     @Test
+    void yieldsToSuspectThatIsRecoveredWithoutValidation() {
+        Proposed x = propose(R0, "x", KEY);
+        Proposed y = propose(R1, "y", KEY);
+        deliverPreAccept(x, R2, R3);
+        deliverPreAccept(y, R4);
+        crashReplicas(R1);
+        collectPromises(R4, y, R0, R3);
+        collectValidations(R4, R0, R3);
+        assertBranchTaken(R4, RecoveryBranch.WAITING);
+        crashReplicas(R0);
+        collectPromises(R2, x, R3, R4);
+        assertBranchTaken(R2, RecoveryBranch.MATCHING_QUORUM);
+
+        settleCluster();
+        assertNop(y);
+        assertCommittedUnchanged(x);
+    }
+
+    @Test
     void skipsValidationWithMatchingVotesOfQuorum() {
         Proposed y = propose(R4, "y", KEY);
         Proposed x = propose(R0, "x", KEY);

@@ -13,6 +13,8 @@ public final class Settings {
     private int maxBatchCommands = 10_000;
     private long snapshotIntervalMicros = 3_600_000_000L;
     private long retentionBytes = 1L << 30;
+    private int minInFlightCommands = 100_000;
+    private long maxDeduplicationBytes = 1L << 30;
     private int filterBits = 10;
 
     public Settings setReplicaCount(int count) {
@@ -33,6 +35,16 @@ public final class Settings {
 
     public Settings setMaxBatchCommands(int count) {
         maxBatchCommands = count;
+        return this;
+    }
+
+    public Settings setMinInFlightCommands(int count) {
+        minInFlightCommands = count;
+        return this;
+    }
+
+    public Settings setMaxDeduplicationBytes(long byteCount) {
+        maxDeduplicationBytes = byteCount;
         return this;
     }
 
@@ -62,8 +74,8 @@ public final class Settings {
                 lookaheads.get(Math.min(self, lookaheads.size() - 1)),
                 snapshotIntervalMicros,
                 retentionBytes,
-                100_000,
-                1L << 30,
+                minInFlightCommands,
+                maxDeduplicationBytes,
                 filterBits);
     }
 }
