@@ -37,18 +37,22 @@ export const allocateStatuses = (ratePerSecond) =>
   new Uint8Array(new SharedArrayBuffer(ratePerSecond * MAX_DURATION_SECONDS));
 
 /**
- * Returns a function that stops the load.
- * @param {Endpoint[]} endpoints @param {number} ratePerSecond @returns {() => Promise<BackgroundLoad>}
+ * `concentrateLoad` sends the whole load to one replica while it responds; without an argument, to all again.
+ * @param {Endpoint[]} endpoints @param {number} ratePerSecond
+ * @returns {{concentrateLoad: (replica?: Endpoint) => void, stopLoad: () => Promise<BackgroundLoad>}}
  */
 export function startBackgroundLoad(endpoints, ratePerSecond) {
   const load = { startMs: getTimeMs(), ratePerSecond, statuses: allocateStatuses(ratePerSecond) };
-  if (ratePerSecond === 0) return async () => load;
+  if (ratePerSecond === 0) return { concentrateLoad: () => {}, stopLoad: async () => load };
   const worker = new Worker(import.meta.filename, { workerData: { endpoints, load } });
-  return async () => {
-    worker.postMessage('stop');
-    const [dueCount] = await once(worker, 'message');
-    await worker.terminate();
-    return { ...load, statuses: load.statuses.subarray(0, dueCount) };
+  return {
+    concentrateLoad: (replica) => worker.postMessage(replica ? endpoints.indexOf(replica) : -1),
+    async stopLoad() {
+      worker.postMessage('stop');
+      const [dueCount] = await once(worker, 'message');
+      await worker.terminate();
+      return { ...load, statuses: load.statuses.subarray(0, dueCount) };
+    },
   };
 }
 
@@ -104,7 +108,7 @@ function openConnection({ grpcPort }, statuses) {
 
 /** @param {{endpoints: Endpoint[], load: BackgroundLoad}} options */
 function generateLoad({ endpoints, load: { startMs, ratePerSecond, statuses } }) {
-  let nextIndex = 0;
+  let [nextIndex, preferredIndex] = [0, -1];
   let connections = endpoints.map((endpoint) => openConnection(endpoint, statuses));
   setInterval(() => {
     connections = connections.map((old, index) =>
@@ -120,7 +124,8 @@ function generateLoad({ endpoints, load: { startMs, ratePerSecond, statuses } })
     );
     const responsive = writable.filter(({ lastExecutedMs }) => nowMs - lastExecutedMs < SILENCE_TIMEOUT_MS);
     // The share of a silent replica moves to the others, as its clients would. Single commands detect its return.
-    const targets = responsive.length > 0 ? responsive : writable;
+    const preferred = responsive.filter((connection) => connection === connections[preferredIndex]);
+    const targets = [preferred, responsive].find(({ length }) => length > 0) ?? writable;
     const share = Math.min(
       MAX_BATCH_COMMANDS,
       Math.floor((dueCount - nextIndex - (writable.length - targets.length)) / targets.length),
@@ -133,7 +138,8 @@ function generateLoad({ endpoints, load: { startMs, ratePerSecond, statuses } })
     }
     if (writable.length === 0 || share === MAX_BATCH_COMMANDS) nextIndex = dueCount;
   }, BATCH_INTERVAL_MS);
-  parentPort?.on('message', async () => {
+  parentPort?.on('message', async (message) => {
+    if (message !== 'stop') return void (preferredIndex = message);
     clearInterval(timer);
     await sleep(SILENCE_TIMEOUT_MS);
     parentPort?.postMessage(nextIndex);

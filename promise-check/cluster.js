@@ -51,7 +51,7 @@ export class Cluster {
   async createReplicas(settings) {
     fs.mkdirSync(this.directory);
     const logFile = `${this.directory}.log`;
-    const launcher = this.#spawnLauncher(['cluster', '--data-dir', this.directory], logFile);
+    const launcher = this.spawnLauncher(['cluster', '--data-dir', this.directory], logFile);
     const isReady = () => {
       if (launcher.exitCode !== null)
         throw new Error(`seatlog cluster exited with ${launcher.exitCode}; see ${logFile}`);
@@ -98,7 +98,7 @@ export class Cluster {
     for (const replica of replicas) {
       const directory = this.getDataDirectory(replica);
       const options = ['--config', this.configFile, '--name', replica.name, '--data-dir', directory];
-      this.#pids.set(replica, Number(this.#spawnLauncher(['server', ...options], `${directory}.log`).pid));
+      this.#pids.set(replica, Number(this.spawnLauncher(['server', ...options], `${directory}.log`).pid));
     }
   }
 
@@ -119,7 +119,7 @@ export class Cluster {
 
   /** Runs `bin/seatlog` and returns its exit code. @param {string[]} launcherArguments @param {string} logFile */
   async runCommand(launcherArguments, logFile) {
-    const child = this.#spawnLauncher(launcherArguments, logFile);
+    const child = this.spawnLauncher(launcherArguments, logFile);
     await waitUntil(
       `seatlog ${launcherArguments[0]} exits`,
       () => (child.exitCode ?? child.signalCode) !== null,
@@ -143,7 +143,7 @@ export class Cluster {
   }
 
   /** @param {string[]} launcherArguments @param {string} logFile */
-  #spawnLauncher(launcherArguments, logFile) {
+  spawnLauncher(launcherArguments, logFile) {
     const descriptor = fs.openSync(logFile, 'a');
     const child = spawn(LAUNCHER, launcherArguments, { stdio: ['ignore', descriptor, descriptor] });
     fs.closeSync(descriptor);

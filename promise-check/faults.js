@@ -9,7 +9,7 @@ import { getTimeMs } from './history.js';
 /** @import {Cluster} from './cluster.js' */
 /** @import {Backup, Interval} from './history.js' */
 /** @import {Random} from './random.js' */
-/** @typedef {{cluster: Cluster, random: Random, intervals: Interval[], backups: Backup[]}} Context */
+/** @typedef {{cluster: Cluster, random: Random, intervals: Interval[], backups: Backup[], concentrateLoad: (replica?: Endpoint) => void}} Context */
 
 const HOUR_MS = 3_600_000;
 
@@ -108,6 +108,18 @@ export const FAULTS = {
     });
     await sleep(1000);
     cluster.startReplicas(replicas.slice(3));
+  },
+  async 'recovery-storm'({ cluster, concentrateLoad }, [a, b, c, d, e]) {
+    concentrateLoad(a);
+    await sleep(1500);
+    // Only c survives of the replicas that have received the last proposals of a.
+    await cluster.setFaults([d, e], { blockedSenders: [a] });
+    await sleep(300);
+    concentrateLoad();
+    await cluster.stopReplicas([a, b]);
+    await cluster.setFaults([c, d, e], {});
+    await sleep(3000);
+    cluster.startReplicas([a, b]);
   },
   async 'pause-one'({ cluster }, [a]) {
     cluster.signalReplicas([a], 'SIGSTOP');

@@ -67,6 +67,8 @@
  * @property {string} states The packed states from seat 0, in base64.
  *
  * @typedef {object} Backup
+ * @property {string} file
+ * @property {boolean} [isRestored] The seats were read from a cluster that started from `file`.
  * @property {number} startMs
  * @property {number} endMs
  * @property {Record<number, {state: string, owner: number} | undefined>} seats Held and sold ones.

@@ -50,7 +50,7 @@ export function printReport(
       `feed ${subscriber}: ${changes.length} recorded commands from ${streamCount} streams, ${ending}${cause}`,
     );
   }
-  console.log(`${seatMaps.length} seat maps, ${backups.length} backups`);
+  console.log(`${seatMaps.length} seat maps, ${backups.length} backups or restored copies`);
   for (const [key, group] of groupByKeys(violations, ({ kind, atMs }) => [
     `${kind} during ${findFault(atMs)?.name ?? 'start-up'}`,
   ])) {

@@ -7,6 +7,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { checkBackgroundStatuses, summarizeBackgroundLoad } from './background-checker.js';
 import { MAX_RATE_PER_SECOND, startBackgroundLoad } from './background-load.js';
+import { restoreBackup } from './backup.js';
 import { checkBadInput } from './bad-input.js';
 import { checkHistory } from './checker.js';
 import { Client } from './client.js';
@@ -83,7 +84,12 @@ async function recordHistory(
   const stopSubscribers = await startSubscribers(cluster.endpoints, Number(backgroundRate));
   const workload = new Workload(client, seed);
   const stopSeatMapReaders = startSeatMapReaders(cluster.endpoints, () => workload.getSeatCount());
-  const stopBackgroundLoad = startBackgroundLoad(cluster.endpoints, Number(backgroundRate));
+  const { concentrateLoad, stopLoad: stopBackgroundLoad } = startBackgroundLoad(
+    cluster.endpoints,
+    Number(backgroundRate),
+  );
+  const recordAbort = (/** @type {Error} */ { message }) =>
+    violations.push({ kind: 'RUN_ABORTED', atMs: getTimeMs(), message });
   try {
     await sleep(3000);
     for (const name of faults?.split(',') ?? new Random(seed).shuffleItems(Object.keys(FAULTS))) {
@@ -92,10 +98,10 @@ async function recordHistory(
         continue;
       }
       console.error(`${new Date().toISOString()} ${name}`);
-      await applyFault({ cluster, random: new Random(`${seed}/${name}`), intervals, backups }, name);
+      await applyFault({ cluster, random: new Random(`${seed}/${name}`), intervals, backups, concentrateLoad }, name);
     }
   } catch (error) {
-    violations.push({ kind: 'RUN_ABORTED', atMs: getTimeMs(), message: /** @type {Error} */ (error).message });
+    recordAbort(/** @type {Error} */ (error));
   }
   const [background] = await Promise.all([stopBackgroundLoad(), workload.stopLoad()]);
   const seatMaps = await stopSeatMapReaders();
@@ -106,6 +112,8 @@ async function recordHistory(
   }
   const subscriptions = await stopSubscribers(lastRequestId);
   cluster.killProcesses();
+  if (backups.length > 0)
+    await restoreBackup(cluster, backups[0]).then((restored) => backups.push(restored), recordAbort);
   violations.push(...subscriptions.flatMap((subscription) => checkBackgroundStatuses(background, subscription)));
   const feedSegments = subscriptions.flatMap(({ segments }) => segments);
   const backgroundSeconds = summarizeBackgroundLoad(background);
@@ -131,6 +139,7 @@ async function runCheck(options) {
   const violations = [...runViolations, ...checkHistory(history)];
   fs.writeFileSync(path.join(outputDirectory, 'violations.json'), JSON.stringify(violations, null, 1));
   if (violations.length === 0) {
+    for (const { file } of history.backups ?? []) fs.rmSync(file, { force: true });
     for (const replica of cluster.endpoints)
       fs.rmSync(cluster.getDataDirectory(replica), { recursive: true, maxRetries: 5 });
   }

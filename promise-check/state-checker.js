@@ -56,7 +56,8 @@ export function* checkSeatMaps(requests, { seatMaps = [], feedSegments = [] }) {
 export function* checkBackups(requests, { backups = [] }) {
   const requestsByOwner = groupByKeys(requests, ({ command }) => [command.owner]);
   const probeHolds = filterSuccessful(requests, 'hold').filter(({ command }) => command.seats[0] >= FIRST_PROBE_SEAT);
-  for (const { startMs, endMs, seats } of backups) {
+  for (const { startMs, endMs, seats, isRestored } of backups) {
+    const source = isRestored ? 'the restored cluster' : 'the backup';
     /** @param {number | undefined} owner @param {string} operation @param {number} seat */
     const findSubmitted = (owner, operation, seat) =>
       (requestsByOwner.get(owner) ?? []).filter(
@@ -69,7 +70,7 @@ export function* checkBackups(requests, { backups = [] }) {
         findSubmitted(owner, 'refund', seat).length === 0 &&
         (seats[seat]?.owner !== owner || (operation === 'purchase' && seats[seat]?.state !== 'SOLD'));
       if (request.endMs < startMs && request.command.seats.some(isMissing))
-        yield createViolation('WRONG_BACKUP', startMs, `the backup lacks ${formatRequest(request)}`, request);
+        yield createViolation('WRONG_BACKUP', startMs, `${source} lacks ${formatRequest(request)}`, request);
     }
     for (const [seat, row] of Object.entries(seats)) {
       const isSold = row?.state === 'SOLD';
@@ -80,7 +81,7 @@ export function* checkBackups(requests, { backups = [] }) {
         yield createViolation(
           'WRONG_BACKUP',
           startMs,
-          `no command explains ${JSON.stringify(row)} for seat ${seat}`,
+          `no command explains ${JSON.stringify(row)} for seat ${seat} in ${source}`,
           requestsByOwner.get(row?.owner),
         );
     }

@@ -69,5 +69,5 @@ const BACKUP_CASES = [
 ];
 for (const [name, expectedKinds, startMs, seats] of BACKUP_CASES) {
   const calls = [...SALE, recordSuccess('refund', 6000), createCall(createHold(2, [3]), 0, 'refused')];
-  testHistory(name, expectedKinds, { calls, backups: [{ startMs, endMs: startMs + 500, seats }] });
+  testHistory(name, expectedKinds, { calls, backups: [{ file: 'test.backup', startMs, endMs: startMs + 500, seats }] });
 }
