@@ -78,8 +78,27 @@ In a running cluster the same code takes 280 to 300 ns, since five executors and
 There the early execution filter still took 9% at 2,500,000/s: it was skipped by batch size, and one small batch made it
 read the keys of all large ones. It is now skipped by rate.
 
-## Not built
+## Two threads
 
-A pipeline of two threads, decoding and deduplication in one and the seats in the other, would nearly halve the time of
-the slower one. An index slot would then need a pending state, because an entry's address depends on the length of earlier
-results. [throughput.md](throughput.md) says why that was not worth its risk.
+With the executor at 70 to 80% of a core at 2,500,000/s, one thread was the limit.
+
+| Design | Verdict |
+|---|---|
+| Decode and hash on another thread | Not built: at most 18%, by the profile. |
+| Shard the seats | Not built: a command spans shards, and `StateMachine` promises one thread. |
+| Deduplicate on another thread, and insert IDs only with their results | Not built: every ID is probed twice, and batches in flight need a second table. |
+| **Deduplicate on another thread, with pending slots** | On main. |
+
+An entry's address depends on the length of earlier results, so it is unknown when the ID is reserved. The slot then
+refers to the command in its decoded batch. A retry that finds such a slot gets its result in the last step, by which time
+the first attempt has one. The snapshot bytes are unchanged.
+
+| Batches per call | One fused loop | Three steps, one thread | Three steps, two threads |
+|---|---|---|---|
+| 20 | 227, 253, 263 | 261, 285, 306 | 175, 156, 172 |
+| 5 | 265 | 292 | 216 |
+| 2, one batch after the other | 343, 368, 330 | 379, 392, 359 | |
+
+The gain is a third, not the half that the phases suggest: keys and results now cross between cores. The split costs one
+thread 8%, at rates where that thread is mostly idle. The second thread is used only for a backlog of 3 batches and 3,000
+commands, so the calls grow as the load does. The Raft peer has the same pipeline.

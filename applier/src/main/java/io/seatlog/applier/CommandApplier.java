@@ -1,18 +1,23 @@
 package io.seatlog.applier;
 
-import io.seatlog.command.BatchReader;
+import io.seatlog.command.Batch;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
-import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies ordered commands to a state machine, at most once per request ID. Deterministic, and not thread-safe.
+ * Applies ordered commands to a state machine, at most once per request ID. Deterministic, not thread-safe, and unusable after an exception.
  *
  * <p>An outcome depends only on the command, its timestamp and earlier commands with the same request ID, never on when
  * {@link #expireResults} ran. No result in the retry window is ever evicted: the caller bounds the memory by refusing
@@ -24,119 +29,116 @@ public final class CommandApplier {
 
     private static final int FORMAT_VERSION = 1;
 
+    // Waking another thread takes as long as applying a few hundred commands; see journal/applier-speed.md.
+    private static final int MIN_HANDOFF_BATCHES = 3;
+    private static final int MIN_HANDOFF_COMMANDS = 3_000;
+    private static final int MIN_HANDOFF_COMMANDS_PER_BATCH = 100;
+
     private final StateMachine stateMachine;
     private final long retryWindowMicros;
     private final long hashSeed;
-    private final ByteWriter resultBuffer = new ByteWriter(64);
-    private final LookupBatch lookups = new LookupBatch();
+    private final Executor tableExecutor;
+    private final List<BatchTask> tasks;
     private DeduplicationTable table;
 
     public CommandApplier(StateMachine stateMachine, long retryWindowMicros) {
-        this(stateMachine, retryWindowMicros, 0);
+        this(stateMachine, retryWindowMicros, 0, Runnable::run);
     }
 
     /**
      * @param hashSeed affects no outcome and no snapshot; a random value keeps clients from choosing request IDs that
      *     collide in the index
+     * @param tableExecutor decodes and deduplicates a backlog while the caller executes it. It must run one task at a time, in order, and affects no outcome.
      */
-    public CommandApplier(StateMachine stateMachine, long retryWindowMicros, long hashSeed) {
+    public CommandApplier(StateMachine stateMachine, long retryWindowMicros, long hashSeed, Executor tableExecutor) {
         if (retryWindowMicros <= 0) {
             throw new IllegalArgumentException("retryWindowMicros must be positive, but is " + retryWindowMicros);
         }
         this.stateMachine = stateMachine;
         this.retryWindowMicros = retryWindowMicros;
         this.hashSeed = hashSeed;
+        this.tableExecutor = tableExecutor;
+        var pendingCommands = new PendingCommands();
+        tasks = IntStream.range(0, PendingCommands.BATCH_COUNT)
+                .mapToObj(index -> new BatchTask(pendingCommands, index, retryWindowMicros))
+                .toList();
         table = new DeduplicationTable(hashSeed, 0, List.of());
     }
 
-    /**
-     * Applies the loaded batch in index order.
-     *
-     * @param timestampMicros Unix time of the commands; it can decrease between calls
-     * @param selection the indexes of the commands to apply, or null for all
-     */
-    public Results applyCommands(BatchReader commands, long timestampMicros, @Nullable BitSet selection) {
-        int[] commandIndexes = listCommandIndexes(commands.getBatch().commandCount(), selection);
-        try {
-            prefetchIndexSlots(commands, commandIndexes, timestampMicros);
-            stateMachine.prefetchKeys(commands.getAllKeys(), commands.getTotalKeyCount());
-            byte[] outcomes = new byte[commandIndexes.length];
-            int[] resultOffsets = new int[commandIndexes.length + 1];
-            resultBuffer.truncate(0);
-            for (int entry = 0; entry < commandIndexes.length; entry++) {
-                Outcome outcome = applyCommand(commands, commandIndexes[entry], entry, timestampMicros);
-                outcomes[entry] = (byte) outcome.ordinal();
-                resultOffsets[entry + 1] = resultBuffer.getLength();
+    /** Applies the batches in order, and returns the results of each. Only the calling thread uses the state machine. */
+    public List<Results> applyBatches(List<OrderedBatch> batches) {
+        return isWorthHandoff(batches)
+                ? applyInPipeline(batches)
+                : batches.stream().map(this::applyInSequence).toList();
+    }
+
+    private Results applyInSequence(OrderedBatch batch) {
+        BatchTask task = getTask(0);
+        task.reserveRequestIds(batch, table);
+        task.executeNewCommands(stateMachine);
+        return task.storeResults();
+    }
+
+    private List<Results> applyInPipeline(List<OrderedBatch> batches) {
+        var results = new Results[batches.size()];
+        Queue<CompletableFuture<?>> steps = new ArrayDeque<>();
+        for (int index = 0; index < Math.min(batches.size(), tasks.size()); index++) {
+            int batchIndex = index;
+            steps.add(startStep(() -> getTask(batchIndex).reserveRequestIds(batches.get(batchIndex), table)));
+        }
+        for (int index = 0; index < batches.size(); index++) {
+            int batchIndex = index;
+            BatchTask task = getTask(index);
+            awaitStep(steps.remove());
+            task.executeNewCommands(stateMachine);
+            steps.add(startStep(() -> {
+                results[batchIndex] = task.storeResults();
+                if (batchIndex + tasks.size() < batches.size()) {
+                    task.reserveRequestIds(batches.get(batchIndex + tasks.size()), table);
+                }
+            }));
+        }
+        steps.forEach(CommandApplier::awaitStep);
+        return List.of(results);
+    }
+
+    /** Applies one batch; see {@link OrderedBatch}. */
+    public Results applyBatch(Batch batch, long timestampMicros, @Nullable BitSet selection) {
+        return applyInSequence(new OrderedBatch(batch, timestampMicros, selection));
+    }
+
+    private static boolean isWorthHandoff(List<OrderedBatch> batches) {
+        int commandCount = 0;
+        for (OrderedBatch batch : batches) {
+            commandCount += batch.batch().commandCount();
+        }
+        return batches.size() >= MIN_HANDOFF_BATCHES
+                && commandCount >= Math.max(MIN_HANDOFF_COMMANDS, batches.size() * MIN_HANDOFF_COMMANDS_PER_BATCH);
+    }
+
+    private BatchTask getTask(int batchIndex) {
+        // The threads work on consecutive batches. The stride keeps their objects out of each other's cache lines.
+        return tasks.get(3 * batchIndex % tasks.size());
+    }
+
+    private CompletableFuture<?> startStep(Runnable step) {
+        var future = new CompletableFuture<Boolean>();
+        tableExecutor.execute(() -> {
+            try {
+                step.run();
+                future.complete(true);
+            } catch (RuntimeException | Error cause) {
+                future.completeExceptionally(cause);
             }
-            return new Results(commandIndexes, outcomes, resultOffsets, resultBuffer.toByteArray());
-        } finally {
-            lookups.clearLookups();
-        }
+        });
+        return future;
     }
 
-    private static int[] listCommandIndexes(int commandCount, @Nullable BitSet selection) {
-        if (selection != null && selection.length() > commandCount) {
-            throw new IllegalArgumentException(
-                    "selection has the index " + (selection.length() - 1) + ", but commandCount is " + commandCount);
-        }
-        int[] indexes = new int[selection == null ? commandCount : selection.cardinality()];
-        int index = -1;
-        for (int entry = 0; entry < indexes.length; entry++) {
-            index = selection == null ? entry : selection.nextSetBit(index + 1);
-            indexes[entry] = index;
-        }
-        return indexes;
-    }
-
-    /** Adds one lookup per command, which is empty if the request ID is outside the retry window. */
-    private void prefetchIndexSlots(BatchReader commands, int[] commandIndexes, long timestampMicros) {
-        for (int commandIndex : commandIndexes) {
-            long idHigh = commands.moveTo(commandIndex).getRequestIdHigh();
-            long ageMicros = timestampMicros - (idHigh >>> 16) * 1000;
-            boolean expired = ageMicros > retryWindowMicros || ageMicros < -MAX_REQUEST_ID_LEAD_MICROS;
-            lookups.addLookup(
-                    expired ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh),
-                    table.hashRequestId(idHigh, commands.getRequestIdLow()));
-        }
-        lookups.prefetchSlots();
-    }
-
-    private Outcome applyCommand(BatchReader commands, int commandIndex, int lookup, long timestampMicros) {
-        IndexSegment segment = lookups.getSegment(lookup);
-        if (segment == null) {
-            return Outcome.REQUEST_EXPIRED;
-        }
-        long idHigh = commands.moveTo(commandIndex).getRequestIdHigh();
-        long idLow = commands.getRequestIdLow();
-        int position = segment.findPosition(lookups.getHash(lookup), idHigh, idLow);
-        // The range starts inside the ID, which all attempts share, so that it has at least 8 bytes.
-        int fingerprint = Hashes.computeFingerprint(
-                commands.getBatch().data(),
-                commands.getCommandOffset(commandIndex) + Long.BYTES,
-                commands.getCommandOffset(commandIndex + 1));
-        if (segment.getAddress(position) != 0) {
-            return repeatResult(segment.arena, segment.getAddress(position), fingerprint);
-        }
-        int resultStart = resultBuffer.getLength();
-        stateMachine.execute(commands, timestampMicros, resultBuffer);
-        checkResultBytes(resultBuffer.getLength() - resultStart);
-        long address = segment.arena.appendEntry(idHigh, idLow, fingerprint, resultBuffer, resultStart);
-        segment.writeSlot(position, lookups.getHash(lookup), address);
-        return Outcome.EXECUTED;
-    }
-
-    private Outcome repeatResult(EntryArena arena, long address, int fingerprint) {
-        if (arena.getFingerprint(address) != fingerprint) {
-            return Outcome.REQUEST_ID_CONFLICT;
-        }
-        arena.copyResult(address, resultBuffer);
-        return Outcome.DUPLICATE;
-    }
-
-    private static void checkResultBytes(int byteCount) {
-        if (byteCount < 0 || byteCount > StateMachine.MAX_RESULT_BYTES) {
-            throw new IllegalStateException("the state machine wrote a result of " + byteCount + " bytes; the limit is "
-                    + StateMachine.MAX_RESULT_BYTES);
+    private static void awaitStep(CompletableFuture<?> step) {
+        try {
+            step.join();
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
         }
     }
 

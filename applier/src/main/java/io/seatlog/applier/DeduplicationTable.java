@@ -2,7 +2,6 @@ package io.seatlog.applier;
 
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +40,7 @@ final class DeduplicationTable {
             }
             lookups.prefetchSlots();
             for (int lookup = 0; lookup < addresses.length; lookup++) {
-                Objects.requireNonNull(lookups.getSegment(lookup))
-                        .insertAddress(lookups.getHash(lookup), addresses[lookup]);
+                lookups.getSegment(lookup).insertAddress(lookups.getHash(lookup), addresses[lookup]);
             }
             lookups.clearLookups();
         }

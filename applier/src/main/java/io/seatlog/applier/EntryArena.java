@@ -18,7 +18,7 @@ final class EntryArena {
     /** The bits of a request ID's high half that an entry stores: 8 of the timestamp, and the 16 below it. */
     static final int STORED_ID_BITS = 24;
 
-    static final int ADDRESS_BITS = 34;
+    static final int ADDRESS_BITS = 33;
 
     private static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INT_VIEW = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
@@ -56,9 +56,8 @@ final class EntryArena {
         return (long) LONG_VIEW.get(chunk, 0);
     }
 
-    /** Appends an entry whose result is {@code results} from {@code resultStart} on, and returns its address. */
-    long appendEntry(long idHigh, long idLow, int fingerprint, ByteWriter results, int resultStart) {
-        int resultBytes = results.getLength() - resultStart;
+    /** Appends an entry whose result is a range of {@code results}, and returns its address. */
+    long appendEntry(long idHigh, long idLow, int fingerprint, byte[] results, int resultStart, int resultBytes) {
         int headerBytes = getHeaderBytes(resultBytes);
         if (openChunk.length - openOffset < headerBytes + resultBytes) {
             startChunk(headerBytes + resultBytes);
@@ -72,7 +71,7 @@ final class EntryArena {
         if (resultBytes >= EXTENDED_LENGTH) {
             INT_VIEW.set(chunk, offset + ENTRY_HEADER_BYTES, resultBytes);
         }
-        copyBytes(results.getArray(), resultStart, chunk, offset + headerBytes, resultBytes);
+        copyBytes(results, resultStart, chunk, offset + headerBytes, resultBytes);
         openOffset = offset + headerBytes + resultBytes;
         entryCount++;
         return openChunkAddress + offset;

@@ -3,11 +3,13 @@ package io.seatlog.applier;
 /**
  * A linear-probing table for the request IDs of one {@link EntryIndex} whose hashes share {@link #depth} leading bits.
  *
- * <p>A slot holds the leading 30 bits of the hash and an address in {@link #arena}, so neither a miss nor a rehash
+ * <p>A slot holds the leading 30 bits of the hash and an address in {@link #arena} or {@link PendingCommands}, so neither a miss nor a rehash
  * reads the arena. An empty slot is 0, which is no entry's address.
  */
 final class IndexSegment {
-    private static final long ADDRESS_MASK = (1L << EntryArena.ADDRESS_BITS) - 1;
+    // One more bit marks a pending address.
+    private static final int ADDRESS_BITS = EntryArena.ADDRESS_BITS + 1;
+    private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
     private static final double MAX_LOAD = 0.8;
 
     final EntryIndex index;
@@ -31,17 +33,22 @@ final class IndexSegment {
     }
 
     /** Returns the position of a request ID, or that of the empty slot in which it belongs. */
-    int findPosition(long hash, long idHigh, long idLow) {
+    int findPosition(long hash, long idHigh, long idLow, PendingCommands pendingCommands) {
         int position = getHomePosition(hash);
         for (long slot = slots[position]; slot != 0; slot = slots[position]) {
-            if ((slot ^ hash) >>> EntryArena.ADDRESS_BITS == 0
-                    && arena.getIdLow(slot & ADDRESS_MASK) == idLow
-                    && arena.getIdHigh(slot & ADDRESS_MASK) == idHigh) {
+            if ((slot ^ hash) >>> ADDRESS_BITS == 0
+                    && hasRequestId(slot & ADDRESS_MASK, idHigh, idLow, pendingCommands)) {
                 break;
             }
             position = getNextPosition(position);
         }
         return position;
+    }
+
+    private boolean hasRequestId(long address, long idHigh, long idLow, PendingCommands pendingCommands) {
+        return PendingCommands.isPending(address)
+                ? pendingCommands.hasRequestId(address, idHigh, idLow)
+                : arena.getIdLow(address) == idLow && arena.getIdHigh(address) == idHigh;
     }
 
     /** Returns the address at {@code position}, or 0 if the slot is empty. */
@@ -60,10 +67,14 @@ final class IndexSegment {
 
     /** Fills an empty slot. If that exceeds the maximum load, the index replaces this segment. */
     void writeSlot(int position, long hash, long address) {
-        slots[position] = (hash & ~ADDRESS_MASK) | (address & ADDRESS_MASK);
+        setSlot(position, hash, address);
         if (++entryCount > maxEntryCount) {
             index.growSegment(hash);
         }
+    }
+
+    void setSlot(int position, long hash, long address) {
+        slots[position] = (hash & ~ADDRESS_MASK) | (address & ADDRESS_MASK);
     }
 
     boolean isReplaced() {

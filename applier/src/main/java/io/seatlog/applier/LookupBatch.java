@@ -1,6 +1,7 @@
 package io.seatlog.applier;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +52,24 @@ final class LookupBatch {
     }
 
     /** Returns the current segment of a lookup; an earlier insertion may have replaced the collected one. */
-    @Nullable
     IndexSegment getSegment(int lookup) {
-        IndexSegment segment = segments[lookup];
-        return segment != null && segment.isReplaced() ? segment.index.getSegment(hashes[lookup]) : segment;
+        IndexSegment segment = Objects.requireNonNull(segments[lookup]);
+        return segment.isReplaced() ? segment.index.getSegment(hashes[lookup]) : segment;
+    }
+
+    boolean isEmpty(int lookup) {
+        return segments[lookup] == null;
+    }
+
+    /** Probes the current segment as {@link IndexSegment#findPosition} does, and remembers the position. */
+    int findPosition(int lookup, long idHigh, long idLow, PendingCommands pendingCommands) {
+        positions[lookup] = getSegment(lookup).findPosition(hashes[lookup], idHigh, idLow, pendingCommands);
+        return positions[lookup];
+    }
+
+    /** Returns the position that {@link #findPosition} found, or -1 if a rehash may have moved the slot since. */
+    int getFoundPosition(int lookup) {
+        return Objects.requireNonNull(segments[lookup]).isReplaced() ? -1 : positions[lookup];
     }
 
     long getHash(int lookup) {

@@ -2,7 +2,6 @@ package io.seatlog.applier;
 
 import io.seatlog.applier.OnSaleGenerator.IdPattern;
 import io.seatlog.command.Batch;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.seats.SeatInventory;
@@ -32,7 +31,6 @@ final class ApplierBenchmark {
         var generator = new OnSaleGenerator(IdPattern.valueOf(arguments[2]), START_MICROS / 1000);
         CommandApplier applier = createApplier();
         var pendingBatches = new ArrayDeque<Batch>();
-        var reader = new BatchReader();
         var captureMicros = new LongSummaryStatistics();
         long[] batchNanos = new long[batchCount];
         for (int index = 0; index < batchCount; index++) {
@@ -44,7 +42,7 @@ final class ApplierBenchmark {
             }
             Batch batch = pendingBatches.remove();
             long startNanos = System.nanoTime();
-            Results results = applier.applyCommands(reader.load(batch), nowMicros, null);
+            Results results = applier.applyBatch(batch, nowMicros, null);
             applier.expireResults(nowMicros - 1);
             batchNanos[index] = System.nanoTime() - startNanos;
             checkOutcomes(results, Outcome.EXECUTED);
@@ -70,14 +68,14 @@ final class ApplierBenchmark {
     }
 
     private static void measureRestore(CommandApplier applier, OnSaleGenerator generator, long nowMicros) {
-        BatchReader lastBatch = new BatchReader().load(generator.generateBatch(BATCH_SIZE, nowMicros / 1000));
-        applier.applyCommands(lastBatch, nowMicros, null);
+        Batch lastBatch = generator.generateBatch(BATCH_SIZE, nowMicros / 1000);
+        applier.applyBatch(lastBatch, nowMicros, null);
         List<byte[]> parts = applier.captureSnapshot();
         CommandApplier restored = createApplier();
         long startNanos = System.nanoTime();
         restored.restoreSnapshot(parts);
         System.out.printf("parts %d; restore ms %d%n", parts.size(), (System.nanoTime() - startNanos) / 1_000_000);
-        checkOutcomes(restored.applyCommands(lastBatch, nowMicros, null), Outcome.DUPLICATE);
+        checkOutcomes(restored.applyBatch(lastBatch, nowMicros, null), Outcome.DUPLICATE);
     }
 
     private static CommandApplier createApplier() {

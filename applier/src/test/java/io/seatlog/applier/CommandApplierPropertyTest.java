@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -67,7 +70,7 @@ class CommandApplierPropertyTest {
                 }
             }
 
-            assertThat(Reply.listReplies(applier.applyCommands(Request.loadBatch(batch), timestampMicros, selection)))
+            assertThat(Reply.listReplies(applier.applyBatch(Request.createBatch(batch), timestampMicros, selection)))
                     .isEqualTo(expected);
 
             watermarkMicros += random.nextInt(300_000);
@@ -76,12 +79,44 @@ class CommandApplierPropertyTest {
                 List<byte[]> parts = applier.captureSnapshot();
                 parts.forEach(part -> capturedParts.computeIfAbsent(part, byte[]::clone));
                 if (random.nextBoolean()) {
-                    applier = new CommandApplier(new SequenceStateMachine(), WINDOW_MICROS, random.nextLong());
+                    applier = new CommandApplier(
+                            new SequenceStateMachine(), WINDOW_MICROS, random.nextLong(), Runnable::run);
                     applier.restoreSnapshot(parts);
                 }
             }
         }
         capturedParts.forEach((part, copy) -> assertThat(part).isEqualTo(copy));
+    }
+
+    @Property(tries = 20, seed = "2", shrinking = ShrinkingMode.OFF)
+    void matchesReferenceWithManyBatchesInFlightOnTwoThreads(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        var reference = new ReferenceApplier();
+        List<Request> history = new ArrayList<>();
+        var handoffCount = new AtomicInteger();
+        try (var thread = Executors.newSingleThreadExecutor()) {
+            var applier = new CommandApplier(new SequenceStateMachine(), WINDOW_MICROS, seed, step -> {
+                handoffCount.incrementAndGet();
+                thread.execute(step);
+            });
+            for (int round = 0; round < 3; round++) {
+                long timestampMicros = 1_800_000_000_000_000L + round * 5_000L;
+                List<OrderedBatch> batches = new ArrayList<>();
+                List<List<Reply>> expected = new ArrayList<>();
+                for (int remaining = random.nextInt(3, 30); remaining > 0; remaining--) {
+                    List<Request> batch = Stream.generate(() -> generateRequest(random, history, timestampMicros))
+                            .limit(random.nextInt(800))
+                            .toList();
+                    batches.add(new OrderedBatch(Request.createBatch(batch), timestampMicros, null));
+                    expected.add(IntStream.range(0, batch.size())
+                            .mapToObj(index -> reference.applyRequest(index, batch.get(index), timestampMicros))
+                            .toList());
+                }
+                assertThat(applier.applyBatches(batches).stream().map(Reply::listReplies))
+                        .isEqualTo(expected);
+            }
+        }
+        assertThat(handoffCount).hasPositiveValue();
     }
 
     private static Request generateRequest(SplittableRandom random, List<Request> history, long timestampMicros) {

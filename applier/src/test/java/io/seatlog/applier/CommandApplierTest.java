@@ -32,7 +32,7 @@ class CommandApplierTest {
     private CommandApplier applier = new CommandApplier(stateMachine, WINDOW_MICROS);
 
     private List<Reply> applyRequests(long timestampMicros, List<Request> requests) {
-        return Reply.listReplies(applier.applyCommands(Request.loadBatch(requests), timestampMicros, null));
+        return Reply.listReplies(applier.applyBatch(Request.createBatch(requests), timestampMicros, null));
     }
 
     private Outcome applyRequest(long timestampMicros, Request request) {

@@ -1,7 +1,7 @@
 package io.seatlog.applier;
 
+import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -13,7 +13,7 @@ record Request(UUID id, int resultBytes, String payload) {
         return new Request(new UUID(idMillis << 16 | 0x7000, Long.MIN_VALUE | counter), 4, "payload");
     }
 
-    static BatchReader loadBatch(List<Request> requests) {
+    static Batch createBatch(List<Request> requests) {
         var builder = new BatchBuilder();
         for (Request request : requests) {
             byte[] bytes = request.payload.getBytes(StandardCharsets.UTF_8);
@@ -26,7 +26,7 @@ record Request(UUID id, int resultBytes, String payload) {
                     1,
                     payload);
         }
-        return new BatchReader().load(builder.build());
+        return builder.build();
     }
 
     long getIdMicros() {

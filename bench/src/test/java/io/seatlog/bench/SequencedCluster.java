@@ -2,7 +2,6 @@ package io.seatlog.bench;
 
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Results;
@@ -41,7 +40,6 @@ final class SequencedCluster implements AutoCloseable {
         final ExecutorService executor = Executors.newSingleThreadExecutor();
         final HistoryRecorder recorder;
         final CommandApplier applier;
-        final BatchReader reader = new BatchReader();
         final FrontEnd frontEnd;
 
         Member(String name, int seatCount) throws IOException {
@@ -90,7 +88,7 @@ final class SequencedCluster implements AutoCloseable {
         long timestamp = takeTimestamp();
         for (Member member : members) {
             member.executor.execute(() -> {
-                Results results = member.applier.applyCommands(member.reader.load(commands), timestamp, null);
+                Results results = member.applier.applyBatch(commands, timestamp, null);
                 member.recorder.onExecuted(members.indexOf(coordinator), timestamp, commands, results);
                 if (member == coordinator) {
                     listener.accept(results);

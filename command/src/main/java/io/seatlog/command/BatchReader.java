@@ -82,14 +82,24 @@ public final class BatchReader implements Command {
         return new Batch(Arrays.copyOfRange(batch.data(), commandOffsets[start], commandOffsets[end]), end - start);
     }
 
+    /** Ignores {@link #moveTo}, so another thread may call it between two loads. */
+    public long getRequestIdHigh(int index) {
+        return (long) ByteWriter.LONG_VIEW.get(batch.data(), commandOffsets[index]);
+    }
+
+    /** Like {@link #getRequestIdHigh(int)}. */
+    public long getRequestIdLow(int index) {
+        return (long) ByteWriter.LONG_VIEW.get(batch.data(), commandOffsets[index] + Long.BYTES);
+    }
+
     @Override
     public long getRequestIdHigh() {
-        return (long) ByteWriter.LONG_VIEW.get(batch.data(), commandOffsets[commandIndex]);
+        return getRequestIdHigh(commandIndex);
     }
 
     @Override
     public long getRequestIdLow() {
-        return (long) ByteWriter.LONG_VIEW.get(batch.data(), commandOffsets[commandIndex] + Long.BYTES);
+        return getRequestIdLow(commandIndex);
     }
 
     @Override

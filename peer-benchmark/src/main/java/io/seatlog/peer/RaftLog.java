@@ -18,6 +18,7 @@ import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.peer.Submissions.Submission;
+import io.seatlog.replica.DeduplicationThread;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.transport.Transport;
@@ -82,7 +83,11 @@ final class RaftLog implements CommandLog {
         rpc = new TransportRpc(transport, endpoints);
         submissions = new Submissions(self);
         stateMachine = new RaftStateMachine(
-                new CommandApplier(application, TimeUnit.MICROSECONDS.convert(config.getRetryWindow())),
+                new CommandApplier(
+                        application,
+                        TimeUnit.MICROSECONDS.convert(config.getRetryWindow()),
+                        0,
+                        DeduplicationThread.createExecutor()),
                 new SnapshotStore(new FileDisk(Files.createDirectories(dataDirectory.resolve("state")))),
                 listener,
                 submissions::reportResults,

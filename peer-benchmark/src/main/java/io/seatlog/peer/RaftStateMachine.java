@@ -10,7 +10,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.seatlog.applier.CommandApplier;
-import io.seatlog.command.BatchReader;
+import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.ExecutionListener;
@@ -29,13 +29,15 @@ import java.util.function.Consumer;
  */
 final class RaftStateMachine extends StateMachineAdapter {
     private static final int SNAPSHOT_FORMAT_VERSION = 1;
+    private static final int MAX_ORDERED_ENTRIES = 64;
 
     private final CommandApplier applier;
     private final SnapshotStore snapshotStore;
     private final ExecutionListener listener;
     private final BiConsumer<Entry, Results> onResults;
     private final Consumer<Throwable> onFailure;
-    private final BatchReader reader = new BatchReader();
+    private final List<Entry> orderedEntries = new ArrayList<>();
+    private final List<OrderedBatch> orderedBatches = new ArrayList<>();
     private long appliedIndex;
     private long watermarkMicros;
     private long executedCount;
@@ -80,9 +82,10 @@ final class RaftStateMachine extends StateMachineAdapter {
                 // After a crash between the two saves, the stored state is newer than JRaft's snapshot.
                 if (entries.getIndex() > appliedIndex) {
                     appliedIndex = entries.getIndex();
-                    applyEntry(Entry.decodeEntry(entries.getData()));
+                    orderEntry(Entry.decodeEntry(entries.getData()));
                 }
             }
+            applyOrderedEntries();
             applier.expireResults(watermarkMicros);
             listener.onWatermarkAdvanced(watermarkMicros);
         } catch (RuntimeException exception) {
@@ -90,15 +93,29 @@ final class RaftStateMachine extends StateMachineAdapter {
         }
     }
 
-    private void applyEntry(Entry entry) {
+    private void orderEntry(Entry entry) {
         // The leader's threads can enqueue entries out of timestamp order.
         watermarkMicros = Math.max(watermarkMicros + 1, entry.timestampMicros());
         if (entry.batch().commandCount() > 0) {
-            Results results = applier.applyCommands(reader.load(entry.batch()), watermarkMicros, null);
+            orderedEntries.add(entry);
+            orderedBatches.add(new OrderedBatch(entry.batch(), watermarkMicros, null));
+        }
+        if (orderedEntries.size() == MAX_ORDERED_ENTRIES) {
+            applyOrderedEntries();
+        }
+    }
+
+    private void applyOrderedEntries() {
+        List<Results> allResults = applier.applyBatches(orderedBatches);
+        for (int index = 0; index < allResults.size(); index++) {
+            Entry entry = orderedEntries.get(index);
+            Results results = allResults.get(index);
             executedCount += results.getCount();
-            listener.onExecuted(entry.origin(), watermarkMicros, entry.batch(), results);
+            listener.onExecuted(entry.origin(), orderedBatches.get(index).timestampMicros(), entry.batch(), results);
             onResults.accept(entry, results);
         }
+        orderedEntries.clear();
+        orderedBatches.clear();
         progress = new Progress(watermarkMicros, executedCount);
     }
 

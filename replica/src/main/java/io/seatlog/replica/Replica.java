@@ -97,7 +97,8 @@ public final class Replica implements CommandLog, AutoCloseable {
         protocolWorker = new Worker<>("protocol", this::runProtocolTurn, this::stopAfterFailure);
         snapshotWorker = new Worker<>("snapshot", this::saveSnapshots, this::stopAfterFailure);
         executorRunner = new ExecutorRunner(
-                new Executor(config, stateMachine, listener, this::onExecutorOutput),
+                new Executor(
+                        config, stateMachine, listener, this::onExecutorOutput, DeduplicationThread.createExecutor()),
                 backupCapture,
                 this::stopAfterFailure);
         logWriter = new LogWriter(storage.log(), transport, faults, this::onOutputDurable, this::stopAfterFailure);

@@ -2,7 +2,6 @@ package io.seatlog.server;
 
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
@@ -25,7 +24,6 @@ final class InProcessLog implements CommandLog {
     volatile long clockOffsetMicros;
 
     private final CommandApplier applier = new CommandApplier(new SeatInventory(SEAT_COUNT), 60_000_000);
-    private final BatchReader reader = new BatchReader();
     private List<Runnable> deferredReports;
     private long submittedCount;
 
@@ -33,7 +31,7 @@ final class InProcessLog implements CommandLog {
     public synchronized void submit(Batch commands, Consumer<Results> listener) {
         submittedCount += commands.commandCount();
         Results results = forcedOutcome == null
-                ? applier.applyCommands(reader.load(commands), getTimeMicros(), null)
+                ? applier.applyBatch(commands, getTimeMicros(), null)
                 : Results.createUniform(IntStream.range(0, commands.commandCount()), forcedOutcome);
         // The contract allows several calls per batch, in any order.
         int half = commands.commandCount() / 2;

@@ -13,7 +13,6 @@ import io.seatlog.bench.workload.Workload;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.seats.SeatCommands;
 import io.seatlog.seats.SeatInventory;
@@ -59,9 +58,7 @@ final class CheckerBenchmark {
             long timestampMicros = START_MICROS + 1_000_000 + start * 1_000_000L / RATE;
             Batch batch = createBatch(arrivals.get(events.size() % NAMES.size()), start, timestampMicros / 1_000);
             events.add(ScriptedRun.encodeInstance(
-                    timestampMicros,
-                    batch,
-                    applier.applyCommands(new BatchReader().load(batch), timestampMicros, null)));
+                    timestampMicros, batch, applier.applyBatch(batch, timestampMicros, null)));
         }
     }
 

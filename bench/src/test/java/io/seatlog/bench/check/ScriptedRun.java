@@ -13,7 +13,6 @@ import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Results;
@@ -58,7 +57,7 @@ final class ScriptedRun implements Workload {
         /** Executes and reports one instance. */
         Results execute(long timestampMillis, Request... commands) {
             Batch batch = encodeBatch(commands);
-            Results results = applier.applyCommands(new BatchReader().load(batch), toMicros(timestampMillis), null);
+            Results results = applier.applyBatch(batch, toMicros(timestampMillis), null);
             undelivered.add(encodeInstance(toMicros(timestampMillis), batch, results));
             horizonMillis = Math.max(horizonMillis, timestampMillis);
             return results;

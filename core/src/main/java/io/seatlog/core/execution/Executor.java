@@ -1,8 +1,8 @@
 package io.seatlog.core.execution;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.Batch;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
@@ -10,7 +10,9 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -29,7 +31,11 @@ public final class Executor {
     private final CommandApplier applier;
     private final ExecutionListener listener;
     private final Consumer<ExecutorOutput> output;
-    private final BatchReader reader = new BatchReader();
+
+    /** Ordered, but not yet applied: the applier overlaps the steps of consecutive batches. */
+    private final List<OrderedBatch> orderedBatches = new ArrayList<>();
+
+    private final List<InstanceId> orderedIds = new ArrayList<>();
 
     /** The executed commands of instances above the watermark. Snapshots share the values, so they are immutable. */
     private final NavigableMap<InstanceId, BitSet> executedCommands = new TreeMap<>();
@@ -49,10 +55,20 @@ public final class Executor {
 
     public Executor(
             CoreConfig config, StateMachine stateMachine, ExecutionListener listener, Consumer<ExecutorOutput> output) {
+        this(config, stateMachine, listener, output, Runnable::run);
+    }
+
+    /** @param tableExecutor see {@link CommandApplier} */
+    public Executor(
+            CoreConfig config,
+            StateMachine stateMachine,
+            ExecutionListener listener,
+            Consumer<ExecutorOutput> output,
+            java.util.concurrent.Executor tableExecutor) {
         this.config = config;
         this.listener = listener;
         this.output = output;
-        applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity());
+        applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity(), tableExecutor);
         graph = new DependencyGraph(config.getReplicaCount(), 0);
         filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
     }
@@ -92,7 +108,7 @@ public final class Executor {
                 && (earlyCandidates.element().isRemoved || filter.hasAllPredecessors(earlyCandidates.element()))) {
             Node node = earlyCandidates.remove();
             if (!node.isRemoved) {
-                executeCommands(node, filter.selectIndependentCommands(node));
+                orderCommands(node, filter.selectIndependentCommands(node));
             }
         }
         advanceWatermark();
@@ -106,13 +122,14 @@ public final class Executor {
 
     /** A backlog can take seconds, during which the listener would otherwise see no watermark. */
     private void executeInstance(Node node) {
-        executeCommands(node, null);
+        orderCommands(node, null);
         if (++instancesSinceWatermark >= MAX_INSTANCES_PER_WATERMARK) {
             advanceWatermark();
         }
     }
 
     private void advanceWatermark() {
+        applyOrderedBatches();
         instancesSinceWatermark = 0;
         long newWatermark = graph.getWatermark();
         if (newWatermark > watermark) {
@@ -138,8 +155,8 @@ public final class Executor {
         }
     }
 
-    /** Executes the commands in {@code selection}, or all if it is null, except those that have executed. */
-    private void executeCommands(Node node, @Nullable BitSet selection) {
+    /** Orders the commands in {@code selection}, or all if it is null, except those that have executed. */
+    private void orderCommands(Node node, @Nullable BitSet selection) {
         Batch batch = node.proposal.batch();
         var executed = new BitSet();
         if (selection == null) {
@@ -156,13 +173,25 @@ public final class Executor {
         if (selection != null && selection.isEmpty()) {
             return;
         }
-        Results results = applier.applyCommands(reader.load(batch), node.timestamp, selection);
         executedCommands.put(node.id, executed);
-        executedCommandCount += results.getCount();
-        listener.onExecuted(node.id.coordinator(), node.timestamp, batch, results);
-        if (isOwn(node.id)) {
-            output.accept(new ExecutorOutput.Executed(node.timestamp, results));
+        orderedBatches.add(new OrderedBatch(batch, node.timestamp, selection));
+        orderedIds.add(node.id);
+    }
+
+    private void applyOrderedBatches() {
+        List<Results> allResults = applier.applyBatches(orderedBatches);
+        for (int index = 0; index < allResults.size(); index++) {
+            InstanceId id = orderedIds.get(index);
+            Results results = allResults.get(index);
+            executedCommandCount += results.getCount();
+            listener.onExecuted(
+                    id.coordinator(), id.timestamp(), orderedBatches.get(index).batch(), results);
+            if (isOwn(id)) {
+                output.accept(new ExecutorOutput.Executed(id.timestamp(), results));
+            }
         }
+        orderedBatches.clear();
+        orderedIds.clear();
     }
 
     private void restoreSnapshot(Snapshot snapshot) {

@@ -8,7 +8,6 @@ import io.seatlog.api.ChangeBatch;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.seats.SeatCommands;
 import io.seatlog.seats.SeatInventory;
@@ -46,7 +45,7 @@ class FeedReaderTest {
         }
 
         void executeBatch(long timestampMicros, Batch batch, BitSet selection) {
-            var results = applier.applyCommands(new BatchReader().load(batch), timestampMicros, selection);
+            var results = applier.applyBatch(batch, timestampMicros, selection);
             log.onExecuted(0, timestampMicros, batch, results);
         }
 
@@ -236,7 +235,7 @@ class FeedReaderTest {
         FeedReader readerAfterGap = replica.openReader(4 * SECOND);
         var builder = new BatchBuilder();
         Batch batch = addCommand(builder, SeatOperation.HOLD, 1, 1).build();
-        var results = replica.applier.applyCommands(new BatchReader().load(batch), 5 * SECOND, null);
+        var results = replica.applier.applyBatch(batch, 5 * SECOND, null);
         replica.log.onExecuted(0, 5 * SECOND, batch, results);
         assertThat(readOwners(readerAfterGap)).isEmpty();
 

@@ -1,0 +1,167 @@
+package io.seatlog.applier;
+
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.command.StateMachine;
+
+/**
+ * Applies one batch at a time, in three steps. The first and the last use only the deduplication table, and the second
+ * only the state machine. Each step must see the batches in order, but one step may run ahead of the next.
+ */
+final class BatchTask {
+    private static final byte EXECUTED = (byte) Outcome.EXECUTED.ordinal();
+    private static final byte EXPIRED = (byte) Outcome.REQUEST_EXPIRED.ordinal();
+    private static final byte DUPLICATE = (byte) Outcome.DUPLICATE.ordinal();
+    private static final byte CONFLICT = (byte) Outcome.REQUEST_ID_CONFLICT.ordinal();
+
+    private final PendingCommands pendingCommands;
+    private final int batchIndex;
+    private final BatchReader commands;
+    private final long retryWindowMicros;
+    private final LookupBatch lookups = new LookupBatch();
+    private final ByteWriter newResults = new ByteWriter(64);
+    private long timestampMicros;
+    private int[] commandIndexes = {};
+    private byte[] outcomes = {};
+    private int[] resultOffsets = {};
+    private boolean hasRetries;
+
+    BatchTask(PendingCommands pendingCommands, int batchIndex, long retryWindowMicros) {
+        this.pendingCommands = pendingCommands;
+        this.batchIndex = batchIndex;
+        this.retryWindowMicros = retryWindowMicros;
+        commands = pendingCommands.getReader(batchIndex);
+    }
+
+    /** Decodes the batch, decides which commands are new, and reserves their request IDs. */
+    void reserveRequestIds(OrderedBatch batch, DeduplicationTable table) {
+        commands.load(batch.batch());
+        timestampMicros = batch.timestampMicros();
+        commandIndexes = batch.listCommandIndexes();
+        outcomes = new byte[commandIndexes.length];
+        hasRetries = false;
+        prefetchIndexSlots(table);
+        for (int entry = 0; entry < commandIndexes.length; entry++) {
+            outcomes[entry] = reserveRequestId(entry);
+        }
+    }
+
+    /** Adds one lookup per command, which is empty if the request ID is outside the retry window. */
+    private void prefetchIndexSlots(DeduplicationTable table) {
+        for (int commandIndex : commandIndexes) {
+            long idHigh = commands.getRequestIdHigh(commandIndex);
+            long ageMicros = timestampMicros - (idHigh >>> 16) * 1000;
+            boolean expired = ageMicros > retryWindowMicros || ageMicros < -CommandApplier.MAX_REQUEST_ID_LEAD_MICROS;
+            lookups.addLookup(
+                    expired ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh),
+                    table.hashRequestId(idHigh, commands.getRequestIdLow(commandIndex)));
+        }
+        lookups.prefetchSlots();
+    }
+
+    private byte reserveRequestId(int entry) {
+        if (lookups.isEmpty(entry)) {
+            return EXPIRED;
+        }
+        int position = findSlot(entry);
+        IndexSegment segment = lookups.getSegment(entry);
+        if (segment.getAddress(position) != 0) {
+            hasRetries = true;
+            return DUPLICATE;
+        }
+        segment.writeSlot(
+                position, lookups.getHash(entry), PendingCommands.createAddress(batchIndex, commandIndexes[entry]));
+        return EXECUTED;
+    }
+
+    private int findSlot(int entry) {
+        int commandIndex = commandIndexes[entry];
+        return lookups.findPosition(
+                entry,
+                commands.getRequestIdHigh(commandIndex),
+                commands.getRequestIdLow(commandIndex),
+                pendingCommands);
+    }
+
+    void executeNewCommands(StateMachine stateMachine) {
+        stateMachine.prefetchKeys(commands.getAllKeys(), commands.getTotalKeyCount());
+        resultOffsets = new int[commandIndexes.length + 1];
+        newResults.truncate(0);
+        for (int entry = 0; entry < commandIndexes.length; entry++) {
+            if (outcomes[entry] == EXECUTED) {
+                stateMachine.execute(commands.moveTo(commandIndexes[entry]), timestampMicros, newResults);
+                checkResultBytes(newResults.getLength() - resultOffsets[entry]);
+            }
+            resultOffsets[entry + 1] = newResults.getLength();
+        }
+    }
+
+    private static void checkResultBytes(int byteCount) {
+        if (byteCount < 0 || byteCount > StateMachine.MAX_RESULT_BYTES) {
+            throw new IllegalStateException("the state machine wrote a result of " + byteCount + " bytes; the limit is "
+                    + StateMachine.MAX_RESULT_BYTES);
+        }
+    }
+
+    /** Stores the new results in the table, and returns them together with the first results of the retries. */
+    Results storeResults() {
+        for (int entry = 0; entry < commandIndexes.length; entry++) {
+            if (outcomes[entry] == EXECUTED) {
+                storeResult(entry);
+            }
+        }
+        Results results = hasRetries
+                ? insertFirstResults()
+                : new Results(commandIndexes, outcomes, resultOffsets, newResults.toByteArray());
+        lookups.clearLookups();
+        return results;
+    }
+
+    private void storeResult(int entry) {
+        int commandIndex = commandIndexes[entry];
+        int foundPosition = lookups.getFoundPosition(entry);
+        int position = foundPosition >= 0 ? foundPosition : findSlot(entry);
+        IndexSegment segment = lookups.getSegment(entry);
+        long address = segment.arena.appendEntry(
+                commands.getRequestIdHigh(commandIndex),
+                commands.getRequestIdLow(commandIndex),
+                computeFingerprint(commandIndex),
+                newResults.getArray(),
+                resultOffsets[entry],
+                resultOffsets[entry + 1] - resultOffsets[entry]);
+        segment.setSlot(position, lookups.getHash(entry), address);
+    }
+
+    /** Every first attempt is in this batch or an earlier one, so its result is in the table. */
+    private Results insertFirstResults() {
+        var allResults = new ByteWriter(newResults.getLength() + Long.BYTES);
+        int[] offsets = new int[resultOffsets.length];
+        for (int entry = 0; entry < commandIndexes.length; entry++) {
+            if (outcomes[entry] == DUPLICATE) {
+                int position = findSlot(entry);
+                IndexSegment segment = lookups.getSegment(entry);
+                long address = segment.getAddress(position);
+                if (segment.arena.getFingerprint(address) == computeFingerprint(commandIndexes[entry])) {
+                    segment.arena.copyResult(address, allResults);
+                } else {
+                    outcomes[entry] = CONFLICT;
+                }
+            } else {
+                allResults.writeBytes(
+                        newResults.getArray(), resultOffsets[entry], resultOffsets[entry + 1] - resultOffsets[entry]);
+            }
+            offsets[entry + 1] = allResults.getLength();
+        }
+        return new Results(commandIndexes, outcomes, offsets, allResults.toByteArray());
+    }
+
+    private int computeFingerprint(int commandIndex) {
+        // The range starts inside the ID, which all attempts share, so that it has at least 8 bytes.
+        return Hashes.computeFingerprint(
+                commands.getBatch().data(),
+                commands.getCommandOffset(commandIndex) + Long.BYTES,
+                commands.getCommandOffset(commandIndex + 1));
+    }
+}

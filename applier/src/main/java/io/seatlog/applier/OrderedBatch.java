@@ -1,0 +1,31 @@
+package io.seatlog.applier;
+
+import io.seatlog.command.Batch;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commands whose position in the execution order is fixed.
+ *
+ * @param timestampMicros Unix time of the commands; it can decrease from one batch to the next
+ * @param selection the indexes of the commands to apply, or null for all
+ */
+public record OrderedBatch(
+        Batch batch, long timestampMicros, @Nullable BitSet selection) {
+    public OrderedBatch {
+        if (selection != null && selection.length() > batch.commandCount()) {
+            throw new IllegalArgumentException("selection has the index " + (selection.length() - 1)
+                    + ", but commandCount is " + batch.commandCount());
+        }
+    }
+
+    int[] listCommandIndexes() {
+        int[] indexes = new int[selection == null ? batch.commandCount() : selection.cardinality()];
+        int index = -1;
+        for (int entry = 0; entry < indexes.length; entry++) {
+            index = selection == null ? entry : selection.nextSetBit(index + 1);
+            indexes[entry] = index;
+        }
+        return indexes;
+    }
+}
