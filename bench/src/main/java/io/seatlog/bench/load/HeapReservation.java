@@ -24,11 +24,15 @@ public final class HeapReservation {
     /** Allocates the ledger's pages, and touches the space that short-lived objects will take at {@code rate}. */
     public static void reserveHeap(RequestLedger ledger, Workload workload, double rate) {
         ledger.allocatePages(workload.streamBlockIndexes());
-        // The list keeps each chunk alive until all exist, so that none reuses the memory of another.
-        var _ = LongStream.range(0, computeGarbageBytes(rate) / CHUNK_BYTES)
+        touchMemory(computeGarbageBytes(rate));
+        System.gc();
+    }
+
+    /** The list keeps all chunks alive together. It needs its own frame: the interpreter would keep it in the caller's. */
+    private static void touchMemory(long byteCount) {
+        var _ = LongStream.range(0, byteCount / CHUNK_BYTES)
                 .parallel()
                 .mapToObj(_ -> new byte[CHUNK_BYTES])
                 .toList();
-        System.gc();
     }
 }
