@@ -85,13 +85,22 @@ function applyRequest(before, { command, reply, startMs, endMs }, toleranceMs) {
 }
 
 /**
- * Keeps every possible state with the open requests that it has applied. At each reply, it applies open requests in
- * every order until the answered one is among them.
+ * An order that the pruned search finds is valid, so only its failure needs the exhaustive search.
  * @param {Request[]} requests Those that may have executed, on seats that start free.
  * @param {number} toleranceMs How far a command's timestamp may lie outside the time from its submission to its reply.
  * @returns {{request: Request, concurrent: Request[], possibleStates: Seats[]} | undefined} The first impossible reply.
  */
 export function findImpossibleReply(requests, toleranceMs) {
+  return searchOrders(requests, toleranceMs, true) && searchOrders(requests, toleranceMs, false);
+}
+
+/**
+ * Keeps every possible state with the open requests that it has applied. At each reply, it applies open requests in
+ * every order until the answered one is among them.
+ * @param {Request[]} requests @param {number} toleranceMs
+ * @param {boolean} isPruned Applies a read or a failed command as soon as it fits without changing a seat.
+ */
+function searchOrders(requests, toleranceMs, isPruned) {
   const events = requests
     .flatMap((request, index) => [
       { index, isReply: false, timeMs: request.startMs },
@@ -115,10 +124,18 @@ export function findImpossibleReply(requests, toleranceMs) {
         nextStates.push({ seats: state.seats, applied: state.applied.filter((other) => other !== index) });
         continue;
       }
+      const successors = [];
       for (const candidate of open) {
+        const { reply } = requests[candidate];
         const seats = !state.applied.includes(candidate) && applyRequest(state.seats, requests[candidate], toleranceMs);
-        if (seats) stack.push({ seats, applied: [...state.applied, candidate].sort((a, b) => a - b) });
+        if (!seats) continue;
+        const isForced =
+          isPruned && reply && reply.status !== 'OK' && JSON.stringify(seats) === JSON.stringify(state.seats);
+        if (isForced) successors.length = 0;
+        successors.push({ seats, applied: [...state.applied, candidate].sort((a, b) => a - b) });
+        if (isForced) break;
       }
+      stack.push(...successors);
     }
     open.delete(index);
     if (nextStates.length === 0) {
