@@ -26,7 +26,7 @@ final class CatchUp {
     private static final long MAX_PULL_DURATION = 5_000_000;
 
     /** A gap of more bytes is pulled in slices of about this size, from all peers at once. */
-    private static final long SLICE_BYTES = 2 << 20;
+    private static final long SLICE_BYTES = 3 << 20;
 
     /** The span of timestamps from which the bytes of a gap are estimated. */
     private static final long RATE_SAMPLE = 1_000_000;

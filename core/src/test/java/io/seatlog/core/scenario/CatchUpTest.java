@@ -130,10 +130,10 @@ class CatchUpTest extends Scenario {
         settleCluster();
     }
 
-    /** R0 proposes 3 MB/s, of which R4 misses the last 5 s. */
+    /** R0 proposes 3 MB/s, of which R4 misses the last 6 s. */
     private void startSlicedPulls() {
         startCluster();
-        for (int index = 0; index < 300; index++) {
+        for (int index = 0; index < 350; index++) {
             if (index == 50) {
                 partitionReplicas(R4);
             }
