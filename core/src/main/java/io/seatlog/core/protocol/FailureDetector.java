@@ -21,12 +21,6 @@ final class FailureDetector {
     /** Since when this replica has been running and connected, and so able to judge the silence of others. */
     private long observingSince;
 
-    /** Until {@link #extendedUntil}, added to the suspicion timeout of each peer but {@link #recoveredCoordinator}. */
-    private long extensionMicros;
-
-    private int recoveredCoordinator;
-    private long extendedUntil;
-
     FailureDetector(CoreConfig config, ClusterClock clock, Counters counters) {
         this.config = config;
         this.clock = clock;
@@ -90,19 +84,11 @@ final class FailureDetector {
         }
     }
 
-    /** A large recovery keeps every replica busy for a while, and a false suspicion would start another one. */
-    void onRecoverAnswered(int coordinator, long answerBytes) {
-        long now = clock.getMonotonicMicros();
-        long micros = answerBytes / Timeouts.RECOVERY_BYTES_PER_MICROSECOND;
-        if (now >= extendedUntil || micros > extensionMicros) {
-            extensionMicros = micros;
-            recoveredCoordinator = coordinator;
-            extendedUntil = now + Timeouts.RECOVERY_BALLOT;
-        }
-    }
-
-    /** @param deferredMask the peers with messages that have arrived but are not handled yet */
-    void updateSuspicions(int deferredMask) {
+    /**
+     * @param deferredMask the peers with messages that have arrived but are not handled yet
+     * @param extensionMicros added to the timeout of each peer that is not suspected yet
+     */
+    void updateSuspicions(int deferredMask, long extensionMicros) {
         long now = clock.getMonotonicMicros();
         // After its own pause or isolation a replica must not blame its peers.
         if (now - lastCheckAt > Timeouts.MIN_SUSPICION - Timeouts.HEARTBEAT_INTERVAL || !hasQuorum()) {
@@ -110,8 +96,7 @@ final class FailureDetector {
         }
         lastCheckAt = now;
         for (Peer peer : peers) {
-            boolean isExtended = now < extendedUntil && !peer.isSuspected && peer.index != recoveredCoordinator;
-            long timeout = peer.getSuspicionTimeout() + (isExtended ? extensionMicros : 0);
+            long timeout = peer.getSuspicionTimeout() + (peer.isSuspected ? 0 : extensionMicros);
             // A peer that was never heard may still be starting.
             long observationTime = peer.announcedAt == 0 ? Timeouts.CONTACT : timeout;
             boolean isObservable = now - observingSince > observationTime && (deferredMask >> peer.index & 1) == 0;

@@ -112,7 +112,7 @@ final class Recovery {
                     && Ballots.getOwner(ballot, slots.size()) == Ballots.getOwner(slot.highestBallot, slots.size());
             slot.decidedThrough = decidedThrough;
             slot.highestBallot = ballot;
-            long backoffMicros = Timeouts.RECOVERY_STAGGER + random.nextLong(Timeouts.RECOVERY_STAGGER / 2);
+            long backoffMicros = Timeouts.RECOVERY_BACKOFF + random.nextLong(Timeouts.RECOVERY_BACKOFF / 2);
             if (slot.ballot != null) {
                 // Two recoverers that each regard the other as failed would otherwise preempt each other forever.
                 slot.pausedUntil = clock.getMonotonicMicros() + backoffMicros / 2;
@@ -142,7 +142,7 @@ final class Recovery {
 
     /** A repeated Recover shows that its ballot has stalled, unless a large answer may still be on its way. */
     void onRecover(Recover recover, long answerBytes) {
-        detector.onRecoverAnswered(recover.coordinator(), answerBytes);
+
         boolean isNew = recover.ballot() > slots.get(recover.coordinator()).highestBallot;
         if (Ledger.getEnd(recover.intervals()) > ledger.getDecidedThrough(recover.coordinator())
                 && (isNew || answerBytes > LARGE_ANSWER_BYTES)) {
@@ -183,6 +183,21 @@ final class Recovery {
                 startBallot(coordinator, through);
             }
         }
+    }
+
+    /**
+     * Returns how much longer than usual a healthy peer may be silent. The open instances of a failed replica keep every
+     * other one busy, and a false suspicion would start a second storm.
+     */
+    long estimateBusyMicros() {
+        long instanceCount = 0;
+        for (Peer peer : detector.getPeers()) {
+            if (peer.isSuspected) {
+                long decidedThrough = ledger.getDecidedThrough(peer.index);
+                instanceCount += ledger.getLog(peer.index).instances.countEntries(decidedThrough, Long.MAX_VALUE);
+            }
+        }
+        return Math.min(instanceCount * Timeouts.RECOVERY_PER_INSTANCE / 2, Timeouts.MAX_SUSPICION_EXTENSION);
     }
 
     /** Continues the ballots that have more requests than one turn sends. */

@@ -43,8 +43,11 @@ final class RecoveryTrigger {
         return laggingMask;
     }
 
-    /** @param isOwnInstanceBlocked whether an own instance can no longer get a quorum in ballot 0 */
-    void updateStuckMask(boolean isOwnInstanceBlocked) {
+    /**
+     * @param isOwnInstanceBlocked whether an own instance can no longer get a quorum in ballot 0
+     * @param isOwnInstanceRejected see {@link Proposer#isOldestRoundRejected}
+     */
+    void updateStuckMask(boolean isOwnInstanceBlocked, boolean isOwnInstanceRejected) {
         long now = clock.getMonotonicMicros();
         stuckMask = isOwnInstanceBlocked ? 1 << config.self() : 0;
         long quorumThrough = Math.min(clock.getClusterMicros(), findQuorumDecidedThrough());
@@ -55,16 +58,23 @@ final class RecoveryTrigger {
                 advancedAt[coordinator] = now;
             }
             long lag = clock.getClusterMicros() - through;
-            boolean hasStopped = now - advancedAt[coordinator] > Timeouts.STUCK_LAG / 2;
+            boolean hasFailedRecently = coordinator != config.self()
+                    && detector.getPeer(coordinator).getRecentFailureTime(now) > 0;
+            long stuckLag = hasFailedRecently ? Timeouts.REPEATED_STUCK_LAG : Timeouts.STUCK_LAG;
+            boolean hasStopped = now - advancedAt[coordinator] > stuckLag / 2;
             // Overload delays all prefixes alike, so one that trails the others is stuck even while it advances.
             boolean isFarBehind = lag > 2 * Timeouts.STUCK_LAG || quorumThrough - through > Timeouts.STUCK_LAG;
             // A peer may report a longer prefix and never deliver it. The own range is left to the others in that case.
             boolean hasPullFailed =
                     coordinator != config.self() && (now - advancedAt[coordinator] > Timeouts.STUCK_LAG || isFarBehind);
-            if ((isFarBehind || (hasStopped && lag > Timeouts.STUCK_LAG))
+            if ((isFarBehind || (hasStopped && lag > stuckLag))
                     && (hasPullFailed || !isPeerAhead(coordinator, through))) {
                 stuckMask |= 1 << coordinator;
             }
+        }
+        // Under overload instances are overdue too, but the prefix keeps advancing.
+        if (isOwnInstanceRejected && now - advancedAt[config.self()] > Timeouts.REPEATED_STUCK_LAG / 2) {
+            stuckMask |= 1 << config.self();
         }
         updateLaggingMask();
     }
@@ -80,7 +90,9 @@ final class RecoveryTrigger {
         if (neededSince[coordinator] == 0) {
             neededSince[coordinator] = now;
         }
-        return now - neededSince[coordinator] >= getRank(coordinator) * Timeouts.RECOVERY_STAGGER ? through : 0;
+        int instanceCount = ledger.getLog(coordinator).instances.countEntries(decidedThrough[coordinator], through);
+        long stagger = Timeouts.RECOVERY_STAGGER + instanceCount * Timeouts.RECOVERY_PER_INSTANCE;
+        return now - neededSince[coordinator] >= getRank(coordinator) * stagger ? through : 0;
     }
 
     /** Returns the timestamp through which the prefixes of a quorum of coordinators were decided at the last check. */

@@ -310,11 +310,11 @@ public final class ReplicaCore {
 
     private void runChecks() {
         membership.runChecks();
-        detector.updateSuspicions(inbox.getDeferredMask());
+        detector.updateSuspicions(inbox.getDeferredMask(), recovery.estimateBusyMicros());
         abstentions.abstainFromSuspects();
         finishStep();
         trigger.updateStuckMask(
-                proposer.getOldestTimestamp() <= stamper.findBlockedThrough() || proposer.isOldestRoundRejected());
+                proposer.getOldestTimestamp() <= stamper.findBlockedThrough(), proposer.isOldestRoundRejected());
         recovery.runChecks(trigger);
         finishStep();
         // What seems to be missing may be among the deferred messages.

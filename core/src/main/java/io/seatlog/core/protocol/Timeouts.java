@@ -35,8 +35,14 @@ final class Timeouts {
     /** A prefix that lags this far is stuck if it has stopped advancing, or if it lags twice as far. */
     static final long STUCK_LAG = 1_000_000;
 
-    /** The delay between one candidate recoverer and the next. */
-    static final long RECOVERY_STAGGER = 700_000;
+    /** Replaces {@link #STUCK_LAG} for the stopped prefix of a coordinator that has failed in the last seconds. */
+    static final long REPEATED_STUCK_LAG = 600_000;
+
+    /** The delay between one candidate recoverer and the next: long enough to hear of the earlier one's ballot. */
+    static final long RECOVERY_STAGGER = 300_000;
+
+    /** The shortest time for which a rival's ballot may be quiet before it is preempted. */
+    static final long RECOVERY_BACKOFF = 700_000;
 
     /** A recovery ballot without progress for this long is replaced. */
     static final long RECOVERY_BALLOT = 1_200_000;
@@ -44,8 +50,8 @@ final class Timeouts {
     /** Each instance of a ballot extends its timeouts by this much, since every replica has to process it. */
     static final long RECOVERY_PER_INSTANCE = 10;
 
-    /** The answer to a Recover extends the suspicion timeouts by its size over this: half a second at most. */
-    static final long RECOVERY_BYTES_PER_MICROSECOND = 16;
+    /** The most by which a suspect's open instances extend the suspicion timeouts of the other peers. */
+    static final long MAX_SUSPICION_EXTENSION = 400_000;
 
     /** The pause after a ballot that no quorum answered. It lets another recoverer back off and finish a ballot. */
     static final long RECOVERY_PAUSE = 2_000_000;

@@ -94,10 +94,7 @@ class LivenessTest extends Scenario {
         List<Request> requests = IntStream.range(0, 3_000)
                 .mapToObj(index -> createRequest("x" + index, index % 10))
                 .toList();
-        cluster.submitRequests(R0, requests);
-        while (getReplica(R0).getMetric(Metric.PROPOSED_INSTANCES_TOTAL) < requests.size()) {
-            getReplica(R0).runStep(ReplicaCore::runTimers);
-        }
+        proposeInstances(R0, requests);
         deliverMessages(PreAccept.class, R0, R1, R2, R3);
         crashReplicas(R0);
         dropHeldMessages();
@@ -110,6 +107,29 @@ class LivenessTest extends Scenario {
                         .map(Recover::ballot)
                         .distinct())
                 .hasSize(1);
+    }
+
+    @Test
+    void suspectsOthersLaterWhileCrashedReplicaHasManyOpenInstances() {
+        startCluster(new Settings().setMaxBatchCommands(1));
+        // Each extends the timeout of 120 ms by 5 microseconds.
+        proposeInstances(
+                R0,
+                IntStream.range(0, 10_000)
+                        .mapToObj(index -> createRequest("x" + index, index))
+                        .toList());
+        deliverMessages(PreAccept.class, R0, R1);
+        crashReplicas(R0);
+        dropHeldMessages();
+        cluster.addDropRule(ALL_BUT_LIVENESS);
+        runUntil(() -> getReplica(R1).isSuspecting(R0));
+
+        crashReplicas(R2);
+        runUntil(() -> getReplica(R3).isSuspecting(R2));
+        runFor(30 * MILLISECOND);
+        assertThat(getReplica(R1).isSuspecting(R2)).isFalse();
+        runFor(40 * MILLISECOND);
+        assertThat(getReplica(R1).isSuspecting(R2)).isTrue();
     }
 
     @Test
@@ -192,6 +212,24 @@ class LivenessTest extends Scenario {
                             .distinct())
                     .hasSizeBetween(1, 3);
         }
+    }
+
+    @Test
+    void recoversPrefixAlthoughFirstCandidatesAreFaulty() {
+        startWideAreaCluster(new Settings().setReplicaCount(7).setLookahead(Lookahead.ON));
+        // R0 to R2 fall silent briefly, and are then heard, but neither their proposals nor their ballots succeed.
+        cluster.addDropRule(packet -> packet.sender() <= R2);
+        runFor(500 * MILLISECOND);
+        cluster.clearDropRules();
+        cluster.addDropRule(packet -> packet.sender() <= R2 && !packet.isLivenessTraffic());
+        runFor(SECOND);
+        submitRequest(R0, createRequest("x", KEY));
+        runFor(10 * MILLISECOND);
+
+        Attempt attempt = submitRequest(R3, createRequest("y", KEY));
+        runUntilAnswered(List.of(attempt));
+        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+        assertThat(attempt.getLatencyMicros()).isLessThan(2200 * MILLISECOND);
     }
 
     @Test
@@ -326,6 +364,17 @@ class LivenessTest extends Scenario {
             }
         }
         return attempts;
+    }
+
+    /** One turn proposes a limited number of instances. */
+    private void proposeInstances(int coordinator, List<Request> requests) {
+        cluster.submitRequests(coordinator, requests);
+        for (int turn = 0;
+                getReplica(coordinator).getMetric(Metric.PROPOSED_INSTANCES_TOTAL) < requests.size();
+                turn++) {
+            assertThat(turn).isLessThan(requests.size());
+            getReplica(coordinator).runStep(ReplicaCore::runTimers);
+        }
     }
 
     private void runUntilAnswered(List<Attempt> attempts) {
