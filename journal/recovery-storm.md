@@ -30,9 +30,10 @@ next storm.
 | Before (9c7db15) | over 7 s | 81% unknown |
 | All rows above, except `IntervalMap` and the longer suspicion timeouts | 1.70, 1.78 and 2.85 s | 3.2 and 3.3 s; 9% unknown in the third |
 | With those | 1.61 and 1.95 s | 3.6 and 4.6 s |
-| With the work per instance in methods of its own | 1.56 and 1.63 s | 3.2 and 4.6 s |
+| With the work per instance in methods of its own | 1.44, 1.47, 1.56 and 1.89 s | 2.9 to 4.5 s |
 
-The changes of the second row were made together, so their separate gains are not known. The 2.85 s run had a profiler
+The changes of the second row were made together, so their separate gains are not known. The second and third rows include runs of
+early variants of `recovery-storm-acknowledged`. The 1.89 s run was at a load average of 62. The 2.85 s run had a profiler
 attached to one survivor, and its recoverer was suspected.
 
 ## Skipping validation
@@ -73,6 +74,13 @@ interval.
 ## Acknowledged commands
 
 In `recovery-storm-unbatched` the dying replica hears no vote, so it acknowledges nothing. In `recovery-storm-acknowledged`
-it hears votes again for its last 270 ms, and its links are cut as it dies, which drops the Commits in flight. In one run it
-had committed at least 9,078 instances, and the survivors recovered 51,697 to 53,697 instances.
-How many commits are lost depends on timing, so this is a second scenario and the first is unchanged.
+it hears votes again from 630 ms, and its outgoing links are cut at 780 ms, before any Commit can arrive. It answers its
+clients until it is killed at 980 ms. The limit is 1.8 s from the kill, which is 2 s from the cut. In two runs it committed
+11,896 and 11,774 of 59,212 instances, and a survivor recovered 54,859 and 55,606. All was decided 1.06 and 1.26 s after the kill.
+
+Cutting the links at the moment of the kill loses only the Commits of the last 52 ms, whose commands had mostly not executed
+yet. That variant could not show that an acknowledged command was recovered.
+
+This scenario found one more false suspicion. The timeouts grew only once a replica had answered the Recover, but the
+recoverer was suspected while it prepared that, and then had to recover 40,000 retries of its own. That happened in three of
+four runs, which took 1.56 to 2.43 s. The timeouts now grow with the open instances of the suspect.

@@ -65,13 +65,17 @@ command of each of 2,500 seeds:
 | Change | Over 3 s | Over 3.5 s | Over 4 s | Over 5 s |
 |---|---|---|---|---|
 | None | 61 | 27 | 9 | 0 |
-| Not kept: 300 ms between candidates, not 700 | 61 | 28 | 15 | 0 |
+| 300 ms between candidates, not 700, by itself | 61 | 28 | 15 | 0 |
 | **Stale promises, and own instances that a peer rejects** | 34 | 15 | 2 | 0 |
 | Not kept, on top of that: abstain from a lagging coordinator, and for 1.5 s more | 121 | 59 | 34 | 9 |
 | Not kept: abstain from one that has no quorum, or cannot get one | 65 | 22 | 9 | 0 |
-| Not kept: stuck after 0.6 s if the coordinator has failed recently | 32 | 12 | 2 | 0 |
+| Stuck after 0.6 s if the coordinator has failed recently | 32 | 12 | 2 | 0 |
+| 300 ms between candidates | 34 | 6 | 1 | 0 |
+| On 4,000 other seeds: neither of the last two | 65 | 23 | 6 | 0 |
+| On those: **both** | 44 | 12 | 2 | 0 |
+| On those: both, merged with other changes to catch-up and heartbeats | 38 | 7 | 3 | 1 |
 
-The wrong guess was that the faulty coordinators had to be detected sooner. Abstaining from a laggard is much worse, probably
+The wrong guess was to abstain from a laggard. That is much worse, probably
 because a healthy member of the quorum lags too while it waits for a ballot. The traces of the slowest seeds showed healthy
 recoverers losing time instead:
 
@@ -80,10 +84,12 @@ recoverers losing time instead:
 - A laggard's Recover for a decided range preempted the ballot on the open one. It is now answered without a promise. That is
   safe because the answer holds a decision for every timestamp that it covers, so nothing is proposed on its evidence.
 - A coordinator waited 1 s for votes of faulty peers, although a healthy one had rejected its instance. It now recovers the
-  instance at its first retransmission.
+  instance once that is overdue and its prefix has stopped for 300 ms.
 
-Both seeds pass now, but any change gives them another schedule, and their own traces showed duels and faulty recoverers
-rather than these three causes. The class of failure is rarer, not gone.
+Only then did the two shorter timeouts help. They address what the two seeds showed: 1 s per faulty coordinator, and 700 ms
+per faulty candidate. `LivenessTest` scripts that: 2.1 s now, and an unknown outcome after 2.5 s with the old timeouts. Both seeds
+pass, but any change gives them another schedule. The class of failure is rarer, not gone. In the one failure of the last row, a
+laggard asked two faulty peers for a snapshot in turn, at 1.2 s each.
 
 ### A stale clock sample
 

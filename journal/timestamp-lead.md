@@ -44,7 +44,10 @@ Slowest request of another region, in ms. The real runs are at 400,000 commands/
 | Slow disk after its first 2 s, virtual time (`StallTest`) | 545 and 575 without the lead | at most 380 |
 | Slow disk after its first 2 s, real | p99 over 500 | 337 |
 | Replica that hears nothing, virtual time | 430 to 450 without the lead | at most 400 |
-| Pause of sydney, frankfurt and virginia, real | 806 and 481 (virginia) | 406, 420 and 441 |
+| Replica that hears nothing, real | 1,382 | 390 |
+| Replica that cannot send, real | | 546 |
+| Pause of virginia for 10 s, real | 806 and 481 | 441 |
+| Pause of sydney, tokyo, frankfurt and sao-paulo, real | | 406, 435, 420 and 430 |
 
 A wrong guess: that the 806 ms came from the wake-up. A second run of the same code showed no suspicion after the wake-up, and
 took 481 ms. A suspicion timeout of 400 ms, after a gap on a machine at a load average of 67, would explain it, but that
