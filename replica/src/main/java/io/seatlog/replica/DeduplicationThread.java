@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -10,23 +11,25 @@ public final class DeduplicationThread {
     /** With fewer cores the two threads would only take turns. */
     private static final int MIN_CORE_COUNT = 4;
 
-    private static final long IDLE_TIMEOUT_SECONDS = 10;
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
 
     private DeduplicationThread() {}
 
     /** The thread ends when it is idle, so the result needs no closing. The applier bounds its queue. */
     public static Executor createExecutor() {
-        if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT) {
-            return Runnable::run;
-        }
-        var executor = new ThreadPoolExecutor(
+        return Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT
+                ? Runnable::run
+                : createExecutor(IDLE_TIMEOUT);
+    }
+
+    /** Has no core thread: one that has timed out would restart with a new task, ahead of those in the queue. */
+    static Executor createExecutor(Duration idleTimeout) {
+        return new ThreadPoolExecutor(
+                0,
                 1,
-                1,
-                IDLE_TIMEOUT_SECONDS,
-                TimeUnit.SECONDS,
+                idleTimeout.toNanos(),
+                TimeUnit.NANOSECONDS,
                 new LinkedBlockingQueue<>(),
                 Thread.ofPlatform().daemon().name("seatlog-deduplication").factory());
-        executor.allowCoreThreadTimeOut(true);
-        return executor;
     }
 }
