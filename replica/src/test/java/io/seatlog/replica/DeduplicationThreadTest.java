@@ -33,7 +33,7 @@ class DeduplicationThreadTest {
             }
             // Blocking would miss the moment at which the thread ends.
             while (runCount.get() < taskCount) {
-                Thread.yield();
+                Thread.onSpinWait();
             }
         } while (taskCount < MAX_TASK_COUNT && System.nanoTime() - startNanos < MAX_DURATION.toNanos());
 
