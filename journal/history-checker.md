@@ -43,6 +43,23 @@ average of 20 to 40:
 
 None of the three runs at 4,000,000/s finished its check before it was stopped.
 
+## Reaching 4,000,000 commands/s
+
+`CheckerBenchmark` on an otherwise idle 32-core machine; the range of the rounds after the first:
+
+| Design | Million commands/s |
+|---|---|
+| One thread per history (3f0ab30) | 3.2 to 3.6 |
+| Prefetching and the comparison with submissions outside the lock; aligned seat tables with huge pages (1f04dc2) | 3.6 to 4.2 |
+| Three threads per history: decode, replay, verify (2e2dc46) | 5.1 to 5.4 |
+
+The second design cut the lock's share of a profile from 48% to 21%, and gained little. A checker that lags has all five threads at
+the same instance, so the one that extends the model must first decode that instance and verify the one before. Those steps were
+serial too, without any lock. The gain of the huge pages by themselves was not measured.
+
+Beside five replicas at an offered 4,000,000/s, the second design checked 2.2 million a second and fell behind. The third kept up
+with all that executed, up to 3.4 million a second, on about 3 cores. No cluster has yet executed 4,000,000/s for it to check.
+
 ## Wrong guesses
 
 - That formatting a violation costs nothing. The server without deduplication executed retries twice, which gave 100

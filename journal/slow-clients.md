@@ -27,6 +27,9 @@ Heap after a full collection, with `FrontEndBenchmark` and active, well-behaved 
 All requests of both runs succeeded. One `h2load --h1 -c 10000 -D 5` run did not exit until the server did, with 545
 requests unfinished; the cause is unknown. With a request count instead of a duration, all 200,000 requests finished.
 
+`bench --scenario non-reading-client` tests a real replica under the reference load. In one 60 s run (a0220f0) the replica closed 164
+connections and its RSS peaked at 2,917 MiB. Every other command executed, with a p99 of 211 ms and a maximum of 237 ms.
+
 ## What failed
 
 The first HTTP handler resumed writing directly in `channelWritabilityChanged`. Netty can fire that event in the middle
