@@ -199,7 +199,7 @@ function* checkProgress(requests, intervals) {
 
 /** No replica reports an unknown outcome, and a client that retries refusals gets a result. @param {History} history @returns {Violations} */
 function* checkRollingRestart({ calls, intervals }) {
-  for (const { startMs, endMs } of intervals.filter(({ name }) => name === 'rolling-restart')) {
+  for (const { startMs, endMs } of intervals.filter(({ kind }) => kind === 'restarts')) {
     const retried = mergeCalls(calls.filter((call) => call.retriesRefusals));
     const late = retried.filter((request) => request.endMs - request.attempts[0].sentMs > ANSWER_BOUND_MS);
     const unknown = calls.filter(({ attempts }) => attempts.some(({ httpStatus }) => httpStatus === 504));

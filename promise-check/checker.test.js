@@ -115,7 +115,7 @@ const CASES = [
 for (const [name, expectedKinds, calls, intervals = []] of CASES)
   testHistory(name, expectedKinds, { calls, intervals });
 
-const ROLLING_RESTART = [createInterval('fault', 'rolling-restart')];
+const ROLLING_RESTART = [createInterval('restarts')];
 /** @param {Call} call */
 const markRetried = (call) => ({ ...call, retriesRefusals: true });
 const REFUSED_HOLD = markRetried(createCall(createHold(2, [3]), 0, 'refused', SHARED_ID));

@@ -3,7 +3,7 @@ import os from 'node:os';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { createBackup } from './backup.js';
-import { getTimeMs } from './history.js';
+import { ANSWER_BOUND_MS, getTimeMs } from './history.js';
 
 /** @import {Endpoint} from './client.js' */
 /** @import {Cluster} from './cluster.js' */
@@ -12,6 +12,7 @@ import { getTimeMs } from './history.js';
 /** @typedef {{cluster: Cluster, random: Random, intervals: Interval[], backups: Backup[], concentrateLoad: (replica?: Endpoint) => void}} Context */
 
 const HOUR_MS = 3_600_000;
+const SETTLING_TIME_MS = 1500;
 
 /**
  * Records the time that `action` takes, also if it fails.
@@ -135,12 +136,18 @@ export const FAULTS = {
     await sleep(5000);
     cluster.signalReplicas([b, c], 'SIGCONT');
   },
-  async 'rolling-restart'({ cluster }, replicas) {
-    for (const replica of replicas) {
+  async 'rolling-restart'({ cluster, intervals }, replicas) {
+    await recordInterval(intervals, 'restarts', 'rolling-restart', replicas, async () => {
+      for (const replica of replicas) {
+        await cluster.awaitReadiness();
+        await cluster.stopReplicas([replica], 'SIGTERM');
+        cluster.startReplicas([replica]);
+      }
       await cluster.awaitReadiness();
-      await cluster.stopReplicas([replica], 'SIGTERM');
-      cluster.startReplicas([replica]);
-    }
+      await sleep(SETTLING_TIME_MS);
+    });
+    // The next fault must not hit a request of that interval.
+    await sleep(ANSWER_BOUND_MS - SETTLING_TIME_MS);
   },
   async 'backup-during-partition'({ cluster, backups }, [a, b, ...others]) {
     await cluster.setFaults([a], { blockedSenders: [b, ...others] });
@@ -221,6 +228,6 @@ export async function applyFault(context, name) {
     await FAULTS[name](context, replicas);
     await cluster.awaitReadiness();
     await cluster.setFaults(replicas, {});
-    await sleep(1500);
+    await sleep(SETTLING_TIME_MS);
   });
 }

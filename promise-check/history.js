@@ -34,7 +34,7 @@
  * @property {Attempt[]} attempts
  *
  * @typedef {object} Interval
- * @property {'fault' | 'no-quorum' | 'minority' | 'final-reads'} kind
+ * @property {'fault' | 'no-quorum' | 'minority' | 'restarts' | 'final-reads'} kind
  * @property {string} name
  * @property {string[]} replicas
  * @property {number} startMs
