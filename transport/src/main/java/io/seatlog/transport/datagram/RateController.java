@@ -181,7 +181,7 @@ final class RateController {
         isProbing |= policy.isBackground()
                 && congestedBytesPerSecond <= policy.initialBytesPerSecond()
                 && deliveryRate > REPROBING_FACTOR * congestedBytesPerSecond;
-        double ceiling = Math.max(policy.initialBytesPerSecond(), 3 * sendRate);
+        double ceiling = Math.clamp(3 * sendRate, policy.initialBytesPerSecond(), policy.maxBytesPerSecond());
         if (bytesPerSecond >= ceiling) {
             return false;
         }

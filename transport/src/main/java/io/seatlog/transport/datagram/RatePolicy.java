@@ -3,6 +3,7 @@ package io.seatlog.transport.datagram;
 /**
  * How a stream reacts to congestion. On a shared bottleneck, BACKGROUND backs off sooner and further than URGENT.
  *
+ * @param maxBytesPerSecond the highest limit. Probing for more overflows the sender's uplink, which all its peers share.
  * @param probingSampleNanos the duration of a measurement until the first congestion, while each step doubles the limit
  * @param maxIncrease the largest later step, as a fraction of the rate limit
  * @param increaseGrowth after congestion, each step is this many times the one before
@@ -13,6 +14,7 @@ package io.seatlog.transport.datagram;
  */
 public record RatePolicy(
         double initialBytesPerSecond,
+        double maxBytesPerSecond,
         long probingSampleNanos,
         double maxIncrease,
         double increaseGrowth,
@@ -23,9 +25,19 @@ public record RatePolicy(
         long graceNanos,
         int maxCoveredCount) {
     public static final RatePolicy URGENT = new RatePolicy(
-            12e6, 100_000_000, 1, 1.4, 0, 0.85, 100_000_000, 0.15, 800_000_000, Datagram.MAX_COVERED_COUNT);
+            12e6,
+            Double.POSITIVE_INFINITY,
+            100_000_000,
+            1,
+            1.4,
+            0,
+            0.85,
+            100_000_000,
+            0.15,
+            800_000_000,
+            Datagram.MAX_COVERED_COUNT);
     public static final RatePolicy BACKGROUND =
-            new RatePolicy(3e6, 40_000_000, 0.5, 1.05, 0.5, 0.6, 15_000_000, 0.08, 0, 32);
+            new RatePolicy(3e6, 50e6, 40_000_000, 0.5, 1.05, 0.5, 0.6, 15_000_000, 0.08, 0, 32);
 
     /** Whether the stream carries transfers that take any bandwidth, and yield at the first sign of congestion. */
     boolean isBackground() {

@@ -196,13 +196,24 @@ class StreamTest {
     void sendsOneWindowPerRoundTrip(int windowSymbols) throws ProtocolException {
         SimulatedPath path = new SimulatedPath(11);
         path.windowSymbols = windowSymbols;
-        SimulatedPath.Stream stream = path.new Stream(RatePolicy.BACKGROUND);
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.URGENT);
         stream.writeMessage(1L << 40);
         path.runMillis(2_500);
         long startBytes = stream.deliveredBytes;
         path.runMillis(1_000);
         long windowBytes = (long) windowSymbols * Datagram.MAX_STREAM_BYTES;
         assertThat(stream.deliveredBytes - startBytes).isBetween(3 * windowBytes, 4 * windowBytes + 1_000_000);
+    }
+
+    @Test
+    void backgroundStreamStaysAtItsMaximumRateOnFasterPath() throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(13);
+        path.delayNanos = 50 * MILLISECOND;
+        path.new Stream(RatePolicy.BACKGROUND).writeMessage(1L << 40);
+        path.runMillis(1_500);
+        long startBytes = path.offeredBytes;
+        path.runMillis(1_000);
+        assertThat(path.offeredBytes - startBytes).isBetween(49_000_000L, 51_000_000L);
     }
 
     @Test
