@@ -30,9 +30,11 @@ retries. Other commits made the executor faster meanwhile, so the executed count
 | 87e5f2f | No retry that would end after 1.8 s; retries in the generator's warm-up | 435 million | 38 million | 0 | 3.8 s | 4.3 s |
 | a28dbf6 | 1 corrected | 485 million | 48 million | 0 | 2.4 s | 2.8 s |
 | a28dbf6 | | 518 million | 51 million | 0 | 2.2 s | 2.5 s |
+| fd4e209 | | 446 million | 45 million | 0 | 2.54 s | 3.3 s |
 
-In the last two runs the reference load had no refusal, and a p99 under 500 ms, from 2 s after the overload. The largest RSS was
-3.2 GiB. The slowest refusal is close to the scenario's limit of 2.5 s: six attempts around the world take 1.3 s at best.
+In the runs of a28dbf6 the reference load had no refusal, and a p99 under 500 ms, from 2 s after the overload. The largest RSS was
+3.2 GiB. The last run missed the scenario's limit of 2.5 s for a refusal. The estimate of a retry's end left out its wait to be
+sent, and now includes it. Six attempts around the world take about 1 s without any queue.
 
 One client against a front end that refuses everything, at 2,400,000 commands/s for 8 s, on a shared machine:
 

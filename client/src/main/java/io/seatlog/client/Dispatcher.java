@@ -203,7 +203,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
 
     /** Keeps a refusal prompt: a retry that takes as long as this attempt must end within one attempt timeout in all. */
     private boolean mayRetryOverload(Attempt attempt, int attemptCount, long nowNanos) {
-        long expectedAnswerNanos = nowNanos + (nowNanos - attempt.sentNanos);
+        // The retry can also wait to be sent.
+        long expectedAnswerNanos =
+                nowNanos + Math.min(maxSendDelayNanos, attemptTimeoutNanos / 4) + (nowNanos - attempt.sentNanos);
         return (options.eagerRetries() || retryBudget.recordOverload(attemptCount > 1, nowNanos))
                 && expectedAnswerNanos - getFlushNanos(attempt.batch) < attemptTimeoutNanos;
     }
