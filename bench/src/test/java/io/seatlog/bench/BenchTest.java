@@ -165,8 +165,9 @@ class BenchTest {
             FaultSchedule faults = scenario.loadFaults();
             if (faults != null) {
                 faults.checkTargets(List.of("sydney", "tokyo", "frankfurt", "virginia", "sao-paulo"));
+                // The last commands are still in flight for a round trip after the load has ended.
                 assertThat(faults.getFaults().getLast().offsetMs())
-                        .isLessThan(scenario.load().duration().toMillis());
+                        .isLessThan(scenario.load().duration().toMillis() + 250);
             }
         }
     }
