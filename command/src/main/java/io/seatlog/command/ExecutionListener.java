@@ -5,6 +5,7 @@ public interface ExecutionListener {
     /**
      * Reports executed commands of the instance ({@code coordinator}, {@code timestampMicros}). An instance is reported
      * in one call, or in two if its coordinator executed some commands early. The arguments are immutable.
+     * The state machine may already reflect later instances; it matches the reports at {@link #onWatermarkAdvanced}.
      */
     default void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {}
 
