@@ -205,7 +205,6 @@ public final class Warmup implements CommandLog {
         ClusterConfig config = ClusterConfig.create(createReplicas())
                 .withSetting(Setting.SEAT_COUNT, SEAT_COUNT)
                 .withSetting(Setting.RETRY_WINDOW_MS, RETRY_WINDOW_MILLIS)
-                .withSetting(Setting.MAX_BATCH_COMMANDS, realConfig.getSetting(Setting.MAX_BATCH_COMMANDS))
                 .withSetting(Setting.LOOKAHEAD, realConfig.getSetting(Setting.LOOKAHEAD))
                 .withEmulation(new EmulationConfig(ROUND_TRIP_MILLIS, 0, 0));
         long carrier = realConfig.getSetting(Setting.PEER_CARRIER);
