@@ -1,6 +1,6 @@
 # When the client retries
 
-## Problem
+##  Problem
 
 A command must execute within 5 s even if the two nearest replicas fail in turn. A healthy replica can take 800 ms, and
 a replica without a quorum answers `OUTCOME_UNKNOWN` only after 2.5 s. Retries must not multiply an overload.
@@ -36,3 +36,18 @@ Default options, three scripted replicas with emulated round trips of 0, 200 and
 
 The calculated worst case is 1.8 + 1.8 + 0.25 + 0.8 = 4.65 s. `FailoverTest` checks the budget: 10,000 commands to a
 cluster that refuses everything cause at most 15,000 requests, and the test fails with the budget removed.
+
+## Attempts after a failover
+
+In one `recovery-storm-acknowledged` run, 11,752 commands ended as unknown after 10 s, although the cluster was idle from
+the sixth second. Their first attempt had died with its replica, and the survivors had refused the other five as overloaded.
+
+| Option | Verdict |
+|---|---|
+| A higher default for `maxAttempts` | A cut-off client would take 10 s instead of about 2 s to report `NO_QUORUM`. |
+| Spread the remaining attempts over the remaining time | Up to 1.8 s between attempts, which misses the 5 s bound. |
+| `OVERLOADED` does not count while an attempt is unresolved | Built. It broke the documented bound that users set, and a test caught that. |
+| **A separate default of 30 for unresolved commands** | On main. Such commands are few in a plain overload, and their backoff stops at 400 ms. |
+
+Copying the batch limit into the warm-up was tried in the same round. The storm was decided in 1.6 s, within the earlier
+range of 1.4 to 1.9 s, and the RSS rose to 4 GiB, so it was reverted.

@@ -14,7 +14,9 @@ import java.util.List;
  * @param silenceTimeout a replica that executes none of the outstanding commands for this long is suspected. A
  *     quarter of it is the longest time that a command waits to be sent to a saturated replica.
  * @param attemptTimeout a command that has no answer for this long is also sent to the next replica
- * @param maxAttempts how often one command is sent at most
+ * @param maxAttempts how often one command is sent at most, if every attempt is refused
+ * @param maxUnresolvedAttempts the same once an attempt may have executed. It is higher, because only a result settles
+ *     such a command.
  * @param maxInFlight the limit on commands that the client holds; a batch counts in full until its last result
  * @param credentials required by every cluster beyond loopback
  * @param eagerRetries retries without backoff or budget. Off by default, because it multiplies an overload by up to
@@ -26,6 +28,7 @@ public record ClientOptions(
         Duration silenceTimeout,
         Duration attemptTimeout,
         int maxAttempts,
+        int maxUnresolvedAttempts,
         int maxInFlight,
         ClientCredentials credentials,
         boolean eagerRetries) {
@@ -37,6 +40,7 @@ public record ClientOptions(
         checkTimeout("silenceTimeout", silenceTimeout);
         checkTimeout("attemptTimeout", attemptTimeout);
         checkRange("maxAttempts", maxAttempts, 100);
+        checkRange("maxUnresolvedAttempts", maxUnresolvedAttempts, 100);
         checkRange("maxInFlight", maxInFlight, Integer.MAX_VALUE);
     }
 
@@ -48,7 +52,16 @@ public record ClientOptions(
             int maxAttempts,
             int maxInFlight,
             ClientCredentials credentials) {
-        this(endpoints, requestTimeout, silenceTimeout, attemptTimeout, maxAttempts, maxInFlight, credentials, false);
+        this(
+                endpoints,
+                requestTimeout,
+                silenceTimeout,
+                attemptTimeout,
+                maxAttempts,
+                maxAttempts,
+                maxInFlight,
+                credentials,
+                false);
     }
 
     /** Creates the default settings for {@code endpoints}, nearest first. */
@@ -59,8 +72,10 @@ public record ClientOptions(
                 Duration.ofSeconds(1),
                 Duration.ofMillis(1_800),
                 6,
+                30,
                 2_000_000,
-                ClientCredentials.PLAINTEXT);
+                ClientCredentials.PLAINTEXT,
+                false);
     }
 
     public ClientOptions withRequestTimeout(Duration timeout) {
@@ -70,6 +85,7 @@ public record ClientOptions(
                 silenceTimeout,
                 attemptTimeout,
                 maxAttempts,
+                maxUnresolvedAttempts,
                 maxInFlight,
                 credentials,
                 eagerRetries);
@@ -82,6 +98,7 @@ public record ClientOptions(
                 timeout,
                 attemptTimeout,
                 maxAttempts,
+                maxUnresolvedAttempts,
                 maxInFlight,
                 credentials,
                 eagerRetries);
@@ -94,17 +111,20 @@ public record ClientOptions(
                 silenceTimeout,
                 timeout,
                 maxAttempts,
+                maxUnresolvedAttempts,
                 maxInFlight,
                 credentials,
                 eagerRetries);
     }
 
+    /** Sets both limits on the attempts. */
     public ClientOptions withMaxAttempts(int count) {
         return new ClientOptions(
                 endpoints,
                 requestTimeout,
                 silenceTimeout,
                 attemptTimeout,
+                count,
                 count,
                 maxInFlight,
                 credentials,
@@ -118,6 +138,7 @@ public record ClientOptions(
                 silenceTimeout,
                 attemptTimeout,
                 maxAttempts,
+                maxUnresolvedAttempts,
                 count,
                 credentials,
                 eagerRetries);
@@ -130,6 +151,7 @@ public record ClientOptions(
                 silenceTimeout,
                 attemptTimeout,
                 maxAttempts,
+                maxUnresolvedAttempts,
                 maxInFlight,
                 newCredentials,
                 eagerRetries);
@@ -142,6 +164,7 @@ public record ClientOptions(
                 silenceTimeout,
                 attemptTimeout,
                 maxAttempts,
+                maxUnresolvedAttempts,
                 maxInFlight,
                 credentials,
                 isEager);

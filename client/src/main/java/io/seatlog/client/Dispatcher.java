@@ -25,6 +25,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private static final long READINESS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long CONGESTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** Gives 400 ms, so that an unresolved command is settled soon after an overload ends. */
+    private static final int MAX_UNRESOLVED_BACKOFF_COUNT = 4;
+
     final ReplicaSet replicas;
     final CountDownLatch connected = new CountDownLatch(1);
 
@@ -191,9 +194,10 @@ final class Dispatcher implements ReplicaConnection.Listener {
             batch.recordRefusal(index, status, detail);
         }
         boolean withinBudget = status != Status.OVERLOADED || mayRetryOverload(attempt, attemptCount, nowNanos);
-        boolean mayRetry = attemptCount < options.maxAttempts()
-                && TimeUnit.MILLISECONDS.toNanos(status == Status.OVERLOADED ? detail : 0)
-                        < batch.deadlineNanos - nowNanos;
+        boolean mayRetry =
+                attemptCount < (batch.isUnresolved(index) ? options.maxUnresolvedAttempts() : options.maxAttempts())
+                        && TimeUnit.MILLISECONDS.toNanos(status == Status.OVERLOADED ? detail : 0)
+                                < batch.deadlineNanos - nowNanos;
         if (!batch.isUnresolved(index) && !(mayRetry && withinBudget)) {
             failCommand(batch, index);
         } else if (mayRetry && !attempt.superseded) {
@@ -227,8 +231,11 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 && (status == Status.OVERLOADED || !replicas.hasReadyUntriedReplica(attempt.triedReplicas))) {
             // One jitter sample per retry, unless a later answer asks for a longer delay.
             if (retry.indexes.isEmpty() || retry.dueNanos - nowNanos < TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
-                retry.dueNanos =
-                        nowNanos + Backoff.computeDelayNanos(attempt.batch.getAttemptCount(index), delayMillis);
+                int attemptCount = attempt.batch.getAttemptCount(index);
+                int backoffCount = attempt.batch.isUnresolved(index)
+                        ? Math.min(attemptCount, MAX_UNRESOLVED_BACKOFF_COUNT)
+                        : attemptCount;
+                retry.dueNanos = nowNanos + Backoff.computeDelayNanos(backoffCount, delayMillis);
             }
         }
         retry.indexes.set(index);
@@ -271,7 +278,8 @@ final class Dispatcher implements ReplicaConnection.Listener {
         Transmission retry = new Transmission(attempt.batch, attempt.triedReplicas, nowNanos);
         for (int position = 0; position < attempt.indexes.length; position++) {
             int index = attempt.indexes[position];
-            if (attempt.isUnanswered(position) && attempt.batch.getAttemptCount(index) < options.maxAttempts()) {
+            if (attempt.isUnanswered(position)
+                    && attempt.batch.getAttemptCount(index) < options.maxUnresolvedAttempts()) {
                 retry.indexes.set(index);
             }
         }

@@ -115,6 +115,18 @@ class FailoverTest {
     }
 
     @Test
+    void retriesAnUnresolvedCommandUntilTheOverloadEnds() throws Exception {
+        fixture.replicas.forEach(replica -> replica.script = answerWith(Status.OVERLOADED, 1));
+        fixture.first.script = answerWith(Status.OUTCOME_UNKNOWN, 0);
+        fixture.connectClient();
+        long tag = fixture.sendCommands(1);
+        waitUntil(() -> fixture.countRequests() > fixture.createOptions().maxAttempts());
+
+        fixture.replicas.forEach(replica -> replica.script = EXECUTE);
+        assertThat(fixture.awaitResult(tag).status()).isEqualTo(Status.OK);
+    }
+
+    @Test
     void reportsARefusalOnceTheOverdueAttemptIsRefusedToo() throws Exception {
         fixture.first.script = IGNORE;
         fixture.second.script = answerWith(Status.NO_QUORUM, 5);
