@@ -73,3 +73,18 @@ traffic, on a 10 MB/s link with 1% loss:
 On a real 80 Mbit/s link, the last two steps took that p99 from 793 ms to 247-326 ms. It is not solved: a 100 KB batch
 that meets a nearly full buffer loses more packets in a row than the code repairs. One rate limit shared by both lanes,
 with strict priority, is the next thing to try.
+
+## The cost of a repair symbol
+
+At 1,000,000 commands/s, `combineSymbols` had 45% of the sending thread's samples, and that thread used 60 to 78% of a core.
+Times are in µs for one repair symbol, with a fifth of the source symbols short.
+
+| Inner loop | 255 symbols | 32 symbols |
+|---|---|---|
+| Bytes (0.1.0) | 94.8 | 12.9 |
+| Bytes, four symbols at a time: not vectorized | 996.8 | 118.2 |
+| Longs | 52.4 | 7.6 |
+| **Longs, four symbols at a time** | 35.1 | 4.5 |
+| Longs, in 30 buckets by the coefficient's nibbles | 32.2 | 6.8 |
+
+The thread then used 49 to 62%. [catch-up.md](catch-up.md#the-rate-of-bulk) has the later changes to the rate control of `BULK`.

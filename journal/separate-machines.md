@@ -3,7 +3,7 @@
 ## Problem
 
 Until these runs, the replicas had only met on loopback, which uses TCP, and no disk had lost power.
-[docs/sizing.md](../docs/sizing.md) has the machines, the method and the current figures. Everything here is one run per
+[docs/sizing.md](../docs/sizing.md) has the machines, the method and the current figures. The last section is about release 0.2.0, and the others about 0.1.0. Those have one run per
 figure, at 400,000 commands/s unless stated. Nothing was run three times, and no change was timed by alternation.
 The runs at 0, 1 and 5% loss and with jitter used commit b98cda7 with temporary logging in the transport.
 
@@ -60,12 +60,10 @@ for 27 MB at a 200 ms round trip, without and with 0.8 s of 50% loss at the star
 The choice trades consensus delay on a narrow link for catch-up time. Starting at 8 MB/s, the first attempt, failed the test that
 catch-up yields to consensus. Keeping half the step on `CONSENSUS` too failed the test against flooding.
 
-### Still open
+### What remained
 
-- The goals of 5 s after a pause and 30 s after a long outage are missed on this network. One thread and one socket receive both
-  lanes of all peers, so catch-up can overflow the buffer that consensus needs. A socket and a thread per lane is the next step.
-- One replica lost power 2 s after a peer had finished catching up. Its replay ended at a decided watermark 11 s before the power
-  loss, so it needed a snapshot. The likely cause, unconfirmed, is that a peer's unused timestamps are not logged.
+- The goals of 5 s after a pause and 30 s after a long outage were missed, and one replay ended 11 s before a power loss.
+  [catch-up.md](catch-up.md#between-machines) has the causes and the fixes.
 - With two replicas failing to catch up, and default heap options on a third, 700,000 commands were refused within 17 s. The run after
   the fixes, with pre-touched heaps, refused none.
 
@@ -108,3 +106,27 @@ begin at the first of these limits. Both are extrapolated, not measured.
    of a core at 1,250,000/s. Every replica runs both for every command.
 
 Commands of different events share no seats, so separate clusters need no coordination.
+
+## Release 0.2.0
+
+All runs had 1% loss and a clean, complete check. At 1,000,000 commands/s for 60 s:
+
+| Replicas' heap | Histories | p99, ms | Refused | Cause |
+|---|---|---|---|---|
+| Default | 5 | 2,535 | 8.6% | The load machine received 200 MB/s, with its tunnel at 97% of a core |
+| Default | 1 | 1,615; 1,848 | 5.7%; 5.8% | Stalls from the 38th second on, when the heap outgrew the 2 GiB that the warm-up had touched |
+| 5 GiB | 1 | 438 | 0 | |
+| 4 GiB | 1 | 272 | 0 | |
+| 4 GiB | 1 | 1,614; 1,495 | 3.3%; 3.5% | One host withheld over 3 of 8 cores. The second run also had 15,426 unknown outcomes |
+| 4 GiB, with that machine replaced | 1 | 477; 265 | 0 | |
+
+`bench --histories` replaces the temporary change of the earlier runs, and also compares the other replicas' final states.
+Three machines were replaced because of their hosts, each after runs that sizing.md or catch-up.md reports.
+
+- **One slow replica slows all.** With lookahead every command waits for each replica's announcement, and a replica that loses
+  3 cores is late without being suspected for long. At this rate, retransmissions after a stall then triple its inbound traffic.
+- **The generator's heap stalls too.** One run opened with 1.8 s latencies while the replicas' lag stayed at 0.2 s. Most later
+  fault runs gave `bench` an `-Xms`. The runs without faults in sizing.md did not need one.
+- **A failover is refused in part.** After its silence timeout a client sends about 80,000 commands at once. The next replica's
+  window is 8,192 per core plus half its rate, and the retry budget counts those attempts as refused retries. That is the likely
+  cause, from reading the code, of 10,000 to 17,000 refusals per silent failure, on 0.1.0 too. Not fixed.

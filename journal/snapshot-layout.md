@@ -37,4 +37,7 @@ Five savers write 152 MiB each, at once, during a 2 s run of five logs at 120 MB
 up to 11.0 s, longer than the interval (log p99 4.74 ms after the first 20 s). The step is now 1/2,048 of the new bytes, between
 128 KiB and 1 MiB.
 
-The scaled step rests on the table above; `StorageBenchmark` has not been run with it.
+With the scaled step, two runs on a busy machine had a slowest save of 8.6 and 6.9 s, and a log p99 of 159 and 7.3 ms after the
+first 20 s. They were not alternated with the fixed step, so the step's share of that p99 is not known.
+
+A replica that catches up has no clients, and waits for its save. It uses steps of 8 MiB; see catch-up.md.
