@@ -34,7 +34,7 @@ retries. Other commits made the executor faster meanwhile, so the executed count
 
 In the runs of a28dbf6 the reference load had no refusal, and a p99 under 500 ms, from 2 s after the overload. The largest RSS was
 3.2 GiB. The last run missed the scenario's limit of 2.5 s for a refusal. The estimate of a retry's end left out its wait to be
-sent, and now includes it (885e747, not yet run). Six attempts around the world take about 1 s without any queue.
+sent, and now includes it (885e747; 2.2 s in the next run). Six attempts around the world take about 1 s without any queue.
 
 One client against a front end that refuses everything, at 2,400,000 commands/s for 8 s, on a shared machine:
 
