@@ -39,3 +39,11 @@ Wrong guesses were the expiry of results, which begins at 60 s, the disk, and th
 Review found a race in the second thread's pool: a core thread that had timed out was replaced with a new task, ahead of the queued
 ones. The pool now has no core thread (93b0793).
 
+## Result
+
+seatlog passes three runs at 2,500,000/s, and the peer two at 1,000,000/s; docs/benchmarks.md has every run. At 3,000,000/s seatlog's p99
+per second stayed under 310 ms for 24 s, failed for 17 s and then recovered. The peer at 2,000,000/s also failed from second 27.
+That fits the memory limit above, but those runs had no per-thread counters.
+
+The peer's result is in doubt. It had just been given seatlog's heap margin, with no comparison against its larger fixed limit, and
+RocksDB writes through the page cache, which is new memory too. Both systems should run again with pre-touched heaps.
