@@ -7,6 +7,7 @@ import io.seatlog.storage.WriteAheadLog;
 import io.seatlog.transport.Transport;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -20,6 +21,7 @@ final class LogWriter {
     private final Consumer<Output> onDurable;
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
     private final AtomicLong backlogBytes = new AtomicLong();
+    private final AtomicInteger unreleasedCount = new AtomicInteger();
     private final Worker<EncodedOutput> worker;
 
     /** @param onDurable releases an output's executor inputs and snapshots */
@@ -54,7 +56,13 @@ final class LogWriter {
                 .toList();
         long byteCount = countBytes(records) + countBytes(messages);
         backlogBytes.addAndGet(byteCount);
-        worker.add(new EncodedOutput(output, records, messages, byteCount));
+        var encoded = new EncodedOutput(output, records, messages, byteCount);
+        // An output that needs neither the log nor an earlier sync saves a thread wake-up; see journal/idle-cpu.md.
+        if (unreleasedCount.getAndIncrement() == 0 && records.isEmpty() && output.truncateLogThrough() == 0) {
+            releaseOutput(encoded);
+        } else {
+            worker.add(encoded);
+        }
     }
 
     private long commitGroup(List<EncodedOutput> group) {
@@ -96,6 +104,7 @@ final class LogWriter {
             log.truncateThrough(output.truncateLogThrough());
         }
         backlogBytes.addAndGet(-encoded.byteCount);
+        unreleasedCount.decrementAndGet();
     }
 
     private static long countBytes(List<byte[]> arrays) {

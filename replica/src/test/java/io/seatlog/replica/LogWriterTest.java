@@ -9,10 +9,12 @@ import io.seatlog.storage.SimulatedDisk;
 import io.seatlog.storage.StorageException;
 import io.seatlog.storage.WriteAheadLog;
 import io.seatlog.transport.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +63,24 @@ class LogWriterTest {
         assertThat(failure.get()).isInstanceOf(StorageException.class).hasMessageContaining("simulated I/O error");
         writer.getWorker().awaitStop();
         assertThat(transport.messages).isEmpty();
+        assertThat(durableOutputs).containsExactly(first);
+    }
+
+    @Test
+    void releasesOnCallingThreadOnlyWithoutEarlierRecords() {
+        List<Output> durableOutputs = new ArrayList<>();
+        var writer = new LogWriter(
+                WriteAheadLog.open(new SimulatedDisk(1), 1 << 16, _ -> {}),
+                new RecordingTransport(),
+                new ReplicaFaults(),
+                durableOutputs::add,
+                _ -> {});
+        Output first = createOutput(1, false);
+
+        writer.addOutput(first);
+        writer.addOutput(createOutput(2, true));
+        writer.addOutput(createOutput(2, false));
+
         assertThat(durableOutputs).containsExactly(first);
     }
 

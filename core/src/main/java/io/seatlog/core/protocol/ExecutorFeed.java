@@ -12,6 +12,7 @@ final class ExecutorFeed {
     private final ClusterClock clock;
     private final Outbox outbox;
     private final long[] fedThrough;
+    private long highestProposalTimestamp;
     private Progress progress = new Progress(0, 0, 0, 0, 0);
 
     ExecutorFeed(Ledger ledger, ClusterClock clock, Outbox outbox) {
@@ -51,6 +52,7 @@ final class ExecutorFeed {
     }
 
     private void feedProposals(long limit) {
+        long previousMinimum = findMinimumFed();
         boolean hasAdvanced = false;
         for (int coordinator = 0; coordinator < fedThrough.length; coordinator++) {
             long knownThrough = Math.min(ledger.getKnownThrough(coordinator), limit);
@@ -60,15 +62,25 @@ final class ExecutorFeed {
             for (Instance instance :
                     ledger.getLog(coordinator).instances.listEntries(fedThrough[coordinator], knownThrough)) {
                 outbox.sendToExecutor(new ExecutorInput.Proposed(instance.proposal));
+                highestProposalTimestamp = Math.max(highestProposalTimestamp, instance.timestamp);
                 feedDecision(instance);
             }
             fedThrough[coordinator] = knownThrough;
             hasAdvanced = true;
         }
-        if (hasAdvanced) {
+        // With nothing left to execute, only a higher minimum can change the executor's watermark.
+        if (hasAdvanced && (progress.watermark() < highestProposalTimestamp || findMinimumFed() > previousMinimum)) {
             outbox.sendToExecutor(
                     new ExecutorInput.Known(TimestampVector.create(fedThrough.length, index -> fedThrough[index])));
         }
+    }
+
+    private long findMinimumFed() {
+        long minimum = Long.MAX_VALUE;
+        for (long timestamp : fedThrough) {
+            minimum = Math.min(minimum, timestamp);
+        }
+        return minimum;
     }
 
     private void feedDecision(Instance instance) {
