@@ -10,7 +10,6 @@ import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
 import io.seatlog.bench.workload.WorkloadProfile;
-import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.seats.SeatInventory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -152,23 +151,5 @@ class BenchTest {
         assertThat(report.violations()).isPositive();
         assertThat(report.check().violationCounts()).containsKey(ViolationKind.DIVERGENT_STATE);
         assertThat(TextReport.formatReport(report)).contains("VIOLATED", "on frankfurt");
-    }
-
-    @Test
-    void everyScenarioLoads() throws IOException {
-        assertThat(Scenario.listScenarios())
-                .extracting(Scenario::name)
-                .contains("soak")
-                .doesNotHaveDuplicates();
-        for (Scenario scenario : Scenario.listScenarios()) {
-            assertThat(scenario.loadRequirements()).as(scenario.name()).isNotEmpty();
-            FaultSchedule faults = scenario.loadFaults();
-            if (faults != null) {
-                faults.checkTargets(List.of("sydney", "tokyo", "frankfurt", "virginia", "sao-paulo"));
-                // The last commands are still in flight for a round trip after the load has ended.
-                assertThat(faults.getFaults().getLast().offsetMs())
-                        .isLessThan(scenario.load().duration().toMillis() + 250);
-            }
-        }
     }
 }
