@@ -42,6 +42,29 @@ Not enabled. ZGC maps its heap as shared memory, which `/sys/kernel/mm/transpare
 that was `never` on the test machine, as is the kernel's default. `-XX:+UseTransparentHugePages` then gave the heap no
 huge pages and printed a warning. Their effect where the kernel allows them has not been measured.
 
+## Exhausted direct memory
+
+`-XX:+ExitOnOutOfMemoryError` acts only on errors that the VM itself raises. The one for direct memory is thrown by Java
+code, and Netty and gRPC catch it and close a connection. With a limit of 16 MiB and sixteen concurrent requests of
+3 MiB, a replica stayed up. Such a replica can lose any connection, also to a peer, while it looks healthy. A crash is a
+fault that the cluster handles within a second and that the supervisor repairs, so the process should end.
+
+| Option | Assessment |
+|---|---|
+| A default uncaught exception handler | The peer transport passes errors to it, but gRPC, failed writes and event loop tasks do not. Not built |
+| A wrapper around the buffer allocator | Must be set on every bootstrap, is on the per-command path, and misses a buffer that grows. Not built |
+| `-XX:AbortVMOnException=MemoryError` | On main. The VM checks where an exception is thrown, so no library can catch it first |
+
+The costs: the flag is diagnostic, its message looks like a JVM bug, and a client with a token can end a replica by
+keeping more incomplete requests open than the limit holds. An application that embeds a replica chooses its own JVM
+options. `DirectMemoryTest` times out without the flag.
+
+## A saturated disk
+
+A test that saturates a real disk depends on the machine. `JvmOptionsTest` instead sends the collector's log to a pipe
+that it does not read, so that a write blocks indefinitely. The program's 100 collections finish with `-Xlog:async`; without
+it they had not finished after 60 s.
+
 ## Start-up of client commands
 
 Client commands use the serial collector and the first compiler tier only. With those, `seatlog get` against a local
