@@ -33,6 +33,7 @@ public final class HeapPreTouch {
         long targetBytes = Math.min(
                 Math.min(WORKING_HEAP_BYTES, Math.min(softLimitBytes, runtime.maxMemory() / 2)),
                 runtime.totalMemory() + freeBytes / FREE_BYTES_PER_TOUCHED_BYTE);
+        HeapPrefaulter.prefaultHeap(targetBytes, isCancelled);
         @SuppressWarnings("ModifiedButNotUsed") // It keeps the arrays reachable, so that the heap has to grow.
         List<byte[]> arrays = new ArrayList<>();
         while (runtime.totalMemory() < targetBytes && !isCancelled.getAsBoolean()) {

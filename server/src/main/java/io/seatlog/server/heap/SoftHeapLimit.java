@@ -4,46 +4,73 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
-import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /**
- * Keeps ZGC's soft heap limit a margin above the live data. Without a limit, ZGC fills the maximum heap before it
- * collects; with a fixed limit below the live data, it collects continuously. See journal/jvm-options.md.
+ * Keeps ZGC's soft heap limit a margin above the live data, and {@link HeapPrefaulter} ahead of it. Without a limit, ZGC
+ * fills the maximum heap before it collects; with a fixed limit below the live data, it collects continuously. See
+ * journal/jvm-options.md.
  */
 public final class SoftHeapLimit {
     private static final String OPTION_NAME = "SoftMaxHeapSize";
     private static final long MIN_MARGIN_BYTES = 640L << 20;
     private static final int LIVE_BYTES_PER_MARGIN_BYTE = 5;
+    private static final Duration ALLOCATING_INTERVAL = Duration.ofMillis(50);
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
-    private SoftHeapLimit() {}
+    private final HotSpotDiagnosticMXBean diagnostics =
+            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    private final MemoryPoolMXBean oldGeneration;
+    private final long minMarginBytes;
+    private final boolean isAdjustable;
+    private long limitBytes;
 
-    /** Does nothing with another collector, or if the command line sets the limit. */
+    private SoftHeapLimit(MemoryPoolMXBean oldGeneration, long minMarginBytes) {
+        this.oldGeneration = oldGeneration;
+        this.minMarginBytes = minMarginBytes;
+        VMOption option = diagnostics.getVMOption(OPTION_NAME);
+        isAdjustable = option.getOrigin() == VMOption.Origin.DEFAULT || option.getOrigin() == VMOption.Origin.ERGONOMIC;
+        limitBytes = Long.parseLong(option.getValue());
+    }
+
+    /** Does nothing with another collector. A limit that the command line sets is kept. */
     public static void startAdjusting() {
         startAdjusting(0);
     }
 
     /** Like {@link #startAdjusting()}, and keeps at least {@code minMarginBytes} above the live data. */
     public static void startAdjusting(long minMarginBytes) {
-        var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-        VMOption.Origin origin = diagnostics.getVMOption(OPTION_NAME).getOrigin();
-        Optional<MemoryPoolMXBean> oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()
+        ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getName().equals("ZGC Old Generation"))
-                .findAny();
-        if (oldGeneration.isEmpty() || (origin != VMOption.Origin.DEFAULT && origin != VMOption.Origin.ERGONOMIC)) {
-            return;
+                .map(pool -> new SoftHeapLimit(pool, minMarginBytes))
+                .forEach(limit ->
+                        Thread.ofPlatform().daemon().name("soft-heap-limit").start(limit::runAdjustments));
+    }
+
+    private void runAdjustments() {
+        adjustLimit();
+        HeapPrefaulter.prefaultHeap(minMarginBytes, () -> false);
+        long previousFreeBytes = 0;
+        while (true) {
+            adjustLimit();
+            if (!HeapPrefaulter.advanceLead(limitBytes)) {
+                long freeBytes = Runtime.getRuntime().freeMemory();
+                LockSupport.parkNanos((freeBytes == previousFreeBytes ? IDLE_INTERVAL : ALLOCATING_INTERVAL).toNanos());
+                previousFreeBytes = freeBytes;
+            }
         }
-        Runnable adjustLimit = () -> {
-            long liveBytes = oldGeneration.get().getCollectionUsage().getUsed();
-            long limitBytes = computeLimitBytes(
-                    liveBytes + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
-                    Runtime.getRuntime().maxMemory());
+    }
+
+    private void adjustLimit() {
+        long liveBytes = oldGeneration.getCollectionUsage().getUsed();
+        long newLimitBytes = computeLimitBytes(
+                liveBytes + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
+                Runtime.getRuntime().maxMemory());
+        if (isAdjustable && newLimitBytes != limitBytes) {
+            limitBytes = newLimitBytes;
             diagnostics.setVMOption(OPTION_NAME, Long.toString(limitBytes));
-        };
-        var _ = Executors.newSingleThreadScheduledExecutor(
-                        Thread.ofPlatform().daemon().name("soft-heap-limit").factory())
-                .scheduleWithFixedDelay(adjustLimit, 0, 1, TimeUnit.SECONDS);
+        }
     }
 
     static long computeLimitBytes(long liveBytes, long maxHeapBytes) {
