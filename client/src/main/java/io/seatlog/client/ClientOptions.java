@@ -2,6 +2,7 @@ package io.seatlog.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Settings of a {@link BatchClient} or {@link SeatClient}.
@@ -79,95 +80,61 @@ public record ClientOptions(
     }
 
     public ClientOptions withRequestTimeout(Duration timeout) {
-        return new ClientOptions(
-                endpoints,
-                timeout,
-                silenceTimeout,
-                attemptTimeout,
-                maxAttempts,
-                maxUnresolvedAttempts,
-                maxInFlight,
-                credentials,
-                eagerRetries);
+        return createCopy(copy -> copy.requestTimeout = timeout);
     }
 
     public ClientOptions withSilenceTimeout(Duration timeout) {
-        return new ClientOptions(
-                endpoints,
-                requestTimeout,
-                timeout,
-                attemptTimeout,
-                maxAttempts,
-                maxUnresolvedAttempts,
-                maxInFlight,
-                credentials,
-                eagerRetries);
+        return createCopy(copy -> copy.silenceTimeout = timeout);
     }
 
     public ClientOptions withAttemptTimeout(Duration timeout) {
-        return new ClientOptions(
-                endpoints,
-                requestTimeout,
-                silenceTimeout,
-                timeout,
-                maxAttempts,
-                maxUnresolvedAttempts,
-                maxInFlight,
-                credentials,
-                eagerRetries);
+        return createCopy(copy -> copy.attemptTimeout = timeout);
     }
 
     /** Sets both limits on the attempts. */
     public ClientOptions withMaxAttempts(int count) {
-        return new ClientOptions(
-                endpoints,
-                requestTimeout,
-                silenceTimeout,
-                attemptTimeout,
-                count,
-                count,
-                maxInFlight,
-                credentials,
-                eagerRetries);
+        return createCopy(copy -> {
+            copy.maxAttempts = count;
+            copy.maxUnresolvedAttempts = count;
+        });
     }
 
     public ClientOptions withMaxInFlight(int count) {
-        return new ClientOptions(
-                endpoints,
-                requestTimeout,
-                silenceTimeout,
-                attemptTimeout,
-                maxAttempts,
-                maxUnresolvedAttempts,
-                count,
-                credentials,
-                eagerRetries);
+        return createCopy(copy -> copy.maxInFlight = count);
     }
 
     public ClientOptions withCredentials(ClientCredentials newCredentials) {
-        return new ClientOptions(
-                endpoints,
-                requestTimeout,
-                silenceTimeout,
-                attemptTimeout,
-                maxAttempts,
-                maxUnresolvedAttempts,
-                maxInFlight,
-                newCredentials,
-                eagerRetries);
+        return createCopy(copy -> copy.credentials = newCredentials);
     }
 
     public ClientOptions withEagerRetries(boolean isEager) {
+        return createCopy(copy -> copy.eagerRetries = isEager);
+    }
+
+    private ClientOptions createCopy(Consumer<MutableCopy> change) {
+        MutableCopy copy = new MutableCopy();
+        change.accept(copy);
         return new ClientOptions(
                 endpoints,
-                requestTimeout,
-                silenceTimeout,
-                attemptTimeout,
-                maxAttempts,
-                maxUnresolvedAttempts,
-                maxInFlight,
-                credentials,
-                isEager);
+                copy.requestTimeout,
+                copy.silenceTimeout,
+                copy.attemptTimeout,
+                copy.maxAttempts,
+                copy.maxUnresolvedAttempts,
+                copy.maxInFlight,
+                copy.credentials,
+                copy.eagerRetries);
+    }
+
+    private final class MutableCopy {
+        Duration requestTimeout = requestTimeout();
+        Duration silenceTimeout = silenceTimeout();
+        Duration attemptTimeout = attemptTimeout();
+        int maxAttempts = maxAttempts();
+        int maxUnresolvedAttempts = maxUnresolvedAttempts();
+        int maxInFlight = maxInFlight();
+        ClientCredentials credentials = credentials();
+        boolean eagerRetries = eagerRetries();
     }
 
     private static void checkRange(String name, int value, int max) {

@@ -43,17 +43,7 @@ class CatchUpTest extends Scenario {
     @Test
     void repeatsPullOnlyAfterItsSourceStopsDelivering() {
         startLargePulls();
-        int source = listPulls(R0).getLast().receiver();
-        cluster.sentPackets.clear();
-        List<Packet> payloads = cluster.heldPackets.stream()
-                .filter(packet -> packet.sender() == source && packet.hasType(Payload.class))
-                .limit(10)
-                .toList();
-        assertThat(payloads).hasSize(10);
-        for (Packet payload : payloads) {
-            cluster.deliverPacket(payload);
-            runFor(100 * MILLISECOND, CatchUpTest::isDataForR4);
-        }
+        deliverPayloadsSlowly();
         assertThat(listPulls(R0)).isEmpty();
 
         runFor(SECOND, CatchUpTest::isDataForR4);
@@ -64,6 +54,13 @@ class CatchUpTest extends Scenario {
     @Test
     void repeatsPullWhoseSourceDeliversOnlyATrickle() {
         startLargePulls("");
+        deliverPayloadsSlowly();
+        assertThat(listPulls(R0)).isNotEmpty();
+        settleCluster();
+    }
+
+    /** The source of the last pull of R0's instances delivers one proposal every 100 ms, for a second. */
+    private void deliverPayloadsSlowly() {
         int source = listPulls(R0).getLast().receiver();
         cluster.sentPackets.clear();
         List<Packet> payloads = cluster.heldPackets.stream()
@@ -75,25 +72,28 @@ class CatchUpTest extends Scenario {
             cluster.deliverPacket(payload);
             runFor(100 * MILLISECOND, CatchUpTest::isDataForR4);
         }
-        assertThat(listPulls(R0)).isNotEmpty();
-        settleCluster();
     }
 
-    @Test
-    void keepsSnapshotPartsThroughStallAndRepeatsOnlyLastRequest() {
+    /** R4 needs a snapshot, of which only the first part arrives. */
+    private void startSnapshotTransfer() {
         startCluster(new Settings().enableEagerCompaction());
         partitionReplicas(R4);
         // Each key is a part of the snapshot.
         submitRequest(R0, createRequest(PADDING, LongStream.range(0, 60).toArray()));
         runFor(3 * SECOND);
         cluster.clearDropRules();
-        Predicate<Packet> isLaterPart = packet -> packet.message() instanceof SnapshotPart part && part.partIndex() > 0;
-        runUntil(() -> cluster.heldPackets.stream().anyMatch(isLaterPart), isLaterPart);
-        assertThat(cluster.heldPackets.stream().filter(isLaterPart)).hasSizeGreaterThan(1);
+        runUntil(() -> cluster.heldPackets.stream().anyMatch(CatchUpTest::isLaterPart), CatchUpTest::isLaterPart);
+    }
+
+    @Test
+    void keepsSnapshotPartsThroughStallAndRepeatsOnlyLastRequest() {
+        startSnapshotTransfer();
+        assertThat(cluster.heldPackets.stream().filter(CatchUpTest::isLaterPart))
+                .hasSizeGreaterThan(1);
         int lastIndex = listRequestedParts().getLast();
         cluster.sentPackets.clear();
 
-        runFor(1_400 * MILLISECOND, isLaterPart);
+        runFor(1_400 * MILLISECOND, CatchUpTest::isLaterPart);
         assertThat(listRequestedParts()).containsExactly(lastIndex, lastIndex);
 
         // The arrival of the last part shows that the other held parts are lost.
@@ -147,16 +147,9 @@ class CatchUpTest extends Scenario {
 
     @Test
     void replacesSnapshotSourceAtOnceAfterItsRestart() {
-        startCluster(new Settings().enableEagerCompaction());
-        partitionReplicas(R4);
-        submitRequest(R0, createRequest(PADDING, LongStream.range(0, 60).toArray()));
-        runFor(3 * SECOND);
-        cluster.clearDropRules();
-        Predicate<Packet> isLaterPart = packet ->
-                packet.message() instanceof SnapshotPart part && part.partIndex() > 0 && part.data().length > 0;
-        runUntil(() -> cluster.heldPackets.stream().anyMatch(isLaterPart), isLaterPart);
+        startSnapshotTransfer();
         int source = cluster.heldPackets.stream()
-                .filter(isLaterPart)
+                .filter(CatchUpTest::isLaterPart)
                 .findFirst()
                 .orElseThrow()
                 .sender();
@@ -188,19 +181,13 @@ class CatchUpTest extends Scenario {
 
     @Test
     void pullsGapAboveSnapshotDuringItsTransfer() {
-        startCluster(new Settings().enableEagerCompaction());
-        partitionReplicas(R4);
-        submitRequest(R0, createRequest(PADDING, LongStream.range(0, 60).toArray()));
-        runFor(3 * SECOND);
-        cluster.clearDropRules();
-        Predicate<Packet> isLaterPart = packet -> packet.message() instanceof SnapshotPart part && part.partIndex() > 0;
-        runUntil(() -> cluster.heldPackets.stream().anyMatch(isLaterPart), isLaterPart);
+        startSnapshotTransfer();
         Proposed missed = propose(R1, "missed", 100);
         cluster.deliverPackets("other proposals", packet -> packet.sender() == R1 && packet.receiver() != R4);
         dropHeldMessages();
         cluster.addDropRule(packet -> packet.receiver() == R4 && packet.hasType(PreAccept.class));
 
-        runFor(1_300 * MILLISECOND, isLaterPart);
+        runFor(1_300 * MILLISECOND, CatchUpTest::isLaterPart);
         assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
         assertThat(getReplica(R4).listRecords(Payload.class)).contains(new Payload(missed.proposal()));
         settleCluster();
@@ -224,6 +211,10 @@ class CatchUpTest extends Scenario {
         assertThat(getReplica(R4).getMetric(Metric.DECIDED_WATERMARK_MICROS))
                 .isGreaterThan(cluster.getTime() - 1_100 * MILLISECOND);
         settleCluster();
+    }
+
+    private static boolean isLaterPart(Packet packet) {
+        return packet.message() instanceof SnapshotPart part && part.partIndex() > 0 && part.data().length > 0;
     }
 
     private static boolean isDataForR4(Packet packet) {
