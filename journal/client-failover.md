@@ -51,3 +51,43 @@ the sixth second. Their first attempt had died with its replica, and the survivo
 
 Copying the batch limit into the warm-up was tried in the same round. The storm was decided in 1.6 s, within the earlier
 range of 1.4 to 1.9 s, and the RSS rose to 4 GiB, so it was reverted.
+
+## The burst after a silence
+
+On 8-core replicas at 400,000/s, each silent failure ended with 10,000 to 17,000 refusals in its region. One machine shows
+the same with `-XX:ActiveProcessorCount=8` and `bench --scenario pause`. There were two causes.
+
+1. **The burst.** At the first silence timeout the client retried all 90,000 outstanding commands. The next replica's window
+   was about 105,000, of which two regions' new commands need 40,000.
+2. **The budget.** Any refused attempt after the first was charged, so 1,000 refused failovers emptied it, and the first
+   refusal of each new command was final.
+
+The burst also hit a healthy region, which the runs between machines had not shown. Frankfurt's client retried the refusals of its
+own replica at the nearest other one, the paused Virginia, and waited a silence timeout there.
+
+| Option | Verdict |
+|---|---|
+| Only correct the budget | Leaves the healthy region's refusals, and their retries at the silent replica. Not measured alone. |
+| A larger window while a peer is suspected | Admits more just when capacity is lowest, and misses a replica that only its clients cannot reach. Not built. |
+| Divide the burst among all replicas | Still a burst, and most of it goes to distant replicas. Not built. |
+| A limit on the retries per tick | No number suits both one large client and 10,000 small ones. Not built. |
+| **Each attempt waits for its own silence timeout, and only a repeated `OVERLOADED` is charged** | On main. Retries arrive at the rate of the first attempts, for any number of clients. |
+
+| One run each | Refused | Retried in Frankfurt | Slowest in Virginia, ms | In other regions, ms |
+|---|---|---|---|---|
+| Before (b657413) | 13,462 | 8,851 | 1,839 | 1,694 |
+| After | 0 | 0 | 1,514 | 454 |
+
+No command was refused even once in the other regions, so the pacing probably accounts for the whole gain. The corrected budget
+is for a broken stream, whose commands still move at once, and for smaller windows. `FailoverTest` has a test for each change.
+
+The price is that a command sent just before the suspicion waits a whole silence timeout, where it was retried almost at once.
+The bound of 4.65 s is unchanged, since it already assumed a full timeout at each replica.
+
+Two scenarios then missed a limit, in one run each while other jobs shared the machine (load average 25 to 38). Neither run has a
+comparison with the earlier client under that load.
+
+- `recovery-storm-acknowledged`: the slowest answer took 5.5 s. Its retries follow a broken stream, so they are not paced.
+- `overload`: the slowest refusal took 2.7 s. Its eager retries bypass the budget. The execution lag passed 2.5 s, at which a replica
+  without commands of its own answers `NO_QUORUM`, and 365,015 commands ended so. That answer was retried however late it came. It now
+  has the time limit of the `OVERLOADED` before it. Whether that was the cause is not measured.

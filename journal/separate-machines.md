@@ -129,4 +129,5 @@ Three machines were replaced because of their hosts, each after runs that sizing
   fault runs gave `bench` an `-Xms`. The runs without faults in sizing.md did not need one.
 - **A failover is refused in part.** After its silence timeout a client sends about 80,000 commands at once. The next replica's
   window is 8,192 per core plus half its rate, and the retry budget counts those attempts as refused retries. That is the likely
-  cause, from reading the code, of 10,000 to 17,000 refusals per silent failure, on 0.1.0 too. Not fixed.
+  cause, from reading the code, of 10,000 to 17,000 refusals per silent failure, on 0.1.0 too.
+  [client-failover.md](client-failover.md#the-burst-after-a-silence) has the reproduction and the fix.

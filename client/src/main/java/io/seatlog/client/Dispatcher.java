@@ -189,16 +189,21 @@ final class Dispatcher implements ReplicaConnection.Listener {
             handler.onInvalid(batch.getTag(index), error, attemptCount);
             return;
         }
+        boolean wasOverloaded = batch.isOverloaded(index);
         // Any other status, including one that a newer server added, leaves the attempt unresolved.
         if (Statuses.isRefused(status)) {
             batch.recordRefusal(index, status, detail);
         }
-        boolean withinBudget = status != Status.OVERLOADED || mayRetryOverload(attempt, attemptCount, nowNanos);
+        boolean withinBudget = status != Status.OVERLOADED
+                || options.eagerRetries()
+                || retryBudget.recordOverload(wasOverloaded, nowNanos);
+        // A replica that an overload has left behind answers NO_QUORUM.
+        boolean isTooLate = (status == Status.OVERLOADED || wasOverloaded) && !canRetryPromptly(attempt, nowNanos);
         boolean mayRetry =
                 attemptCount < (batch.isUnresolved(index) ? options.maxUnresolvedAttempts() : options.maxAttempts())
                         && TimeUnit.MILLISECONDS.toNanos(status == Status.OVERLOADED ? detail : 0)
                                 < batch.deadlineNanos - nowNanos;
-        if (!batch.isUnresolved(index) && !(mayRetry && withinBudget)) {
+        if (!batch.isUnresolved(index) && (!mayRetry || !withinBudget || isTooLate)) {
             failCommand(batch, index);
         } else if (mayRetry && !attempt.superseded) {
             addToRetry(attempt, index, status, detail, nowNanos);
@@ -206,12 +211,11 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     /** Keeps a refusal prompt: a retry that takes as long as this attempt must end within one attempt timeout in all. */
-    private boolean mayRetryOverload(Attempt attempt, int attemptCount, long nowNanos) {
+    private boolean canRetryPromptly(Attempt attempt, long nowNanos) {
         // The retry can also wait to be sent.
         long expectedAnswerNanos =
                 nowNanos + Math.min(maxSendDelayNanos, attemptTimeoutNanos / 4) + (nowNanos - attempt.sentNanos);
-        return (options.eagerRetries() || retryBudget.recordOverload(attemptCount > 1, nowNanos))
-                && expectedAnswerNanos - getFlushNanos(attempt.batch) < attemptTimeoutNanos;
+        return expectedAnswerNanos - getFlushNanos(attempt.batch) < attemptTimeoutNanos;
     }
 
     private long getFlushNanos(PendingBatch batch) {
@@ -249,16 +253,19 @@ final class Dispatcher implements ReplicaConnection.Listener {
         openRetryAttempt = null;
     }
 
+    /**
+     * Each attempt waits for its own timeout, even on a replica that is already suspected. The retries then arrive at the
+     * rate of the first attempts, whereas a burst of all of them would exceed the next replica's admission window.
+     */
     private void supersedeOverdueAttempts(ReplicaConnection replica, long nowNanos) {
         long silenceNanos = options.silenceTimeout().toNanos() + replica.health.getRoundTripNanos();
-        boolean silent = false;
         for (Attempt attempt : replica.attempts.values()) {
             if (attempt.superseded) {
                 continue;
             }
             long ageNanos = nowNanos - attempt.sentNanos;
-            if (!silent && ageNanos >= silenceNanos && !replica.isExecuting(nowNanos)) {
-                silent = true;
+            boolean silent = ageNanos >= silenceNanos && !replica.isExecuting(nowNanos);
+            if (silent) {
                 replica.health.recordUnreachable();
             }
             // A replica that executes and sheds load is slow, not faulty: a second copy would add to the overload.

@@ -3,8 +3,8 @@ package io.seatlog.client;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps retries from multiplying an overload. Only a retry that is itself refused with OVERLOADED is charged, so one
- * overloaded replica can shed all its load to the others, while an overloaded cluster gets about 10% extra.
+ * Keeps retries from multiplying an overload. Only a repeated OVERLOADED answer to one command is charged, so one
+ * overloaded replica can shed all its load, a failover's included, while an overloaded cluster gets about 10% extra.
  */
 final class RetryBudget {
     private static final int SUBMISSIONS_PER_REFUSED_RETRY = 10;
@@ -18,13 +18,17 @@ final class RetryBudget {
         balance = Math.min(MAX_BALANCE, balance + commandCount);
     }
 
-    /** Records an OVERLOADED answer and returns true if its command may be retried. */
-    boolean recordOverload(boolean wasRetry, long nowNanos) {
+    /**
+     * Records an OVERLOADED answer and returns true if its command may be retried.
+     *
+     * @param isRepeated whether the command's previous refusal was OVERLOADED too
+     */
+    boolean recordOverload(boolean isRepeated, long nowNanos) {
         if (nowNanos - lastRefusalNanos > RESET_AFTER_NANOS) {
             balance = MAX_BALANCE;
         }
         lastRefusalNanos = nowNanos;
-        if (wasRetry) {
+        if (isRepeated) {
             balance -= SUBMISSIONS_PER_REFUSED_RETRY;
         }
         return balance > 0;

@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientFixture.Result;
+import io.seatlog.client.ScriptedReplica.Payload;
 import io.seatlog.client.ScriptedReplica.Request;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -75,6 +77,47 @@ class FailoverTest {
         assertThat(fixture.runCommand().status()).isEqualTo(Status.OK);
         assertThat(fixture.third.getPayloads()).contains(createPayload(1), createPayload(2));
         assertThat(fixture.first.getPayloads()).containsExactly(createPayload(1));
+    }
+
+    @Test
+    void retriesEachCommandOfASilentReplicaAfterItsOwnTimeout() throws Exception {
+        Duration silenceTimeout = Duration.ofSeconds(1);
+        fixture.connectClient(options -> options.withSilenceTimeout(silenceTimeout));
+        fixture.first.pauseServer();
+        Map<Long, Long> flushNanosByTag = new HashMap<>();
+        waitUntil(() -> {
+            long flushNanos = System.nanoTime();
+            flushNanosByTag.put(fixture.sendCommands(1), flushNanos);
+            return !fixture.second.requests.isEmpty();
+        });
+        fixture.awaitAllResults();
+
+        // A burst of all outstanding commands would include those that were sent just before the suspicion.
+        List<Payload> firstAttempts = fixture.first.getPayloads();
+        assertThat(fixture.second.requests)
+                .filteredOn(request -> firstAttempts.contains(request.payload()))
+                .hasSizeGreaterThan(1)
+                .allSatisfy(retry -> assertThat(retry.receivedNanos()
+                                - flushNanosByTag.get(retry.payload().owner()))
+                        .isGreaterThanOrEqualTo(silenceTimeout.toNanos()));
+        assertThat(fixture.results.values()).allMatch(result -> result.status() == Status.OK);
+    }
+
+    @Test
+    void keepsTheRetryBudgetWhenOnlyTheNextReplicaRefusesAFailover() throws Exception {
+        fixture.first.script = IGNORE;
+        fixture.second.script = answerWith(Status.OVERLOADED, 1);
+        fixture.connectClient();
+        // Twice the budget.
+        fixture.sendCommands(2_000);
+        waitUntil(() -> fixture.first.requests.size() == 2_000);
+        fixture.first.close();
+        waitUntil(() -> fixture.second.requests.size() == 2_000);
+        fixture.sendCommands(100);
+        fixture.awaitAllResults();
+
+        assertThat(fixture.results.values()).extracting(Result::status).containsOnly(Status.OK);
+        assertThat(fixture.third.requests).hasSize(2_100);
     }
 
     @Test

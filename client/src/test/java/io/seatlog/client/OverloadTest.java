@@ -56,6 +56,17 @@ class OverloadTest {
     }
 
     @Test
+    void doesNotRetryALateNoQuorumThatFollowsAnOverloadRefusal() throws Exception {
+        fixture.first.script = answerWith(Status.OVERLOADED, 1_500);
+        // The answer of a replica that the overload has left behind.
+        fixture.second.script = answerWith(Status.NO_QUORUM, 1);
+        fixture.connectClient(options -> options.withAttemptTimeout(Duration.ofSeconds(2)));
+
+        assertThat(fixture.runCommand().status()).isIn(Status.NO_QUORUM, Status.OVERLOADED);
+        assertThat(fixture.third.requests).isEmpty();
+    }
+
+    @Test
     void eagerRetriesIgnoreTheBudgetAndTheRetryDelay() throws Exception {
         // With the delay, the second attempt alone would take most of the test's timeout.
         fixture.replicas.forEach(replica -> replica.script = answerWith(Status.OVERLOADED, 25_000));
