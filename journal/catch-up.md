@@ -72,8 +72,8 @@ The quick return costs a standing queue on a narrow link: the consensus median o
 
 Without a maximum, one source sent 117 MB/s in all and overflowed its own uplink. Every peer suspected it for 20 to 120 ms
 while two replicas were catching up. The decided watermark then stood still for 3 s, 731,000 commands were refused, and the
-slowest took 5.0 s. With the maximum, the same faults refused none during the transfers, in one run. Why that recovery
-took 3 s is not known. A voter that is catching up still counts as a candidate recoverer, which is the first thing to check.
+slowest took 5.0 s. With the maximum, the same faults refused none during the transfers, in one run. A stall of
+that length was later reproduced: [the replicas that were catching up started the recovery](recoverer-choice.md).
 
 ### Wrong guesses
 

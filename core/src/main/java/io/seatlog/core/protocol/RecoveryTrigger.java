@@ -1,6 +1,6 @@
 package io.seatlog.core.protocol;
 
-import io.seatlog.core.message.Message.Heartbeat;
+import com.google.common.primitives.Longs;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Interval;
 import java.util.Arrays;
@@ -83,7 +83,7 @@ final class RecoveryTrigger {
     long findRecoveryEnd(int coordinator) {
         long now = clock.getMonotonicMicros();
         long through = findNeededEnd(coordinator);
-        if (through == 0 || !detector.hasQuorum()) {
+        if (through == 0 || !canQuorumAnswer(coordinator)) {
             neededSince[coordinator] = 0;
             return 0;
         }
@@ -93,6 +93,15 @@ final class RecoveryTrigger {
         int instanceCount = ledger.getLog(coordinator).instances.countEntries(decidedThrough[coordinator], through);
         long stagger = Timeouts.RECOVERY_STAGGER + instanceCount * Timeouts.RECOVERY_PER_INSTANCE;
         return now - neededSince[coordinator] >= getRank(coordinator) * stagger ? through : 0;
+    }
+
+    /**
+     * A peer that has truncated the start of the range does not answer a Recover. A ballot for which
+     * no quorum remains could only preempt those that can succeed.
+     */
+    private boolean canQuorumAnswer(int coordinator) {
+        int retainingMask = detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough[coordinator]);
+        return config.thresholds().isQuorum((detector.getContactMask() & retainingMask) | 1 << config.self());
     }
 
     /** Returns the timestamp through which the prefixes of a quorum of coordinators were decided at the last check. */
@@ -141,17 +150,41 @@ final class RecoveryTrigger {
                 != 0;
     }
 
-    /** Returns how many able replicas precede this one, counting from the coordinator. */
+    /** Returns how many able replicas precede this one, counting from the coordinator. Those that trail come last. */
     private int getRank(int coordinator) {
         int ableMask = detector.getContactMask() & ~detector.getSuspectedMask() & ~laggingMask;
         if ((laggingMask >> config.self() & 1) != 0) {
             return Integer.bitCount(ableMask);
         }
-        int rank = 0;
+        int candidateMask =
+                ableMask & detector.getPeerMask(peer -> peer.heartbeat != null && peer.heartbeat.hasQuorum());
+        int trailingMask = findTrailingMask(coordinator, candidateMask | 1 << config.self());
+        int earlierMask = 0;
         for (int replica = coordinator; replica != config.self(); replica = (replica + 1) % decidedThrough.length) {
-            Heartbeat heartbeat = detector.getPeer(replica).heartbeat;
-            rank += (ableMask >> replica & 1) != 0 && heartbeat != null && heartbeat.hasQuorum() ? 1 : 0;
+            earlierMask |= 1 << replica;
         }
-        return rank;
+        int precedingMask =
+                (trailingMask >> config.self() & 1) != 0 ? earlierMask | ~trailingMask : earlierMask & ~trailingMask;
+        return Integer.bitCount(candidateMask & precedingMask);
+    }
+
+    /**
+     * Returns the candidates that are catching up on the coordinator's timestamps. A ballot of theirs would start at the
+     * end of their own prefix, and might not even reach the timestamps for which the others wait.
+     */
+    private int findTrailingMask(int coordinator, int candidateMask) {
+        long[] prefixEnds = new long[decidedThrough.length];
+        prefixEnds[config.self()] = decidedThrough[coordinator];
+        for (Peer peer : detector.getPeers()) {
+            if (peer.heartbeat != null && (candidateMask >> peer.index & 1) != 0) {
+                prefixEnds[peer.index] = peer.heartbeat.decidedThrough().get(coordinator);
+            }
+        }
+        long threshold = Longs.max(prefixEnds) - Timeouts.STUCK_LAG;
+        int mask = 0;
+        for (int replica = 0; replica < prefixEnds.length; replica++) {
+            mask |= prefixEnds[replica] < threshold ? 1 << replica : 0;
+        }
+        return mask & candidateMask;
     }
 }
