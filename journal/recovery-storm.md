@@ -78,6 +78,9 @@ it hears votes again from 630 ms, and its outgoing links are cut at 780 ms, befo
 clients until it is killed at 980 ms. The limit is 1.8 s from the kill, which is 2 s from the cut. In two runs it committed
 11,896 and 11,774 of 59,212 instances, and a survivor recovered 54,859 and 55,606. All was decided 1.06 and 1.26 s after the kill.
 
+The scenario requires 1,000 of Sydney's commands to execute without a retry; one run had 4,843. The load ends before the kill, so
+their only attempt went to the dying replica.
+
 Cutting the links at the moment of the kill loses only the Commits of the last 52 ms, whose commands had mostly not executed
 yet. That variant could not show that an acknowledged command was recovered.
 

@@ -12,6 +12,7 @@ public enum Measure {
     SLOWEST_REFUSAL_MS,
     UNEXECUTED_COMMANDS,
     UNKNOWN_COMMANDS,
+    EXECUTED_WITHOUT_RETRY,
     EXECUTED_PER_SECOND,
     ATTEMPTS,
     SETTLING_MS,
@@ -41,6 +42,8 @@ public enum Measure {
             case UNEXECUTED_COMMANDS -> sumValues(scope.regions, region -> region.offered() - region.executed());
             case UNKNOWN_COMMANDS ->
                 sumValues(scope.regions, region -> region.offered() - region.executed() - region.refused());
+            case EXECUTED_WITHOUT_RETRY ->
+                sumValues(scope.regions, region -> Math.max(0, region.executed() - region.retried()));
             case EXECUTED_PER_SECOND -> report.executedPerSecond();
             case ATTEMPTS -> report.attempts();
             case SETTLING_MS -> measureSettlingMillis(report);

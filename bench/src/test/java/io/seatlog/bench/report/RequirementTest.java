@@ -38,7 +38,7 @@ class RequirementTest {
                 .toList();
         Map<String, BenchReport.Region> regions = Map.of(
                 "sydney", new BenchReport.Region(100, 100, 0, 0, 0, LATENCY, 300),
-                "tokyo", new BenchReport.Region(100, 90, 6, 4, 0, LATENCY, 900));
+                "tokyo", new BenchReport.Region(100, 90, 6, 4, 20, LATENCY, 900));
         var sydney = new BenchReport.Replica("SERVING", 2_000, 0, 0L, 700L, Map.of("recovered_commands_total", 55L));
         var check = new CheckReport(CheckReport.Verdict.CLEAN, 0, List.of(), Map.of(), List.of(), List.of(), List.of());
         return new BenchReport(
@@ -92,6 +92,7 @@ class RequirementTest {
             case SLOWEST_REFUSAL_MS -> 150;
             case UNEXECUTED_COMMANDS -> 10;
             case UNKNOWN_COMMANDS -> 4;
+            case EXECUTED_WITHOUT_RETRY -> 170;
             case EXECUTED_PER_SECOND -> 21;
             case ATTEMPTS -> 200;
             case SETTLING_MS -> 2_000;
