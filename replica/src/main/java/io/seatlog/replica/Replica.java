@@ -28,8 +28,6 @@ import io.seatlog.transport.Transports;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -59,10 +57,6 @@ public final class Replica implements CommandLog, AutoCloseable {
     /** While more than this waits between the threads, commands are refused and messages are dropped like lost ones. */
     private static final long MAX_BACKLOG_BYTES = 256L << 20;
 
-    // System.nanoTime() may be negative, and the protocol needs positive times that are not reused after a restart.
-    private static final long ORIGIN_NANOS = System.nanoTime();
-    private static final long ORIGIN_MICROS = System.currentTimeMillis() * 1000;
-
     private final FileDisk disk;
     private final ReplicaStorage storage;
     private final ReplicaCore core;
@@ -74,6 +68,7 @@ public final class Replica implements CommandLog, AutoCloseable {
     private final LogWriter logWriter;
     private final ExecutorRunner executorRunner;
     private final BackupCapture backupCapture = new BackupCapture();
+    private final IdleHeartbeats idleHeartbeats = new IdleHeartbeats();
     private final AtomicLong inputBacklogBytes = new AtomicLong();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -81,6 +76,7 @@ public final class Replica implements CommandLog, AutoCloseable {
     private volatile boolean isOverloaded;
     private volatile LogStatus status;
     private long statusPublishedAt;
+    private long coreMonotonicMicros;
 
     private Replica(
             FileDisk disk,
@@ -153,7 +149,7 @@ public final class Replica implements CommandLog, AutoCloseable {
         var disk = new FileDisk(options.dataDirectory());
         try {
             var replica = new Replica(disk, options.createCoreConfig(), stateMachine, transport, listener);
-            replica.updateTime();
+            replica.advanceTime(ClockReading.readClocks());
             replica.core.start();
             transport.start(replica::receiveMessage);
             replica.listWorkers().forEach(Worker::start);
@@ -272,7 +268,9 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     private void receiveMessage(int peer, byte[] message) {
         Envelope envelope = decoder.get().decode(message);
-        offerInput(message.length, () -> core.receive(peer, envelope));
+        if (!idleHeartbeats.offerEnvelope(peer, envelope)) {
+            offerInput(message.length, () -> core.receive(peer, envelope));
+        }
     }
 
     private boolean offerInput(int byteCount, Runnable input) {
@@ -289,15 +287,20 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     private long runProtocolTurn(List<Runnable> inputs) {
-        updateTime();
+        for (var entry = idleHeartbeats.pollEntry(); entry != null; entry = idleHeartbeats.pollEntry()) {
+            advanceTime(entry.arrival());
+            core.receive(entry.peer(), entry.envelope());
+        }
+        advanceTime(ClockReading.readClocks());
         inputs.forEach(Runnable::run);
         core.runTimers();
         Output output = core.takeOutput();
         if (!output.isEmpty()) {
             logWriter.addOutput(output);
         }
-        long now = getMonotonicMicros();
+        long now = ClockReading.readMonotonicMicros();
         isOverloaded = core.isOverloaded();
+        idleHeartbeats.setIdle(core.isIdle());
         if (now - statusPublishedAt >= STATUS_INTERVAL_MICROS) {
             statusPublishedAt = now;
             publishStatus();
@@ -320,9 +323,12 @@ public final class Replica implements CommandLog, AutoCloseable {
         }
     }
 
-    private void updateTime() {
-        long wallMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-        core.setTime(getMonotonicMicros(), wallMicros + faults.getClockOffsetMillis() * 1000);
+    /** Another thread's reading can precede the last turn's. */
+    private void advanceTime(ClockReading reading) {
+        if (reading.monotonicMicros() >= coreMonotonicMicros) {
+            coreMonotonicMicros = reading.monotonicMicros();
+            core.setTime(coreMonotonicMicros, reading.wallMicros() + faults.getClockOffsetMillis() * 1000);
+        }
     }
 
     private void onOutputDurable(Output output) {
@@ -366,9 +372,5 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     private static void refuseCommands(Batch commands, Consumer<Results> listener, Outcome outcome) {
         listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), outcome));
-    }
-
-    private static long getMonotonicMicros() {
-        return ORIGIN_MICROS + (System.nanoTime() - ORIGIN_NANOS) / 1000;
     }
 }

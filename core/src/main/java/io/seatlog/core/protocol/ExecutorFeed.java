@@ -27,6 +27,11 @@ final class ExecutorFeed {
         return progress;
     }
 
+    /** Whether the executor has reported every proposal that it was given as executed. */
+    boolean isDrained() {
+        return progress.watermark() >= highestProposalTimestamp;
+    }
+
     void onProgress(Progress newProgress) {
         progress = newProgress;
     }
@@ -69,7 +74,7 @@ final class ExecutorFeed {
             hasAdvanced = true;
         }
         // With nothing left to execute, only a higher minimum can change the executor's watermark.
-        if (hasAdvanced && (progress.watermark() < highestProposalTimestamp || findMinimumFed() > previousMinimum)) {
+        if (hasAdvanced && (!isDrained() || findMinimumFed() > previousMinimum)) {
             outbox.sendToExecutor(
                     new ExecutorInput.Known(TimestampVector.create(fedThrough.length, index -> fedThrough[index])));
         }

@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A driver constructs it, calls {@link #replayRecord} for the whole log, then {@link #setTime} and {@link #start}.
  * Each turn afterwards is {@link #setTime}, any inputs, {@link #runTimers} and {@link #takeOutput}.
+ * Inputs that waited for the turn may come first, each with the time of its arrival.
  */
 public final class ReplicaCore {
     private static final long CLEANUP_INTERVAL = 100_000;
@@ -182,6 +183,14 @@ public final class ReplicaCore {
 
     public boolean isOverloaded() {
         return admission.getState() == LogStatus.State.OVERLOADED;
+    }
+
+    /** Whether nothing waits for a peer's heartbeat, so that the driver may hold it until the next turn. */
+    public boolean isIdle() {
+        return policy.isIdle()
+                && detector.getSuspectedMask() == 0
+                && feed.isDrained()
+                && admission.getState() == LogStatus.State.SERVING;
     }
 
     /** Counts commands that were refused before they reached {@link #submit}. */

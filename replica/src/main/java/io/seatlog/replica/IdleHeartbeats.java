@@ -1,0 +1,38 @@
+package io.seatlog.replica;
+
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message.Heartbeat;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the heartbeats that an idle replica receives until its next turn, so that they wake no thread. Thread-safe. See
+ * journal/idle-cpu.md.
+ */
+final class IdleHeartbeats {
+    static final int CAPACITY = 32;
+
+    /** @param arrival keeps the wait in this queue out of the estimates of round trips and clock offsets */
+    record Entry(int peer, Envelope envelope, ClockReading arrival) {}
+
+    private final Queue<Entry> entries = new ArrayBlockingQueue<>(CAPACITY);
+    private volatile boolean isIdle;
+
+    void setIdle(boolean newIsIdle) {
+        isIdle = newIsIdle;
+    }
+
+    /** Returns false if the caller must deliver the envelope at once. */
+    boolean offerEnvelope(int peer, Envelope envelope) {
+        return isIdle
+                && envelope.messages().size() == 1
+                && envelope.messages().getFirst() instanceof Heartbeat
+                && entries.offer(new Entry(peer, envelope, ClockReading.readClocks()));
+    }
+
+    @Nullable
+    Entry pollEntry() {
+        return entries.poll();
+    }
+}
