@@ -39,6 +39,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private final long maxSendDelayNanos;
     private final ResultColumns results = new ResultColumns();
     private final RetryBudget retryBudget = new RetryBudget();
+    private final RefusalDelay refusalDelay = new RefusalDelay();
     /** The incomplete batches, in order of their deadlines. */
     private final Set<PendingBatch> batches = new LinkedHashSet<>();
 
@@ -198,7 +199,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 || options.eagerRetries()
                 || retryBudget.recordOverload(wasOverloaded, nowNanos);
         // A replica that an overload has left behind answers NO_QUORUM.
-        boolean isTooLate = (status == Status.OVERLOADED || wasOverloaded) && !canRetryPromptly(attempt, nowNanos);
+        boolean isTooLate = (wasOverloaded || attempt.replica.isOverloaded(nowNanos))
+                && Statuses.isRefused(status)
+                && !canRetryPromptly(attempt, nowNanos);
         boolean mayRetry =
                 attemptCount < (batch.isUnresolved(index) ? options.maxUnresolvedAttempts() : options.maxAttempts())
                         && TimeUnit.MILLISECONDS.toNanos(status == Status.OVERLOADED ? detail : 0)
@@ -210,11 +213,13 @@ final class Dispatcher implements ReplicaConnection.Listener {
         }
     }
 
-    /** Keeps a refusal prompt: a retry that takes as long as this attempt must end within one attempt timeout in all. */
+    /** Keeps a refusal prompt: a retry as slow as the slowest recent refusal must end within one attempt timeout in all. */
     private boolean canRetryPromptly(Attempt attempt, long nowNanos) {
+        long delayNanos = nowNanos - attempt.sentNanos;
+        // A superseded attempt may have waited for a replica that was paused.
+        long expectedDelayNanos = attempt.superseded ? delayNanos : refusalDelay.recordDelay(delayNanos, nowNanos);
         // The retry can also wait to be sent.
-        long expectedAnswerNanos =
-                nowNanos + Math.min(maxSendDelayNanos, attemptTimeoutNanos / 4) + (nowNanos - attempt.sentNanos);
+        long expectedAnswerNanos = nowNanos + Math.min(maxSendDelayNanos, attemptTimeoutNanos / 4) + expectedDelayNanos;
         return expectedAnswerNanos - getFlushNanos(attempt.batch) < attemptTimeoutNanos;
     }
 
