@@ -36,6 +36,17 @@ In the runs of a28dbf6 the reference load had no refusal, and a p99 under 500 ms
 3.2 GiB. The last run missed the scenario's limit of 2.5 s for a refusal. The estimate of a retry's end left out its wait to be
 sent, and now includes it (885e747; 2.2 s in the next run). Six attempts around the world take about 1 s without any queue.
 
+Beside other jobs, the limit was missed again. A log of each slow refusal's attempts put them all in one episode of 400 ms. The clients' I/O
+threads were saturated, so retries that had been judged prompt took up to 2 s.
+
+| Retry rule | Slowest refusal per run, s | Steal, % |
+|---|---|---|
+| Judged by the last attempt | 2.72, 2.67 | Not recorded, 12 |
+| Judged by the slowest refusal of the last 2 s | 2.88, 2.03, 2.68, 2.09, 2.70 | 1 to 8 |
+| **Also no retry while the I/O thread's tick is 100 ms late** | 2.23, 1.89, 2.05 | 2 to 7 |
+
+The second rule alone was a wrong guess: at the onset no refusal has been slow yet. The number of attempts stayed at 370 to 450 million.
+
 One client against a front end that refuses everything, at 2,400,000 commands/s for 8 s, on a shared machine:
 
 | Client | CPU of the I/O thread per attempt | Slowest refusal |
