@@ -43,5 +43,6 @@ public final class HeapPreTouch {
         arrays.clear();
         // Otherwise the arrays would count as live data until the next collection, and the heap would grow further.
         System.gc();
+        HeapPrefaulter.collapseCommittedHeap(isCancelled);
     }
 }

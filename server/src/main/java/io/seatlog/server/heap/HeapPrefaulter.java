@@ -55,6 +55,19 @@ public final class HeapPrefaulter {
         threads.forEach(Uninterruptibles::joinUninterruptibly);
     }
 
+    /**
+     * Converts what ZGC has committed in small pages: the initial heap, and growth that overtook the prefaulting. The copy
+     * blocks the threads that use a page, so this is for an idle process.
+     */
+    static void collapseCommittedHeap(BooleanSupplier isCancelled) {
+        long endBytes = FILE.isPresent() ? Runtime.getRuntime().totalMemory() : 0;
+        for (long offsetBytes = 0; offsetBytes + STEP_BYTES <= endBytes; offsetBytes += STEP_BYTES) {
+            if (isCancelled.getAsBoolean() || !FILE.orElseThrow().populateRange(offsetBytes, STEP_BYTES)) {
+                return;
+            }
+        }
+    }
+
     /** Populates towards the size that the heap is about to reach. Returns false if there was nothing to do. */
     static boolean advanceLead(long softLimitBytes) {
         long committedBytes = Runtime.getRuntime().totalMemory();

@@ -72,6 +72,7 @@ class HeapPrefaulterTest {
                 arrays[seed] = generateArray(seed);
             }
             prefaulter.join();
+            HeapPrefaulter.collapseCommittedHeap(() -> false);
             for (int seed = 0; seed < ARRAY_COUNT; seed++) {
                 assertThat(arrays[seed]).isEqualTo(generateArray(seed));
             }
