@@ -43,6 +43,8 @@ class SeatMapServiceTest {
     @BeforeEach
     void startServer() throws IOException {
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                // As in FrontEnd. On a thread pool, a later call can overtake an earlier one and take its permits.
+                .directExecutor()
                 .addService(new SeatMapService(reader))
                 .build()
                 .start();
