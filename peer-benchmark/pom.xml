@@ -9,6 +9,10 @@
   <artifactId>seatlog-peer-benchmark</artifactId>
   <description>The seat service on SOFAJRaft, and its comparison with seatlog. Not part of the product.</description>
 
+  <properties>
+    <test.jit.options>${c1.options}</test.jit.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.seatlog</groupId>

@@ -33,10 +33,9 @@ class DirectMemoryTest {
                 .withReplicaCount(1)
                 .withSetting(Setting.SEAT_COUNT, 100)
                 .withSetting(Setting.WARMUP_MS, 0)
-                .withJvmOptions(List.of(
-                        "-XX:TieredStopAtLevel=1",
-                        "-XX:MaxDirectMemorySize=" + DIRECT_MEMORY_MIB + "m",
-                        "-XX:ErrorFile=" + crashReport));
+                .withJvmOptions(
+                        List.of("-XX:MaxDirectMemorySize=" + DIRECT_MEMORY_MIB + "m", "-XX:ErrorFile=" + crashReport));
+
         try (var cluster = LocalCluster.open(directory.resolve("data"), options)) {
             ReplicaConfig replica = cluster.getConfig().replicas().getFirst();
 

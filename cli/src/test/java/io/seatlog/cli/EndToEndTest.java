@@ -32,8 +32,6 @@ import tools.jackson.databind.json.JsonMapper;
 class EndToEndTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final List<String> NAMES = List.of("sydney", "tokyo", "frankfurt", "virginia", "sao-paulo");
-    /** The optimizing compiler of five JVMs would occupy a small machine for longer than the test takes. */
-    private static final String JVM_OPTION = "-XX:TieredStopAtLevel=1";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -184,14 +182,13 @@ class EndToEndTest {
 
     private Process startProcess(Object... arguments) throws IOException {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        List<String> command = new ArrayList<>(
-                List.of(java, "@../bin/jvm/common.options", JVM_OPTION, SeatlogCommand.class.getName()));
+        List<String> command = new ArrayList<>(List.of(
+                java, "@../bin/jvm/common.options", "@../bin/jvm/client.options", SeatlogCommand.class.getName()));
         Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
         var builder = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(getOutputFile(processes.size()).toFile());
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        builder.environment().put("SEATLOG_JAVA_OPTS", JVM_OPTION);
         processes.add(builder.start());
         return processes.getLast();
     }

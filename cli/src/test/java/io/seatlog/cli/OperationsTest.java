@@ -108,8 +108,7 @@ class OperationsTest {
                 .withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("udp"))
                 .save(source.configFile);
         source.initializeReplicas();
-        cluster = LocalCluster.open(
-                source.directory, LocalClusterOptions.DEFAULTS.withJvmOptions(List.of("-XX:TieredStopAtLevel=1")));
+        cluster = LocalCluster.open(source.directory, LocalClusterOptions.DEFAULTS);
     }
 
     @AfterAll

@@ -73,9 +73,13 @@ class ReplicaTest {
 
     @BeforeEach
     void startCluster() throws IOException {
-        for (int index = 0; index < REPLICA_COUNT; index++) {
+        while (addresses.size() < REPLICA_COUNT) {
             try (var socket = new ServerSocket(0)) {
-                addresses.add(new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort()));
+                var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), socket.getLocalPort());
+                // The kernel can assign a closed socket's port again.
+                if (!addresses.contains(address)) {
+                    addresses.add(address);
+                }
             }
         }
         for (int index = 0; index < REPLICA_COUNT; index++) {
