@@ -80,6 +80,7 @@ final class HistoryPipeline implements AutoCloseable {
                 .name(stepName + "-" + history.getName())
                 .start(() -> {
                     try {
+                        ThreadPriority.lowerCurrentThread();
                         while (!Thread.interrupted()) {
                             step.processNextChunk();
                         }

@@ -17,7 +17,12 @@ import org.HdrHistogram.Histogram;
 /** The client of one region. It submits each request at its scheduled time, whatever has been answered. */
 public final class RegionLoad implements AutoCloseable {
     /** Requests that fall due within this time share a batch, which delays them by half of it on average. */
-    private static final long FLUSH_INTERVAL_MICROS = 500;
+    private static final long MIN_FLUSH_INTERVAL_MICROS = 500;
+
+    /** Above 333,000 requests/s in one region, this raises the interval: fewer messages save CPU time. */
+    private static final long FLUSH_INTERVAL_MICROS_PER_REQUEST = 3;
+
+    private static final long MAX_FLUSH_INTERVAL_MICROS = 2_000;
 
     /** A generator that is behind its schedule still reads its clock this often. */
     private static final int MAX_REQUESTS_PER_FLUSH = 4_096;
@@ -36,6 +41,7 @@ public final class RegionLoad implements AutoCloseable {
     private final RegionCounters counters = new RegionCounters();
     private final Histogram submitDelays = RegionCounters.createHistogram();
     private volatile RunClock clock = RunClock.startAfter(Duration.ZERO);
+    private long dueCount;
     private long offeredCount;
     private int openConnectionCount;
 
@@ -81,10 +87,14 @@ public final class RegionLoad implements AutoCloseable {
             long firstOffsetMicros = arrivals.getOffsetMicros();
             runClock.sleepUntil(Math.max(firstOffsetMicros, nextFlushMicros));
             long nowMicros = runClock.getOffsetMicros();
+            long previousCount = dueCount;
             hasArrival = submitDueRequests(arrivals, nowMicros, runClock);
             client.flush();
-            nextFlushMicros =
-                    hasArrival && arrivals.getOffsetMicros() <= nowMicros ? 0 : nowMicros + FLUSH_INTERVAL_MICROS;
+            long intervalMicros = Math.clamp(
+                    (dueCount - previousCount) * FLUSH_INTERVAL_MICROS_PER_REQUEST,
+                    MIN_FLUSH_INTERVAL_MICROS,
+                    MAX_FLUSH_INTERVAL_MICROS);
+            nextFlushMicros = hasArrival && arrivals.getOffsetMicros() <= nowMicros ? 0 : nowMicros + intervalMicros;
             if (firstOffsetMicros >= plan.warmupMicros) {
                 submitDelays.recordValue(
                         Math.min(runClock.getOffsetMicros() - firstOffsetMicros, RegionCounters.MAX_LATENCY_MICROS));
@@ -105,9 +115,8 @@ public final class RegionLoad implements AutoCloseable {
         int unsentCount = 0;
         long firstUnsentMicros = Long.MAX_VALUE;
         boolean hasArrival = true;
-        for (int count = 0;
-                hasArrival && count < MAX_REQUESTS_PER_FLUSH && arrivals.getOffsetMicros() <= nowMicros;
-                count++) {
+        int count = 0;
+        for (; hasArrival && count < MAX_REQUESTS_PER_FLUSH && arrivals.getOffsetMicros() <= nowMicros; count++) {
             boolean isMeasured = arrivals.getOffsetMicros() >= plan.warmupMicros;
             measuredCount += isMeasured ? 1 : 0;
             if (client.hasCapacity()) {
@@ -118,6 +127,7 @@ public final class RegionLoad implements AutoCloseable {
             }
             hasArrival = arrivals.advanceCursor();
         }
+        dueCount += count;
         offeredCount += measuredCount;
         if (unsentCount > 0) {
             counters.countUnsentRequests(unsentCount, runClock.getOffsetMicros() - firstUnsentMicros);

@@ -69,7 +69,7 @@ final class ConflictFinder {
         long firstTimestamp = Objects.requireNonNull(instances.getHigher(after)).timestamp;
         return candidateCount
                         > CANDIDATES_PER_COMMAND * instance.proposal.batch().commandCount()
-                && candidateCount > 2 * (through - firstTimestamp) / Timeouts.BATCH_INTERVAL;
+                && candidateCount > 2 * (through - firstTimestamp) / Timeouts.MIN_BATCH_INTERVAL;
     }
 
     private List<Instance> compareCandidates(List<Instance> candidates, LongHashSet keys, boolean isLatestEnough) {

@@ -89,6 +89,7 @@ public final class ReplicaCore {
 
     private long requiredWatermark;
     private long proposedAt;
+    private long nextProposalAt;
     private long checkedAt;
     private long repairedAt;
     private long cleanedAt;
@@ -273,7 +274,7 @@ public final class ReplicaCore {
             return clock.getMonotonicMicros();
         }
         long deadline = heartbeats.getDueTime(policy, proposedAt);
-        return submissions.hasQueuedCommands() ? Math.min(deadline, proposedAt + Timeouts.BATCH_INTERVAL) : deadline;
+        return submissions.hasQueuedCommands() ? Math.min(deadline, nextProposalAt) : deadline;
     }
 
     public Output takeOutput() {
@@ -343,7 +344,7 @@ public final class ReplicaCore {
 
     private void proposeBatches() {
         long now = clock.getMonotonicMicros();
-        boolean isDue = now - proposedAt >= Timeouts.BATCH_INTERVAL;
+        boolean isDue = now >= nextProposalAt;
         for (int count = 0;
                 count < MAX_PROPOSALS_PER_TURN
                         && (isDue ? submissions.hasQueuedCommands() : submissions.hasFullBatch());
@@ -355,6 +356,11 @@ public final class ReplicaCore {
             }
             proposedAt = now;
             Proposal proposal = stamper.createProposal(timestamp, submissions.takeBatch(timestamp));
+            nextProposalAt = now
+                    + Math.clamp(
+                            proposal.batch().commandCount() * Timeouts.BATCH_INTERVAL_PER_COMMAND,
+                            Timeouts.MIN_BATCH_INTERVAL,
+                            Timeouts.MAX_BATCH_INTERVAL);
             policy.onProposal(proposal);
             proposer.propose(proposal, stamper.isLatestProposalLeased());
             finishStep();

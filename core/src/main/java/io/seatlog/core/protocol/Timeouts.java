@@ -5,7 +5,12 @@ import io.seatlog.core.model.Proposal;
 /** The durations of the protocol, in microseconds. Safety depends on none of them. See docs/protocol.md. */
 final class Timeouts {
     /** The shortest time between two proposals of batches that are not full. */
-    static final long BATCH_INTERVAL = 2_000;
+    static final long MIN_BATCH_INTERVAL = 2_000;
+
+    /** Above 333,000 commands/s on one replica, this raises the interval: fewer instances save CPU time. */
+    static final long BATCH_INTERVAL_PER_COMMAND = 3;
+
+    static final long MAX_BATCH_INTERVAL = 6_000;
 
     static final long HEARTBEAT_INTERVAL = 25_000;
 
