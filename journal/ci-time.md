@@ -8,7 +8,7 @@ time, and the cores were idle for 193 s in all, mostly while tests with sockets 
 
 ## Runs
 
-Each is one run of a fresh clone under `taskset -c 22,23`, with the Maven repository filled. Benchmarks ran on the
+Each figure is one run of a fresh clone under `taskset -c 22,23`, with the Maven repository filled. Benchmarks ran on the
 machine's other cores, and changed the speed of these two: a fixed loop took between 32 and 101 ms of CPU time. The
 later commits also have more tests. The rows therefore rank the variants only roughly.
 
@@ -16,9 +16,10 @@ later commits also have more tests. The rows therefore rank the variants only ro
 |---|---|---|
 | One Maven run, one module at a time | 734 | 1,147 |
 | A parallel compilation first, new JVM options, and the simulator's tests in parallel | 841 | 1,234 |
-| The same with the simulator's tests in sequence, and modules overlapped by `.ci/bin/java` | 544 | 878 |
+| The same with the simulator's tests in sequence, and modules overlapped by `.ci/bin/java` | 544, 443 | 878, 675 |
 
-The last is on main. No test's limit, workload or seed has changed.
+The last is on main; the loop averaged 57 ms in its first run and 42 ms in its second.
+No test's limit, workload or seed has changed.
 
 ## Parts
 
