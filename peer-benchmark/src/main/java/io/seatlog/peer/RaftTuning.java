@@ -35,6 +35,15 @@ final class RaftTuning {
         raft.setOpenStatistics(false);
         raft.setMaxElectionDelayMs(100);
 
+        if (System.getProperty("peer.log", "").equals("wal")) {
+            options.setServiceFactory(new com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory() {
+                @Override
+                public com.alipay.sofa.jraft.storage.LogStorage createLogStorage(String uri, RaftOptions unused) {
+                    return new WalLogStorage(new io.seatlog.storage.FileDisk(Path.of(uri)));
+                }
+            });
+            return;
+        }
         // By default the library is extracted to the temporary directory, where a killed process leaves it.
         NativeLibraryLoader.getInstance().loadLibrary(dataDirectory.toString());
         configureRocksDb();
@@ -42,6 +51,22 @@ final class RaftTuning {
 
     /** Entries are mostly random request IDs, which do not compress. More memtables absorb a slow flush. */
     private static void configureRocksDb() {
+        if (System.getProperty("peer.log", "").equals("smooth")) {
+            StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
+                    RocksDBLogStorage.class,
+                    StorageOptionsFactory.getDefaultRocksDBColumnFamilyOptions()
+                            .setCompressionType(CompressionType.NO_COMPRESSION)
+                            .setCompressionPerLevel(List.of())
+                            .setWriteBufferSize(16 << 20)
+                            .setMinWriteBufferNumberToMerge(1)
+                            .setMaxWriteBufferNumber(32));
+            StorageOptionsFactory.registerRocksDBOptions(
+                    RocksDBLogStorage.class,
+                    StorageOptionsFactory.getDefaultRocksDBOptions()
+                            .setMaxBackgroundJobs(4)
+                            .setBytesPerSync(1 << 20));
+            return;
+        }
         StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
                 RocksDBLogStorage.class,
                 StorageOptionsFactory.getDefaultRocksDBColumnFamilyOptions()
