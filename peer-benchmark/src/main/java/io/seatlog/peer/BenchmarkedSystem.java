@@ -37,8 +37,8 @@ enum BenchmarkedSystem {
     }
 
     private LocalClusterOptions createClusterOptions() {
-        var options = LocalClusterOptions.DEFAULTS.withJvmOptions(
-                java.util.List.of(System.getenv().getOrDefault("REPLICA_OPTS", "-Dpeer=1").split(" ")));
-        return this == SEATLOG ? options : options.withProgram(RaftServer.PROGRAM);
+        return this == SEATLOG
+                ? LocalClusterOptions.DEFAULTS
+                : LocalClusterOptions.DEFAULTS.withProgram(RaftServer.PROGRAM);
     }
 }

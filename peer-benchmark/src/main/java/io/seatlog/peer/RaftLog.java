@@ -42,7 +42,9 @@ final class RaftLog implements CommandLog {
     /** The region with the shortest quorum round trip. Without it, the first replica is the leader. */
     private static final String LEADER_NAME = "virginia";
 
-    private static final Duration BATCH_INTERVAL = Duration.ofMillis(Integer.getInteger("peer.batch", 1));
+    /** The interval of seatlog at the reference load. */
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(2);
+
     private static final Duration EXPIRY_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_PROPOSAL_INTERVAL = Duration.ofMillis(5);
     private static final long MAX_SERVING_LAG_MICROS = 3_000_000;

@@ -89,6 +89,8 @@ final class RaftStateMachine extends StateMachineAdapter {
             applier.expireResults(watermarkMicros);
             listener.onWatermarkAdvanced(watermarkMicros);
         } catch (RuntimeException exception) {
+            // Otherwise JRaft would pass the following entries until the process has ended.
+            entries.setErrorAndRollback(1, null);
             onFailure.accept(exception);
         }
     }

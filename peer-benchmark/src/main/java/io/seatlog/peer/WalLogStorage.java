@@ -28,8 +28,6 @@ final class WalLogStorage implements LogStorage {
     /** The first byte of a record that holds the last index to keep. No encoded entry starts with it. */
     private static final byte TRUNCATION_TAG = 0;
 
-    private static final int KEEP = Integer.getInteger("peer.keep", 0);
-
     private final Disk disk;
     private final NavigableMap<Long, LogEntry> entriesByIndex = new ConcurrentSkipListMap<>();
     private LogEntryCodecFactory codec;
@@ -105,12 +103,6 @@ final class WalLogStorage implements LogStorage {
         for (LogEntry entry : entries) {
             log.append(codec.encoder().encode(entry), entry.getId().getIndex());
             entriesByIndex.put(entry.getId().getIndex(), entry);
-            if (KEEP > 0) {
-                LogEntry old = entriesByIndex.get(entry.getId().getIndex() - KEEP);
-                if (old != null) {
-                    old.setData(LogEntry.EMPTY_DATA);
-                }
-            }
         }
         log.sync();
         return entries.size();
