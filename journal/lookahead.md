@@ -14,8 +14,20 @@ One 60 s run each at 400,000 commands/s on commit a67b760, in ms:
 | `off` | 405 | 406 | 506 | 510 | 0% |
 | `auto`: lookahead and leases | 181 | 203 | 209 | 361 | 99.98% |
 
-[commit-learning.md](commit-learning.md) compares the ways of learning commits. Lookahead with neither of them (1841fde)
-has not been measured by itself on five live replicas.
+[commit-learning.md](commit-learning.md) compares the ways of learning commits.
+
+## Lookahead by itself
+
+Commit 1841fde has lookahead and no leases, but its `server` module does not build. The equivalent is a67b760 with `false` in place of
+`stamper.isLatestProposalLeased()` in `ReplicaCore`. It alternated with the baseline in three runs of
+`bin/seatlog bench --rate 400000 --duration 30s`, on a 32-core machine that ran nothing else. Every command executed, and every check was clean.
+
+| Setting, ms | Mean | p50 | p99 | p99.9 | Fast path |
+|---|---|---|---|---|---|
+| `off` | 409 | 411 | 513–514 | 519–534 | 0% |
+| Lookahead without leases | 239 | 207 | 338–340 | 389–429 | 99.9–100% |
+
+Lookahead by itself takes 175 ms off the p99 and 204 ms off the p50. Leases take the remaining 130 ms off the p99.
 
 ## The policy
 
