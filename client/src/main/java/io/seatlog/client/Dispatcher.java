@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher implements ReplicaConnection.Listener {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long LOCAL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long MAX_TICK_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long READINESS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long CONGESTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -217,7 +216,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     /** Keeps a refusal prompt: a retry as slow as the slowest recent refusal must end within one attempt timeout in all. */
     private boolean canRetryPromptly(Attempt attempt, long nowNanos) {
         // Retries would multiply the backlog of a saturated event loop.
-        if (nowNanos - lastTickNanos > MAX_TICK_GAP_NANOS) {
+        if (nowNanos - lastTickNanos > attemptTimeoutNanos / 20) {
             return false;
         }
         long delayNanos = nowNanos - attempt.sentNanos;
