@@ -216,7 +216,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     /** Keeps a refusal prompt: a retry as slow as the slowest recent refusal must end within one attempt timeout in all. */
     private boolean canRetryPromptly(Attempt attempt, long nowNanos) {
         // Retries would multiply the backlog of a saturated event loop.
-        if (nowNanos - lastTickNanos > attemptTimeoutNanos / 20) {
+        if (nowNanos - lastTickNanos > computeMaxTickGapNanos(attemptTimeoutNanos)) {
             return false;
         }
         long delayNanos = nowNanos - attempt.sentNanos;
@@ -225,6 +225,11 @@ final class Dispatcher implements ReplicaConnection.Listener {
         // The retry can also wait to be sent.
         long expectedAnswerNanos = nowNanos + Math.min(maxSendDelayNanos, attemptTimeoutNanos / 4) + expectedDelayNanos;
         return expectedAnswerNanos - getFlushNanos(attempt.batch) < attemptTimeoutNanos;
+    }
+
+    /** On an idle event loop too, the last tick can be a whole tick interval ago. */
+    static long computeMaxTickGapNanos(long attemptTimeoutNanos) {
+        return Math.max(attemptTimeoutNanos / 20, 2 * TICK_NANOS);
     }
 
     private long getFlushNanos(PendingBatch batch) {

@@ -56,6 +56,14 @@ class OverloadTest {
     }
 
     @Test
+    void tickIntervalOfAnIdleClientIsNotSaturationWithAShortAttemptTimeout() {
+        assertThat(Dispatcher.computeMaxTickGapNanos(Duration.ofMillis(200).toNanos()))
+                .isGreaterThan(Dispatcher.TICK_NANOS);
+        assertThat(Dispatcher.computeMaxTickGapNanos(Duration.ofSeconds(2).toNanos()))
+                .isEqualTo(Duration.ofMillis(100).toNanos());
+    }
+
+    @Test
     void doesNotRetryALateNoQuorumThatFollowsAnOverloadRefusal() throws Exception {
         fixture.first.script = answerWith(Status.OVERLOADED, 1_500);
         // The answer of a replica that the overload has left behind.
