@@ -1,7 +1,6 @@
 package io.seatlog.server.heap;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +14,6 @@ public final class HeapPreTouch {
     /** The heap that the reference load needs. */
     public static final long WORKING_HEAP_BYTES = 2L << 30;
 
-    /** Several replicas can share a small machine. */
-    private static final int FREE_BYTES_PER_TOUCHED_BYTE = 6;
-
     private static final int ARRAY_BYTES = (128 << 10) - 16;
 
     private HeapPreTouch() {}
@@ -25,14 +21,12 @@ public final class HeapPreTouch {
     /** Returns early once {@code isCancelled} is true. */
     public static void touchHeap(BooleanSupplier isCancelled) {
         Runtime runtime = Runtime.getRuntime();
-        long freeBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getFreeMemorySize();
         long softLimitBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("SoftMaxHeapSize")
                 .getValue());
         long targetBytes = Math.min(
                 Math.min(WORKING_HEAP_BYTES, Math.min(softLimitBytes, runtime.maxMemory() / 2)),
-                runtime.totalMemory() + freeBytes / FREE_BYTES_PER_TOUCHED_BYTE);
+                HeapPrefaulter.computeMaxTargetBytes(runtime.totalMemory(), HeapPrefaulter.readFreeBytes()));
         HeapPrefaulter.prefaultHeap(targetBytes, isCancelled);
         @SuppressWarnings("ModifiedButNotUsed") // It keeps the arrays reachable, so that the heap has to grow.
         List<byte[]> arrays = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.seatlog.server.heap;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
@@ -22,11 +23,17 @@ public final class HeapPrefaulter {
     /** The heap exceeds its soft limit when a collection starts late. */
     private static final int HEAP_BYTES_PER_RESERVE_BYTE = 16;
 
+    /** Several replicas can share a small machine. */
+    private static final int FREE_BYTES_PER_POPULATED_BYTE = 6;
+
     /** With this much populated beyond the committed heap, one thread suffices. */
     private static final long SAFE_LEAD_BYTES = 128L << 20;
 
     private static final int MAX_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final Optional<HeapFile> FILE = findFile();
+
+    private static final OperatingSystemMXBean OPERATING_SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
     private static long nextOffsetBytes;
     private static volatile boolean hasFailed;
@@ -71,7 +78,11 @@ public final class HeapPrefaulter {
     /** Populates towards the size that the heap is about to reach. Returns false if there was nothing to do. */
     static boolean advanceLead(long softLimitBytes) {
         long committedBytes = Runtime.getRuntime().totalMemory();
-        long targetBytes = computeTargetBytes(committedBytes, softLimitBytes);
+        // In a container, the free memory is read from several files, so a lead that is complete skips that.
+        if (!needsStep(computeTargetBytes(committedBytes, softLimitBytes, Long.MAX_VALUE))) {
+            return false;
+        }
+        long targetBytes = computeTargetBytes(committedBytes, softLimitBytes, readFreeBytes());
         if (!needsStep(targetBytes)) {
             return false;
         }
@@ -81,9 +92,21 @@ public final class HeapPrefaulter {
     }
 
     /** A heap far below its soft limit may never reach it, as in a test, and so only doubles. */
-    static long computeTargetBytes(long committedBytes, long softLimitBytes) {
+    static long computeTargetBytes(long committedBytes, long softLimitBytes, long freeBytes) {
         long expectedBytes = Math.clamp(softLimitBytes, committedBytes, 2 * committedBytes);
-        return expectedBytes + expectedBytes / HEAP_BYTES_PER_RESERVE_BYTE;
+        return Math.min(
+                expectedBytes + expectedBytes / HEAP_BYTES_PER_RESERVE_BYTE,
+                computeMaxTargetBytes(committedBytes, freeBytes));
+    }
+
+    /** When memory runs out, populating starts the kernel's OOM killer instead of failing. */
+    static long computeMaxTargetBytes(long committedBytes, long freeBytes) {
+        return committedBytes + freeBytes / FREE_BYTES_PER_POPULATED_BYTE;
+    }
+
+    /** Returns the free memory of the container, or else of the machine. */
+    static long readFreeBytes() {
+        return OPERATING_SYSTEM.getFreeMemorySize();
     }
 
     private static void populateSteps(long targetBytes, BooleanSupplier isCancelled) {

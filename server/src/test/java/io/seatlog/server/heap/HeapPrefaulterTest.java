@@ -18,9 +18,22 @@ class HeapPrefaulterTest {
 
     @Test
     void targetFollowsSoftLimitUpToTwiceTheCommittedHeap() {
-        assertThat(HeapPrefaulter.computeTargetBytes(128 * MIB, 2_048 * MIB)).isEqualTo(272 * MIB);
-        assertThat(HeapPrefaulter.computeTargetBytes(1_500 * MIB, 2_048 * MIB)).isEqualTo(2_176 * MIB);
-        assertThat(HeapPrefaulter.computeTargetBytes(3_200 * MIB, 2_048 * MIB)).isEqualTo(3_400 * MIB);
+        assertThat(HeapPrefaulter.computeTargetBytes(128 * MIB, 2_048 * MIB, Long.MAX_VALUE))
+                .isEqualTo(272 * MIB);
+        assertThat(HeapPrefaulter.computeTargetBytes(1_500 * MIB, 2_048 * MIB, Long.MAX_VALUE))
+                .isEqualTo(2_176 * MIB);
+        assertThat(HeapPrefaulter.computeTargetBytes(3_200 * MIB, 2_048 * MIB, Long.MAX_VALUE))
+                .isEqualTo(3_400 * MIB);
+    }
+
+    @Test
+    void leadsOfFiveReplicasFitTheFreeMemoryOfOneMachine() {
+        long committedBytes = 1_024 * MIB;
+        long freeBytes = 600 * MIB;
+
+        long leadBytes = HeapPrefaulter.computeTargetBytes(committedBytes, 2_048 * MIB, freeBytes) - committedBytes;
+
+        assertThat(5 * leadBytes).isPositive().isLessThan(freeBytes);
     }
 
     @Test
