@@ -43,6 +43,7 @@ public final class ClientSecurity {
 
     /** Reads the replica's certificate and private key, and the accepted tokens. */
     public ClientSecurity(SecurityConfig config, String replicaName) throws IOException {
+        SecurityFiles.getPeerCredentials(config, replicaName).requireReadableFiles();
         grpcContext = GrpcSslContexts.configure(createContextBuilder(config, replicaName))
                 .build();
         httpContext = createContextBuilder(config, replicaName).build();

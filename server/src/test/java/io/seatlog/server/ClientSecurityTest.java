@@ -187,6 +187,18 @@ class ClientSecurityTest {
         }
     }
 
+    /** Permissions do not restrict root, so the test uses two other causes. */
+    @Test
+    void namesAnUnreadablePrivateKeyAndTheCause() throws IOException {
+        Path keyFile = files.getPrivateKeyFile("tokyo");
+        assertThatThrownBy(() -> new ClientSecurity(files, "tokyo"))
+                .hasMessage("cannot read the TLS private key " + keyFile + " (No such file or directory)");
+
+        Files.createDirectory(keyFile);
+        assertThatThrownBy(() -> new ClientSecurity(files, "tokyo"))
+                .hasMessage("cannot read the TLS private key " + keyFile + " (Is a directory)");
+    }
+
     @Test
     void refusesToListenBeyondLoopbackWithoutSecurity() {
         assertThatThrownBy(() -> FrontEndFixture.createOptions(ANY_PORT, new InetSocketAddress(0)))

@@ -1,5 +1,7 @@
 package io.seatlog.transport;
 
+import java.io.FileInputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /**
@@ -10,4 +12,24 @@ import java.nio.file.Path;
  *     URI:seatlog://CLUSTER_ID/replica/INDEX}
  * @param privateKey the unencrypted key of {@code certificate}
  */
-public record PeerCredentials(Path certificateAuthority, Path certificate, Path privateKey) {}
+public record PeerCredentials(Path certificateAuthority, Path certificate, Path privateKey) {
+    /**
+     * Call it before Netty loads the files, since Netty reports a file that it cannot open as one with invalid content.
+     *
+     * @throws IllegalArgumentException with the role, the path and the cause, if a file cannot be opened
+     */
+    public void requireReadableFiles() {
+        requireReadableFile("private key", privateKey);
+        requireReadableFile("certificate", certificate);
+        requireReadableFile("certificate authority", certificateAuthority);
+    }
+
+    private static void requireReadableFile(String role, Path file) {
+        try {
+            // Unlike that of Files.newInputStream, its exception has both the path and the operating system's message.
+            new FileInputStream(file.toFile()).close();
+        } catch (IOException exception) {
+            throw new IllegalArgumentException("cannot read the TLS " + role + " " + exception.getMessage(), exception);
+        }
+    }
+}

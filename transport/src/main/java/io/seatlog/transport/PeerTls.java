@@ -27,6 +27,7 @@ final class PeerTls {
 
     PeerTls(UUID clusterId, int self, PeerCredentials credentials) {
         this.clusterId = clusterId;
+        credentials.requireReadableFiles();
         File certificate = credentials.certificate().toFile();
         File key = credentials.privateKey().toFile();
         try (InputStream input = Files.newInputStream(credentials.certificate())) {
