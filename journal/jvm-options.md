@@ -55,8 +55,8 @@ fault that the cluster handles within a second and that the supervisor repairs, 
 | A wrapper around the buffer allocator | Must be set on every bootstrap, is on the per-command path, and misses a buffer that grows. Not built |
 | `-XX:AbortVMOnException=MemoryError` | On main. The VM checks where an exception is thrown, so no library can catch it first |
 
-The costs: the flag is diagnostic, its message looks like a JVM bug, and a client with a token can end a replica by
-keeping more incomplete requests open than the limit holds. An application that embeds a replica chooses its own JVM
+The costs: the flag is diagnostic, its message looks like a JVM bug, and the direct memory that clients can hold needs
+[a bound](incomplete-input.md). An application that embeds a replica chooses its own JVM
 options. `DirectMemoryTest` times out without the flag.
 
 ## A saturated disk

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Netty and gRPC catch an OutOfMemoryError, and close only the connection on which it was thrown. */
 @Timeout(120)
 class DirectMemoryTest {
+    // Too little for the smallest limit on incomplete messages, which admits 16 MiB of payload.
     private static final int DIRECT_MEMORY_MIB = 16;
     private static final int REQUEST_MIB = 3;
     private static final int CONCURRENT_REQUEST_COUNT = 16;

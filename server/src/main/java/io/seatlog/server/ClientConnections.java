@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,11 @@ final class ClientConnections {
 
     /** Returns a listening channel that registers what it accepts here, and closes what exceeds the limit. */
     ServerChannel createServerChannel() {
+        return createServerChannel(_ -> {});
+    }
+
+    /** @param initializer runs for each accepted connection, before the server adds its handlers */
+    ServerChannel createServerChannel(Consumer<Channel> initializer) {
         ServerChannel serverChannel =
                 Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
         serverChannel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
@@ -44,6 +50,7 @@ final class ClientConnections {
                     channel.unsafe().closeForcibly();
                     return;
                 }
+                initializer.accept(channel);
                 channels.put(address, channel);
                 channel.closeFuture().addListener(_ -> channels.remove(address, channel));
                 context.fireChannelRead(channel);
@@ -88,7 +95,7 @@ final class ClientConnections {
     }
 
     /** Bypasses the pipeline's handlers, because HTTP/2 would wait for the blocked streams to finish. */
-    private static void abortConnection(Channel channel) {
+    static void abortConnection(Channel channel) {
         ChannelHandlerContext firstContext = channel.pipeline().firstContext();
         if (firstContext != null) {
             var _ = firstContext.close();

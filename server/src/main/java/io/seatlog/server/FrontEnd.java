@@ -121,8 +121,10 @@ public final class FrontEnd implements AutoCloseable {
     }
 
     private void startGrpcServer(FrontEndOptions options) throws IOException {
+        var inputLimiter = new IncompleteInputLimiter(grpcConnections);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(options.grpcAddress())
-                .channelFactory(grpcConnections::createServerChannel)
+                .channelFactory(() -> grpcConnections.createServerChannel(inputLimiter::installHandler))
+                .addStreamTracerFactory(inputLimiter)
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
                 .directExecutor()
