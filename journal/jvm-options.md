@@ -36,11 +36,68 @@ One 30 s run each at 2,500,000/s beside builds, all overloaded, so they rank not
 huge pages and a 12 GiB limit. Their replicas used 14.8 and 14.3 cores and 10.1 and 9.0 GiB, and ZGC's 12.0 cores and
 4.1 GiB. Neither looked worth a quiet run.
 
-## Transparent huge pages
+## Growing the heap
 
-Not enabled. ZGC maps its heap as shared memory, which `/sys/kernel/mm/transparent_hugepage/shmem_enabled` governs, and
-that was `never` on the test machine, as is the kernel's default. `-XX:+UseTransparentHugePages` then gave the heap no
-huge pages and printed a warning. Their effect where the kernel allows them has not been measured.
+On [separate machines](separate-machines.md), 1,000,000 commands/s stalled for up to 2 s at a time once the heap had outgrown the
+2 GiB of the warm-up. The heap grew by at most 80 MiB in a second with a stall. But ZGC commits with `fallocate` on the allocating
+thread, the calls are serial, and a thread inside one also delays every safepoint, by up to 107 ms while the warm-up grew the heap.
+
+ZGC's heap is a memory file that it commits from offset 0 upwards, so another mapping of the file can allocate the pages first.
+A C program measured that for 1 GiB, once on each of six machines:
+
+| Preparation | Its time, s | `fallocate`, s | First writes, s | Dependent random load, ns |
+|---|---|---|---|---|
+| None | 0 | 4.1-5.4 | 0.41-0.49 | 360-535 |
+| `MADV_POPULATE_READ` | 4.5-6.4 | 0.04-0.06 | 0.37-0.50 | 390-550 |
+| **One page per 2 MiB, then `MADV_COLLAPSE`** | 3.3-5.0 | 0.00 | 0.01 | 204-439 |
+
+Four copies at once took as long as one, so the host backs memory in parallel. `HeapPrefaulter` therefore populates the file to a
+sixteenth beyond the soft limit, on one thread, and on up to four while it leads by less than 128 MiB. The mapping is read-only.
+`-Xms` fell from 512 to 128 MiB, since the JVM commits that part serially.
+
+At 1,000,000 commands/s for 75 s with 1% loss and default options, in alternation:
+
+| Build | Steal | p99, ms | Maximum, ms | Refused | Suspicions |
+|---|---|---|---|---|---|
+| 0.2.0 | 0.8, 0.6, 0.7 | 1,831, 1,456, 1,667 | 4,415, 3,580, 3,973 | 5.6%, 3.1%, 2.3% | 158, 122, 131 |
+| Prefaulting (c3a0920) | 0.9, 0.8, 0.6 | 324, 292, 266 | 921, 437, 421 | 0, 0, 0 | 8, 6, 6 |
+
+One earlier run of each had a p99 of 1,530 and 358 ms, with 4.0% and 0.02% refused. In the second, the load began before the
+replicas' warm-up had ended, because the generator now starts sooner. The later runs wait with `status --wait`.
+
+These machines cannot carry 3,000,000/s, so a program imitated its heap for 90 s: three threads with a deadline every millisecond,
+720 MB/s of garbage, and live data that grow by 99 MB/s to 5.9 GB. It ran once per build on each of the six machines, in both orders.
+
+| Build | Lateness: p99, ms | Maximum, ms | CPU, s | Heap, GiB |
+|---|---|---|---|---|
+| 0.2.0 | 558-905 | 874-1,832 | 73-95 | 6.5 |
+| Prefaulting | under 1 | 5-7 | 47-74 | 6.5-6.6 |
+
+| Cost at 400,000/s, one run each | 0.2.0 | Prefaulting |
+|---|---|---|
+| Peak RSS with a replica down for 30 s, MiB | 2,740 | 2,616 |
+| Its restart with a snapshot: until it has a quorum, and until it serves, s | 5.3, 42.5 | 4.3, 27.9 |
+| Longest safepoint of any replica, warm-up included, ms | 107 | 15 |
+
+Populated memory that ZGC has not touched is missing from the RSS: about 130 to 270 MiB at that rate. The warm-up takes 19 to 22 s with both builds.
+
+### Huge pages
+
+`-XX:+UseTransparentHugePages` gives ZGC none while `/sys/kernel/mm/transparent_hugepage/shmem_enabled` is `never`, the kernel's
+default. `MADV_COLLAPSE` works with every value but `deny`. The first version left about 280 MiB from the start-up in small pages, so
+the warm-up now ends by collapsing those. The gain of huge pages by themselves was measured only in the C program. The executor's
+CPU time at 1,000,000/s did not change visibly.
+
+### Options that were not built
+
+- **A smoother soft limit, or allocating arrays ahead of need.** Both leave the commit in ZGC, where it blocks other allocations and safepoints.
+- **A size predicted from the command rate.** The soft limit leads the heap far enough, and also covers the restore of a snapshot.
+- **Smaller arrays in the applier.** Its arrays are at most 128 KiB already. The GC log shows medium pages from other code, which
+  was not identified; a populated page costs no time to commit.
+- **Another collector.** Its threads would still wait about 8 ms for each new 2 MiB.
+
+The prefaulter depends on the name and the commit order of ZGC's file. `HeapPrefaulterTest` fails if a JDK changes the name. It is off
+with `UseNUMA`, where each node has its own range of the file.
 
 ## Exhausted direct memory
 

@@ -3,8 +3,8 @@
 ## Problem
 
 Until these runs, the replicas had only met on loopback, which uses TCP, and no disk had lost power.
-[docs/sizing.md](../docs/sizing.md) has the machines, the method and the current figures. The last section is about release 0.2.0, and the others about 0.1.0. Those have one run per
-figure, at 400,000 commands/s unless stated. Nothing was run three times, and no change was timed by alternation.
+[docs/sizing.md](../docs/sizing.md) has the machines, the method and the current figures. The last two sections are about release 0.2.0 and
+later commits, and the others about 0.1.0. Those have one run per figure, at 400,000 commands/s unless stated. Nothing was run three times, and no change was timed by alternation.
 The runs at 0, 1 and 5% loss and with jitter used commit b98cda7 with temporary logging in the transport.
 
 ## Latency spikes without any loss
@@ -121,7 +121,10 @@ All runs had 1% loss and a clean, complete check. At 1,000,000 commands/s for 60
 | 4 GiB, with that machine replaced | 1 | 477; 265 | 0 | |
 
 `bench --histories` replaces the temporary change of the earlier runs, and also compares the other replicas' final states.
-Three machines were replaced because of their hosts, each after runs that sizing.md or catch-up.md reports.
+Three machines were replaced because of their hosts, each after runs that this file or catch-up.md reports.
+
+At 400,000/s, the p99 at 1% loss was 258, 247, 255 and 294 ms with a steal of 1.0, 1.2, 1.6 and 2.5 cores. At 5% it was 362, 1,107 and
+859 ms with 2.2, 3.1 and 3.8. After a pause of 10 s a replica served again in 3.3 to 5.9 s, and after 5 minutes down in 34 s.
 
 - **One slow replica slows all.** With lookahead every command waits for each replica's announcement, and a replica that loses
   3 cores is late without being suspected for long. At this rate, retransmissions after a stall then triple its inbound traffic.
@@ -131,3 +134,44 @@ Three machines were replaced because of their hosts, each after runs that sizing
   window is 8,192 per core plus half its rate, and the retry budget counts those attempts as refused retries. That is the likely
   cause, from reading the code, of 10,000 to 17,000 refusals per silent failure, on 0.1.0 too.
   [client-failover.md](client-failover.md#the-burst-after-a-silence) has the reproduction and the fix.
+
+## With a prefaulted heap
+
+[jvm-options.md](jvm-options.md#growing-the-heap) has the change that lets default options hold 1,000,000/s. These runs used a new set of
+machines, none of which was replaced. Their steal was at most 1.2 cores, so they were quieter than those above.
+
+### What the p99 consists of
+
+The floor is 200 ms. At 400,000/s the p99 was 228 ms without loss, 228 to 238 ms at 1% and 226 ms at 5%, so repair adds nothing that shows.
+Temporary logging at 1,000,000/s and 1% loss agreed: a gap in a stream lasted about 0.7 ms on average, five of over 40,000 lasted more than
+20 ms, and there was one retransmission in 60 s. The transport was therefore left unchanged.
+
+On the same machines, with `--histories 1`, release 0.2.0 had a p99 of 257 ms with a steal of 1.2, and the new heap 231 ms with 0.6.
+That pair does not separate the heap from the steal. Steal is the likelier cause, since neither heap grows much at that rate.
+
+### Spikes in one region
+
+At 1,000,000/s, each region's latency rose by about 130 ms every 10 to 30 s, while the other regions were unaffected.
+
+| Guess | Test | Result |
+|---|---|---|
+| Retransmissions or slow syncs | Logging in the transport and `FileDisk` | Wrong: none at those times |
+| The executor captures a snapshot | The duration of every worker's turns | Wrong: at most 42 ms. But at several spikes the replica sent a burst on all four links, so its input had stalled |
+| An event loop of the client or the API is busy | Stack samples every 10 ms | Wrong: no busy period matched |
+| BBR's RTT probe on the client's connection | The machines' default changed from BBR to CUBIC for one run | Three spikes in 60 s instead of about ten, and a p99 of 243 ms instead of 266 to 324 |
+
+BBR cuts its window to four packets for 200 ms when its RTT sample is 10 s old. The three remaining spikes were all in Sydney, which also sends
+the history, and are unexplained. All runs in the tables of sizing.md keep the machines' default.
+
+### Runs that sizing.md does not list
+
+| Run | p99, ms | Refused |
+|---|---|---|
+| 8 cores, 1,000,000/s, three with temporary logging | 279, 278, 251 | 0 |
+| 400,000/s, Frankfurt down for 30 s, on 0.2.0 | 300 | 0 |
+
+### The highest rate
+
+The limit on 8 cores is no longer the executor, which used about 40% of a core at 1,750,000/s, but the thread that sends datagrams. It averaged
+60 to 66% there, and reached 99% in a backlog at 2,000,000/s. The tunnel was near its own limit, so the two are not separated. Sharding by
+event would begin above 1,500,000/s on these machines, unless that thread is split by peer.

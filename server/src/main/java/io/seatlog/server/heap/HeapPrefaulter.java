@@ -44,6 +44,7 @@ public final class HeapPrefaulter {
         var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         // With several NUMA nodes, ZGC commits the file in one partition per node.
         boolean isNuma = Boolean.parseBoolean(diagnostics.getVMOption("UseNUMA").getValue());
+        // The property is for a kernel or JDK on which prefaulting misbehaves.
         boolean isEnabled = Boolean.parseBoolean(System.getProperty("seatlog.heap.prefault", "true"));
         return isEnabled && !isNuma ? HeapFile.findFile() : Optional.empty();
     }
