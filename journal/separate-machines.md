@@ -143,7 +143,7 @@ machines, none of which was replaced. Their steal was at most 1.2 cores, so they
 ### What the p99 consists of
 
 The floor is 200 ms. At 400,000/s the p99 was 228 ms without loss, 228 to 238 ms at 1% and 226 ms at 5%, so repair adds nothing that shows.
-Temporary logging at 1,000,000/s and 1% loss agreed: a gap in a stream lasted about 0.7 ms on average, five of over 40,000 lasted more than
+Temporary logging at 1,000,000/s and 1% loss agreed: a gap in a stream lasted 0.6 ms on average, five of over 40,000 lasted more than
 20 ms, and there was one retransmission in 60 s. The transport was therefore left unchanged.
 
 On the same machines, with `--histories 1`, release 0.2.0 had a p99 of 257 ms with a steal of 1.2, and the new heap 231 ms with 0.6.
