@@ -105,6 +105,7 @@ final class RaftLog implements CommandLog {
 
         transport.start(this::receiveMessage);
         scheduleTask(this::flushEntries, BATCH_INTERVAL);
+        scheduleTask(this::requestDueSnapshot, EXPIRY_INTERVAL);
         scheduleTask(rpc::expireCalls, EXPIRY_INTERVAL);
         scheduleTask(submissions::expireEntries, EXPIRY_INTERVAL);
     }
@@ -145,6 +146,13 @@ final class RaftLog implements CommandLog {
             }
         };
         var _ = timer.scheduleAtFixedRate(guardedTask, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** JRaft ignores the request while it saves a snapshot. */
+    private void requestDueSnapshot() {
+        if (stateMachine.countCommandsSinceSnapshot() >= RaftTuning.MAX_COMMANDS_PER_SNAPSHOT) {
+            node.snapshot(_ -> {});
+        }
     }
 
     private void flushEntries() {

@@ -42,6 +42,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     private long watermarkMicros;
     private long executedCount;
     private volatile long snapshotCount;
+    private volatile long capturedCommandCount;
     private volatile Progress progress = new Progress(0, 0);
 
     private record Progress(long watermarkMicros, long executedCount) {}
@@ -61,6 +62,10 @@ final class RaftStateMachine extends StateMachineAdapter {
 
     long getLagMicros() {
         return Math.max(0, System.currentTimeMillis() * 1000 - progress.watermarkMicros);
+    }
+
+    long countCommandsSinceSnapshot() {
+        return progress.executedCount - capturedCommandCount;
     }
 
     Map<Metric, Long> getMetrics() {
@@ -124,6 +129,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     /** JRaft starts no other snapshot until {@code done} has run. */
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+        capturedCommandCount = executedCount;
         var header = new ByteWriter(32);
         header.writeVarint(SNAPSHOT_FORMAT_VERSION);
         header.writeVarint(appliedIndex);

@@ -9,6 +9,9 @@ import java.nio.file.Path;
 
 /** Every JRaft setting that differs from its default. journal/raft-comparison.md has the measurements. */
 final class RaftTuning {
+    /** As in seatlog, which keeps the log small at high rates. */
+    static final long MAX_COMMANDS_PER_SNAPSHOT = 6_000_000;
+
     private RaftTuning() {}
 
     static void configureNode(NodeOptions options, Path dataDirectory) {

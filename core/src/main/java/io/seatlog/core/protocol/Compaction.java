@@ -11,6 +11,9 @@ final class Compaction {
     /** An idle replica logs only limits. It takes a snapshot after this many records. */
     private static final long IDLE_RECORD_COUNT = 20_000;
 
+    /** Above this rate the snapshot interval shrinks, which bounds the log and its replay. See journal/throughput.md. */
+    private static final long MAX_INTERVAL_COMMANDS_PER_MILLI = 600;
+
     private static final long TRUNCATION_STEP = 20_000;
 
     private final CoreConfig config;
@@ -53,9 +56,11 @@ final class Compaction {
         truncateLedger();
         long now = clock.getMonotonicMicros();
         long commandCount = feed.getProgress().executedCommandCount();
+        long elapsedMicros = Math.max(
+                now - capturedAt, (commandCount - capturedCommandCount) * 1000 / MAX_INTERVAL_COMMANDS_PER_MILLI);
         if (!isCapturing
                 && savingCount == 0
-                && now - capturedAt >= config.snapshotIntervalMicros()
+                && elapsedMicros >= config.snapshotIntervalMicros()
                 && (commandCount > capturedCommandCount
                         || outbox.getPosition() - capturedPosition > IDLE_RECORD_COUNT)) {
             isCapturing = true;
