@@ -48,6 +48,11 @@ public final class Settings {
         return this;
     }
 
+    public Settings setSnapshotIntervalMicros(long micros) {
+        snapshotIntervalMicros = micros;
+        return this;
+    }
+
     public Settings setFilterBits(int bitCount) {
         filterBits = bitCount;
         return this;
