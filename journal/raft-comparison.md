@@ -21,7 +21,7 @@ and checker are the same code.
 | WAN | JRaft's RPC interfaces over seatlog's `Transport` | The same delay code and sockets. A proxy would cost only the peer two more copies and their CPU time |
 | Pipeline | 8,192 requests and 64 MiB in flight per follower | The default of 256 requests covers half of the round trip to sydney |
 | Log | seatlog's `WriteAheadLog` behind JRaft's `LogStorage`, with reads from memory | RocksDB writes each entry at least twice, and the disk limits the rate |
-| Snapshots | seatlog's incremental `SnapshotStore`, every 10 s | Files in JRaft's snapshot directory would rewrite the whole deduplication table each time |
+| Snapshots | seatlog's incremental `SnapshotStore`, every 10 s or 6,000,000 commands | Files in JRaft's snapshot directory would rewrite the whole deduplication table each time |
 | JVM | seatlog's options and heap sizing | Larger fixed heaps passed no higher rate |
 
 The peer is a benchmark and not a service. It has no failover, takes no network or disk faults, and cannot send a
@@ -45,7 +45,8 @@ Runs of 60 s on 87e5c4e with the changes of c4820a8, on a 32-core AMD EPYC virtu
 | 2,500,000 | 673 and 1,128 | 1,047, with 0.7% refused |
 | 3,000,000 | | 1,494, with 3% refused |
 
-The peer's rate is therefore about 2,000,000/s, although no rate has three passes. The earlier figure of 1,000,000/s understated it.
+The earlier figure of 1,000,000/s understated the peer. It later gained from the changes to the shared code, and from seatlog's rule for
+earlier snapshots, and passed three runs at 3,000,000/s; see [throughput.md](throughput.md).
 
 **The disk limits both systems.** When the p99 rises, the disk is usually 100% busy at 410 to 610 MiB/s and its queue doubles,
 while CPU use stays level or falls and no replica thread averages over 70% of a core. Five threads that write and sync 1 MiB at a time

@@ -12,7 +12,7 @@ The target is 2,000,000 commands/s and twice the Raft peer, and the aim 4,000,00
 | One executor thread | 280 to 300 ns in a running cluster | 3,400,000/s |
 | Memory latency, if misses did not overlap | 0.7 lines of seats at 190 ns | 7,500,000/s |
 | CPU: 12 cores for the replicas and 4 to 6 for the load at 2,500,000/s | about 7 µs | 4,500,000/s, if 32 virtual CPUs were 32 cores |
-| Disk: log and snapshots | 5 x 55 bytes, at 2.4 GB/s | 8,700,000/s |
+| Disk: log and snapshots | 5 x 55 bytes | 8,700,000/s at the burst rate of 2.4 GB/s; **1,640,000/s at the throttled 450 MB/s** |
 | Peer traffic over loopback | 137 bytes | Not reached |
 | New memory in the first 60 s: 5 x 31 bytes, and the collector's margin | 190 to 230 bytes | 1,500,000/s at 3 s per GiB; 5,000,000/s at 0.9 s |
 
@@ -39,11 +39,56 @@ Wrong guesses were the expiry of results, which begins at 60 s, the disk, and th
 Review found a race in the second thread's pool: a core thread that had timed out was replaced with a new task, ahead of the queued
 ones. The pool now has no core thread (93b0793).
 
+## A ratio that was wrong
+
+Release 0.2.0 passed three runs at 2,500,000/s and the peer only 1,000,000/s. That ratio of 2.5 measured RocksDB's write
+amplification. With seatlog's log files under JRaft the peer more than doubled; see [raft-comparison.md](raft-comparison.md).
+
+## A second round
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| The heap is [allocated ahead of need](jvm-options.md), in huge pages | Ends the stalls from new memory: 1,000,000/s on separate machines went from a p99 of 1,831 ms to 324 ms | Yes |
+| Batches of up to 6 ms above 333,000/s per replica | Replicas at 3,000,000/s: 15.8 and 15.9 cores instead of 16.1 and 16.8 | Yes |
+| The generator flushes every 2 ms at such rates | The generator: 5.6 and 5.8 cores instead of 6.0 and 6.2 | Yes, for both systems |
+| A nice value of 10 for the checker, snapshot and prefault threads | At 4,000,000/s for 20 s: a p99 of 337 ms instead of 566, one run each | For the checker only, and both systems |
+| A nice value of -10 for the executors | Worse: 1,626 ms, refusals and an incomplete check | No |
+| Decoding up to four keys without a loop | 316, 266, 265 ns per command instead of 305, 267, 269 | No |
+| Prefetching a seat's expiry too, which can lie in the next cache line | 346, 268, 278 ns | No |
+| A snapshot after 6,000,000 commands, so that the log cycles through fewer blocks | See below | Yes, for both systems |
+
+The priorities mattered because executors waited for a CPU 20 to 30% of the time although a fifth of the machine was idle.
+
+## The disk
+
+With those changes 4,000,000/s held for 55 s, and then the disk fell from 600 to 1,450 MB/s to a flat 450 MB/s while the CPUs went
+idle. Every later failure has that signature. A write test shows the same fall after about 12 GiB of new blocks, so the host
+probably limits its dirty pages. A new cluster writes new blocks for its whole first retry window.
+
+| Offered/s: p99, ms | Snapshots every 10 s (70ea1f8) | Also after 6,000,000 commands (ba7a763) |
+|---|---|---|
+| seatlog, 2,000,000 | 223, 228, 223 | 292 |
+| seatlog, 2,500,000 | 2,241, failing from second 23 | 231; 955, failing at second 52 |
+| seatlog, 3,000,000 | 1,217, failing from second 27 | 1,324, failing from second 41 |
+| seatlog, 3,500,000 | 1,679, failing from second 26 | 1,312, failing from second 27 |
+| SOFAJRaft, 2,250,000 | 388, 354, 484 | |
+| SOFAJRaft, 2,500,000 | 854, 747, 505 | |
+| SOFAJRaft, 2,750,000 | 487 | |
+| SOFAJRaft, 3,000,000 | | 719, 354, 970 |
+| SOFAJRaft, 3,500,000 | | 6,353 |
+
+The columns ran on two machines, so the earlier snapshots only appear to delay the throttling. They cost 6 more bytes per command for the
+seat pages, and they bound the replay after a restart.
+
 ## Result
 
-seatlog passes three runs at 2,500,000/s, and the peer two at 1,000,000/s; docs/benchmarks.md has every run. At 3,000,000/s seatlog's p99
-per second stayed under 310 ms for 24 s, failed for 17 s and then recovered. The peer at 2,000,000/s also failed from second 27.
-That fits the memory limit above, but those runs had no per-thread counters.
+seatlog holds 2,000,000/s and the peer 3,000,000/s. Twice the peer is out of reach on one machine: both run the same applier, front end and
+checker, which use all CPUs at about 4,000,000/s.
 
-The peer's result is in doubt. It had just been given seatlog's heap margin, with no comparison against its larger fixed limit, and
-RocksDB writes through the page cache, which is new memory too. Both systems should run again with pre-touched heaps.
+Both also write about the same bytes, so seatlog's deficit is in how it takes a slow disk. Its heartbeats wait behind log syncs, so replicas
+suspect each other and recover instances, which the logs of the 4,000,000/s run show. Its admission window then refuses what the peer would
+queue. Not yet tried:
+
+- Extending the suspicion timeout by the replica's own sync time.
+- Pausing a snapshot while log syncs are slow.
+- Encoding the timestamp of a request ID relative to its batch.
