@@ -90,7 +90,8 @@ final class Dispatcher {
         Map<Metric, Long> metrics = log.getStatus().metrics();
         Long watermarkMicros = metrics.get(Metric.EXECUTED_WATERMARK_MICROS);
         Long lagMicros = metrics.get(Metric.EXECUTION_LAG_MICROS);
-        return watermarkMicros == null || lagMicros == null
+        // Both are 0 until the executor has first reported.
+        return watermarkMicros == null || watermarkMicros == 0 || lagMicros == null
                 ? System.currentTimeMillis()
                 : (watermarkMicros + lagMicros) / 1000;
     }

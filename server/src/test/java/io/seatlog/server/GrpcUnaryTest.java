@@ -92,6 +92,12 @@ class GrpcUnaryTest extends FrontEndFixture {
         assertThat(stub.submit(hold).getStatus()).isEqualTo(Status.REQUEST_EXPIRED);
     }
 
+    @Test
+    void readsBeforeFirstWatermarkIsPublished() {
+        log.hasWatermark = false;
+        assertThat(getSeat(1).getState()).isEqualTo(SeatState.FREE);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {-1, 1})
     void readsWhenLocalClockDiffersFromClusterTime(long offsetHours) {

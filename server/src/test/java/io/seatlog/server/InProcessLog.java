@@ -23,6 +23,8 @@ final class InProcessLog implements CommandLog {
     volatile Outcome forcedOutcome;
     volatile long clockOffsetMicros;
 
+    volatile boolean hasWatermark = true;
+
     private final CommandApplier applier = new CommandApplier(new SeatInventory(SEAT_COUNT), 60_000_000);
     private List<Runnable> deferredReports;
     private long submittedCount;
@@ -75,8 +77,8 @@ final class InProcessLog implements CommandLog {
         for (Metric metric : Metric.values()) {
             metrics.put(metric, 7L);
         }
-        metrics.put(Metric.EXECUTED_WATERMARK_MICROS, getTimeMicros() - EXECUTION_LAG_MICROS);
-        metrics.put(Metric.EXECUTION_LAG_MICROS, EXECUTION_LAG_MICROS);
+        metrics.put(Metric.EXECUTED_WATERMARK_MICROS, hasWatermark ? getTimeMicros() - EXECUTION_LAG_MICROS : 0);
+        metrics.put(Metric.EXECUTION_LAG_MICROS, hasWatermark ? EXECUTION_LAG_MICROS : 0);
         return new LogStatus(state, List.of(1), metrics);
     }
 }
