@@ -30,6 +30,19 @@ The margin was later cut from half the live data to a fifth, and at least 640 Mi
 At higher rates it slows the heap's growth, which matters more than the collector's CPU time; see
 [throughput.md](throughput.md).
 
+### The limit followed garbage
+
+A soak run reached an RSS of 4,072 MiB: one replica grew by 40 MB/s for 35 s after a pause. The old generation's "usage after the last
+collection" is also updated by minor cycles, so it includes promoted garbage, and the limit rose with it. That stayed hidden while ZGC
+ran major cycles often. A pause during a major cycle makes ZGC take them for slow, and put them off.
+
+The limit is now read only after a major cycle. One run each, with the reference load and a 12 s pause that starts 0.25 s into a major cycle:
+
+| Limit follows | Peak RSS, MiB | At 2,000,000/s: cores of the replicas | p99, ms |
+|---|---|---|---|
+| Every cycle | 3,297 | 15.8 | 233 |
+| **Major cycles** | 2,722 | 15.5, 16.1 | 231, 268 |
+
 ## Other collectors
 
 One 30 s run each at 2,500,000/s beside builds, all overloaded, so they rank nothing. Generational Shenandoah and G1 had

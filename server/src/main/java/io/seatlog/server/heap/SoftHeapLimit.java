@@ -2,6 +2,7 @@ package io.seatlog.server.heap;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
@@ -22,9 +23,14 @@ public final class SoftHeapLimit {
     private final HotSpotDiagnosticMXBean diagnostics =
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final MemoryPoolMXBean oldGeneration;
+    private final GarbageCollectorMXBean majorCycles = ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
+            .findAny()
+            .orElseThrow();
     private final long minMarginBytes;
     private final boolean isAdjustable;
     private long limitBytes;
+    private long majorCycleCount = -1;
 
     private SoftHeapLimit(MemoryPoolMXBean oldGeneration, long minMarginBytes) {
         this.oldGeneration = oldGeneration;
@@ -63,6 +69,13 @@ public final class SoftHeapLimit {
     }
 
     private void adjustLimit() {
+        // After a minor cycle the usage includes promoted garbage, and a limit that followed it would put off the major
+        // one.
+        long cycleCount = majorCycles.getCollectionCount();
+        if (cycleCount == majorCycleCount) {
+            return;
+        }
+        majorCycleCount = cycleCount;
         long liveBytes = oldGeneration.getCollectionUsage().getUsed();
         long newLimitBytes = computeLimitBytes(
                 liveBytes + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
