@@ -91,6 +91,22 @@ proposals ended at the snapshot, which is up to 10 s old, less the staleness bou
 back. `CatchUpTest.replayReachesPastLastProposalOfIdleCoordinator` has the case. Such an interval is now logged once a second,
 and a replica that lost power for 10 s serves 10 s after its start, without a snapshot.
 
+### A snapshot at 1,000,000 commands/s
+
+After a power loss of 10 s, Frankfurt served 53 s after its start. The first row is from its log. The others are inferred from its CPU
+and I/O wait per second, so they are accurate to a few seconds.
+
+| Phase | Time, s | Bound |
+|---|---|---|
+| Start, loading its own snapshot, replay | 9 | |
+| Transfer of about 1.2 GB | 31 | 24 s at the 50 MB/s of `BULK` |
+| Saving the snapshot | 2 | |
+| Restoring it, and executing the 44 s of commands since its capture | 11 | Grows with the transfer |
+
+It needed the snapshot because it had missed 20 s, and the 256 MiB that peers retain cover about 8 s at that rate. Retaining
+about 700 MB would avoid the transfer. A higher rate of `BULK` overflowed the source's uplink (see above), and peers cannot share a
+transfer, since each captures at its own watermark. None of these was tried.
+
 ### Still open
 
 - A pause takes 0.75 s to reconnect, 2.5 s to transfer and 1 to 2 s to execute, so a slow machine in Sao Paulo misses the 5 s.

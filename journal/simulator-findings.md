@@ -91,6 +91,31 @@ per faulty candidate. `LivenessTest` scripts that: 2.1 s now, and an unknown out
 pass, but any change gives them another schedule. The class of failure is rarer, not gone. In the one failure of the last row, a
 laggard asked two faulty peers for a snapshot in turn, at 1.2 s each.
 
+### Faulty snapshot sources
+
+Seeds 73698 and 95509 (n=7) were the only failures among 100,000, and both reproduce on 414c805. A member of the healed quorum needed
+a snapshot, and each faulty source cost it the full 1.2 s:
+
+- In 73698, it had already waited 2.7 s for recoveries. Its request to a faulty peer was then delayed, while two healthy ones were candidates.
+- In 95509, its requests to two faulty peers were delayed or lost. A late first part then brought it back to the first of them, which
+  sent no other, and it asked the second again. It reached a healthy peer after 4.3 s.
+
+The choice already preferred unsuspected peers, but a peer that loses only some messages is not suspected. So the timeout had to shrink.
+It is long to protect the parts that have
+arrived, which is no reason while almost none have. Below 64 KiB, less than one pack of a large snapshot, a source is now
+replaced after its retransmission timeout plus 100 ms, if an unsuspected candidate has not failed yet. A late first part
+of the earlier source is still accepted. The cost is that slow peers can all be asked, and each then retains its instances for up to 10 s.
+
+| Variant | 73698: first request to installation | Remark |
+|---|---|---|
+| 1.2 s for every source | 1.63 s | |
+| Retransmission timeout, or at once if the source is suspected | 0.65 s | Not kept: it gave up the nearest source before a local stall was detected, and failed the test of that |
+| **Retransmission timeout + 100 ms** | 0.72 s | |
+
+Seed 73698 keeps its schedule up to that request. Seed 95509 gets another one, so `CatchUpTest` scripts its two cases. A comparison on
+300 seeds with n of 7 or 8, no retention and frequent faults showed no difference between the first two rows: in only 40 of them did
+a healed replica fetch a snapshot, and none took over 1.03 s.
+
 ### A stale clock sample
 
 With one wrong clock and two replicas down, a heartbeat of a dead replica arrived 4 s late (seed 1272, 1 of 2,500). Its echo

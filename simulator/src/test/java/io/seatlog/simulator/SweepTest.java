@@ -31,7 +31,7 @@ class SweepTest {
 
     /** Seeds that have failed. A change to the core can give them another schedule, so the others have scripts. */
     @ParameterizedTest
-    @ValueSource(longs = {890, 71_569, 84_090, 86_226})
+    @ValueSource(longs = {890, 71_569, 73_698, 84_090, 86_226, 95_509})
     void formerlyFailingSeedPasses(long seed) {
         assertThat(Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures())
                 .map(Simulation.Result::describeOutcome)

@@ -184,7 +184,7 @@ final class CatchUp {
         long reportedKnown = findHighest(getKnown);
         boolean lacksProposals = cursor.known.isOverdue(knownThrough, reportedKnown, now);
         boolean lacksDecisions = cursor.decided.isOverdue(decidedThrough, findHighest(getDecided), now);
-        if (!(lacksProposals || lacksDecisions) || !cursor.pulls.stream().allMatch(pull -> pull.isSlice)) {
+        if (!lacksProposals && !lacksDecisions) {
             return;
         }
         int aheadMask = detector.getPeerMask(peer -> peer.isInContact(now)
@@ -192,6 +192,10 @@ final class CatchUp {
                         ? getDecided.applyAsLong(peer) > decidedThrough
                         : getKnown.applyAsLong(peer) > knownThrough));
         int retainingMask = aheadMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
+        snapshotFetcher.replaceOverdueSource(aheadMask & ~retainingMask);
+        if (!cursor.pulls.stream().allMatch(pull -> pull.isSlice)) {
+            return;
+        }
         if (retainingMask == 0 && snapshotFetcher.getWatermark() > 0) {
             // The gaps above the snapshot would otherwise be pulled only after its installation.
             long after = Math.max(decidedThrough, snapshotFetcher.getWatermark() - Proposal.STALENESS_BOUND_MICROS);

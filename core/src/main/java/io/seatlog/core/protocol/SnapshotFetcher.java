@@ -28,6 +28,9 @@ final class SnapshotFetcher {
     /** A source that sends nothing for this long is replaced. */
     private static final long TRANSFER_TIMEOUT = 1_200_000;
 
+    /** A transfer that has received fewer bytes loses almost nothing by restarting at another source. */
+    private static final long CHEAP_RESTART_BYTES = 64 << 10;
+
     /** Parts this small cannot fill a queue, so a silence means that all outstanding ones are lost. */
     private static final int SMALL_PART_BYTES = 16 << 10;
 
@@ -90,6 +93,27 @@ final class SnapshotFetcher {
         hasStalledLocally = false;
         progressAt = clock.getMonotonicMicros();
         requestPart(0);
+    }
+
+    /**
+     * Restarts a transfer that has received little, if its source has missed a retransmission timeout and another
+     * candidate is unsuspected and has not failed. Each faulty peer would otherwise cost a {@link #TRANSFER_TIMEOUT}.
+     * If all sources are merely slow, all soon count as failed, and the full timeout applies.
+     */
+    void replaceOverdueSource(int candidateMask) {
+        if (source < 0 || hasStalledLocally || receivedBytes >= CHEAP_RESTART_BYTES) {
+            return;
+        }
+        // A local stall that delays the answer must be detected before the source is blamed.
+        long timeout = LOCAL_STALL
+                + Math.min(detector.getPeer(source).getRetransmissionTimeout(), detector.getRetransmissionTimeout());
+        int replacementMask = candidateMask
+                & detector.getPeerMask(
+                        peer -> peer.index != source && !peer.isSuspected && !failureTimes.containsKey(peer.index));
+        if (replacementMask != 0 && clock.getMonotonicMicros() - progressAt > timeout) {
+            abandonTransfer();
+            startTransfer(replacementMask);
+        }
     }
 
     /** Returns the snapshot once it is complete. No other transfer starts until {@link #finishInstallation}. */

@@ -23,6 +23,8 @@ class CatchUpTest extends Scenario {
     /** Only a transfer that delivers a real volume is waited for. */
     private static final String PADDING = "-".repeat(30_000);
 
+    private static final Predicate<Packet> IS_PART = packet -> packet.hasType(SnapshotPart.class);
+
     private void startLargePulls() {
         startLargePulls(PADDING);
     }
@@ -165,18 +167,63 @@ class CatchUpTest extends Scenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsNearestSnapshotSourceOnlyIfAllPeersWereSilent(boolean isLocalStall) {
+        requestSmallSnapshot();
+        runFor(200 * MILLISECOND, IS_PART.or(packet -> isLocalStall && packet.receiver() == R4));
+        runUntil(() -> listSnapshotSources().size() == 2, IS_PART);
+        assertThat(listSnapshotSources()).containsExactly(R3, isLocalStall ? R3 : R2);
+        settleCluster();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void skipsTwoFaultySnapshotSourcesWithinTwoSeconds(int firstLostIndex) {
+        requestSmallSnapshot();
+        runFor(
+                2 * SECOND,
+                packet -> packet.message() instanceof SnapshotPart part
+                        && part.partIndex() >= firstLostIndex
+                        && (packet.sender() == R3 || packet.sender() == R2));
+        assertThat(listSnapshotSources()).hasSize(3).startsWith(R3, R2);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isPositive();
+        settleCluster();
+    }
+
+    @Test
+    void installsSnapshotIfEverySourceIsSlow() {
+        requestSmallSnapshot();
+        runUntil(() -> listSnapshotSources().size() == 4, IS_PART);
+        runFor(SECOND, IS_PART);
+        assertThat(listSnapshotSources()).containsExactlyInAnyOrder(R0, R1, R2, R3);
+
+        cluster.heldPackets.stream()
+                .filter(IS_PART.and(packet -> packet.sender() == R3))
+                .forEach(cluster::transmitPacket);
+        runUntil(
+                () -> getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) > 0,
+                IS_PART.and(packet -> packet.sender() != R3));
+        assertThat(listSnapshotSources()).hasSize(4);
+        settleCluster();
+    }
+
+    @Test
+    void keepsLargeSnapshotTransferThroughBriefSuspicionOfItsSource() {
+        startSnapshotTransfer();
+        int source = listSnapshotSources().getLast();
+        runUntil(() -> getReplica(R4).isSuspecting(source), packet -> packet.sender() == source);
+        runFor(500 * MILLISECOND, packet -> packet.sender() == source);
+        assertThat(listSnapshotSources()).containsExactly(source);
+        settleCluster();
+    }
+
+    /** R4 has just asked R3 for a snapshot. The next nearest peer is R2. */
+    private void requestSmallSnapshot() {
         startCluster(new Settings().enableEagerCompaction());
         cluster.enableLatency();
         partitionReplicas(R4);
-        submitRequest(R0, createRequest("x", KEY));
+        submitRequest(R0, createRequest("x", KEY, OTHER_KEY));
         runFor(3 * SECOND);
         cluster.clearDropRules();
-        Predicate<Packet> isPart = packet -> packet.hasType(SnapshotPart.class);
-        runUntil(() -> !listSnapshotSources().isEmpty(), isPart);
-        runFor(200 * MILLISECOND, isPart.or(packet -> isLocalStall && packet.receiver() == R4));
-        runUntil(() -> listSnapshotSources().size() == 2, isPart);
-        assertThat(listSnapshotSources()).containsExactly(R3, isLocalStall ? R3 : R2);
-        settleCluster();
+        runUntil(() -> !listSnapshotSources().isEmpty(), IS_PART);
     }
 
     @Test
