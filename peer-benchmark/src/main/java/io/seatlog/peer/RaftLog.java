@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.core.ElectionPriority;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.util.Endpoint;
+import com.google.common.base.Ticker;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
@@ -19,6 +20,7 @@ import io.seatlog.command.StateMachine;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.peer.Submissions.Submission;
 import io.seatlog.replica.DeduplicationThread;
+import io.seatlog.replica.SyncMonitor;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.transport.Transport;
@@ -84,6 +86,7 @@ final class RaftLog implements CommandLog {
                 .toList();
         rpc = new TransportRpc(transport, endpoints);
         submissions = new Submissions(self);
+        var syncMonitor = new SyncMonitor(Ticker.systemTicker());
         stateMachine = new RaftStateMachine(
                 new CommandApplier(
                         application,
@@ -91,12 +94,13 @@ final class RaftLog implements CommandLog {
                         0,
                         DeduplicationThread.createExecutor()),
                 new SnapshotStore(new FileDisk(Files.createDirectories(dataDirectory.resolve("state")))),
+                syncMonitor,
                 listener,
                 submissions::reportResults,
                 failure::complete);
 
         var options = new TransportRpcFactory.Options(rpc);
-        RaftTuning.configureNode(options, dataDirectory);
+        RaftTuning.configureNode(options, dataDirectory, syncMonitor);
         options.setInitialConf(new Configuration(peers));
         options.setElectionPriority(peers.get(self).getPriority());
         options.setFsm(stateMachine);

@@ -16,6 +16,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
+import io.seatlog.replica.SyncMonitor;
 import io.seatlog.storage.SnapshotStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,7 @@ final class RaftStateMachine extends StateMachineAdapter {
 
     private final CommandApplier applier;
     private final SnapshotStore snapshotStore;
+    private final SyncMonitor syncMonitor;
     private final ExecutionListener listener;
     private final BiConsumer<Entry, Results> onResults;
     private final Consumer<Throwable> onFailure;
@@ -50,11 +52,13 @@ final class RaftStateMachine extends StateMachineAdapter {
     RaftStateMachine(
             CommandApplier applier,
             SnapshotStore snapshotStore,
+            SyncMonitor syncMonitor,
             ExecutionListener listener,
             BiConsumer<Entry, Results> onResults,
             Consumer<Throwable> onFailure) {
         this.applier = applier;
         this.snapshotStore = snapshotStore;
+        this.syncMonitor = syncMonitor;
         this.listener = listener;
         this.onResults = onResults;
         this.onFailure = onFailure;
@@ -142,7 +146,7 @@ final class RaftStateMachine extends StateMachineAdapter {
                 .name("raft-snapshot")
                 .uncaughtExceptionHandler((_, cause) -> onFailure.accept(cause))
                 .start(() -> {
-                    snapshotStore.save(parts);
+                    snapshotStore.save(parts, syncMonitor.createSnapshotThrottle(() -> true));
                     snapshotCount = newSnapshotCount;
                     done.run(Status.OK());
                 });

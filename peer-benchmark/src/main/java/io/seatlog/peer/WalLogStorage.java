@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import io.seatlog.replica.SyncMonitor;
 import io.seatlog.storage.Disk;
 import io.seatlog.storage.WriteAheadLog;
 import java.nio.ByteBuffer;
@@ -29,11 +30,13 @@ final class WalLogStorage implements LogStorage {
     private static final byte TRUNCATION_TAG = 0;
 
     private final Disk disk;
+    private final SyncMonitor syncMonitor;
     private final NavigableMap<Long, LogEntry> entriesByIndex = new ConcurrentSkipListMap<>();
     private LogEntryCodecFactory codec;
     private WriteAheadLog log;
 
-    WalLogStorage(Disk disk) {
+    WalLogStorage(Disk disk, SyncMonitor syncMonitor) {
+        this.syncMonitor = syncMonitor;
         this.disk = disk;
     }
 
@@ -104,7 +107,7 @@ final class WalLogStorage implements LogStorage {
             log.append(codec.encoder().encode(entry), entry.getId().getIndex());
             entriesByIndex.put(entry.getId().getIndex(), entry);
         }
-        log.sync();
+        syncMonitor.measureSync(log::sync);
         return entries.size();
     }
 

@@ -9,6 +9,8 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.google.common.base.Ticker;
+import io.seatlog.replica.SyncMonitor;
 import io.seatlog.storage.FileDisk;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -63,7 +65,7 @@ class WalLogStorageTest {
         var options = new LogStorageOptions();
         options.setConfigurationManager(configurations);
         options.setLogEntryCodecFactory(LogEntryV2CodecFactory.getInstance());
-        var storage = new WalLogStorage(disk);
+        var storage = new WalLogStorage(disk, new SyncMonitor(Ticker.systemTicker()));
         storage.init(options);
         return storage;
     }

@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.protocol.Output;
@@ -20,6 +21,7 @@ final class LogWriter {
     private final ReplicaFaults faults;
     private final Consumer<Output> onDurable;
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
+    private final SyncMonitor syncMonitor = new SyncMonitor(Ticker.systemTicker());
     private final AtomicLong backlogBytes = new AtomicLong();
     private final AtomicInteger unreleasedCount = new AtomicInteger();
     private final Worker<EncodedOutput> worker;
@@ -40,6 +42,10 @@ final class LogWriter {
 
     Worker<?> getWorker() {
         return worker;
+    }
+
+    SyncMonitor getSyncMonitor() {
+        return syncMonitor;
     }
 
     long getBacklogBytes() {
@@ -73,13 +79,17 @@ final class LogWriter {
         List<EncodedOutput> remaining = group.subList(releasedCount, group.size());
         if (!remaining.isEmpty()) {
             remaining.forEach(this::appendRecords);
-            log.sync();
-            if (faults.getDiskDelayMillis() > 0) {
-                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(faults.getDiskDelayMillis()));
-            }
+            syncMonitor.measureSync(this::syncLog);
             remaining.forEach(this::releaseOutput);
         }
         return Worker.NO_TIMEOUT;
+    }
+
+    private void syncLog() {
+        log.sync();
+        if (faults.getDiskDelayMillis() > 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(faults.getDiskDelayMillis()));
+        }
     }
 
     private void appendRecords(EncodedOutput encoded) {

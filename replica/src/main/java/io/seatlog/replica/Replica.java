@@ -293,6 +293,7 @@ public final class Replica implements CommandLog, AutoCloseable {
         }
         advanceTime(ClockReading.readClocks());
         inputs.forEach(Runnable::run);
+        core.setLogStall(logWriter.getSyncMonitor().getStallMicros());
         core.runTimers();
         Output output = core.takeOutput();
         if (!output.isEmpty()) {
@@ -350,14 +351,22 @@ public final class Replica implements CommandLog, AutoCloseable {
     private long saveSnapshots(List<Snapshot> snapshots) {
         for (Snapshot snapshot : snapshots) {
             // A replica that catches up waits for this save, and has no client whom a slower log sync would delay.
-            if (status.state() == LogStatus.State.SERVING || status.state() == LogStatus.State.OVERLOADED) {
-                storage.snapshotStore().save(snapshot.encodeParts());
+            if (hasClients()) {
+                storage.snapshotStore()
+                        .save(
+                                snapshot.encodeParts(),
+                                logWriter.getSyncMonitor().createSnapshotThrottle(this::hasClients));
             } else {
                 storage.snapshotStore().saveUrgently(snapshot.encodeParts());
             }
             protocolWorker.add(() -> core.onSnapshotSaved(snapshot));
         }
         return Worker.NO_TIMEOUT;
+    }
+
+    private boolean hasClients() {
+        LogStatus.State state = getStatus().state();
+        return state == LogStatus.State.SERVING || state == LogStatus.State.OVERLOADED;
     }
 
     private void stopAfterFailure(Throwable cause) {

@@ -18,6 +18,7 @@ final class PartWriter {
     private static final int URGENT_STEP_BYTES = 8 << 20;
 
     private final Disk disk;
+    private final Runnable throttle;
     private final int blockBytes;
     private final BitSet usedBlocks = new BitSet();
     private final byte[] buffer;
@@ -26,7 +27,8 @@ final class PartWriter {
     private long bufferOffset;
     private int nextBlock;
 
-    PartWriter(Disk disk, List<StoredPart> previousParts, long newBytes, boolean isUrgent) {
+    PartWriter(Disk disk, List<StoredPart> previousParts, long newBytes, boolean isUrgent, Runnable throttle) {
+        this.throttle = throttle;
         this.disk = disk;
         this.blockBytes = disk.getBlockBytes();
         int stepBytes =
@@ -78,6 +80,7 @@ final class PartWriter {
             disk.sync(SNAPSHOT_DATA);
             unsyncedBytes = 0;
         }
+        throttle.run();
         disk.write(SNAPSHOT_DATA, bufferOffset, buffer, bufferedBytes);
         unsyncedBytes += bufferedBytes;
         bufferedBytes = 0;

@@ -60,15 +60,20 @@ public final class SnapshotStore {
      * identity, is not written again, so arrays must never be modified.
      */
     public void save(List<byte[]> parts) {
-        failureLatch.runGuarded(() -> replaceSnapshot(parts, false));
+        save(parts, () -> {});
+    }
+
+    /** Like {@link #save(List)}. {@code throttle} runs before each write of parts, and may block to delay it. */
+    public void save(List<byte[]> parts, Runnable throttle) {
+        failureLatch.runGuarded(() -> replaceSnapshot(parts, false, throttle));
     }
 
     /** Like {@link #save}, but in larger steps: it finishes sooner, and delays log syncs on the same disk for longer. */
     public void saveUrgently(List<byte[]> parts) {
-        failureLatch.runGuarded(() -> replaceSnapshot(parts, true));
+        failureLatch.runGuarded(() -> replaceSnapshot(parts, true, () -> {}));
     }
 
-    private void replaceSnapshot(List<byte[]> parts, boolean isUrgent) {
+    private void replaceSnapshot(List<byte[]> parts, boolean isUrgent, Runnable throttle) {
         if (!opened) {
             readManifest();
         }
@@ -80,7 +85,7 @@ public final class SnapshotStore {
         // A part near the end of a mostly free file is rewritten, so that the file can shrink.
         locations.values().removeIf(location -> location.getEnd() > maxFileBytes);
         long newBytes = sumPaddedBytes(parts.stream().filter(part -> !locations.containsKey(part)));
-        var writer = new PartWriter(disk, storedParts, newBytes, isUrgent);
+        var writer = new PartWriter(disk, storedParts, newBytes, isUrgent, throttle);
         List<StoredPart> newParts = new ArrayList<>(parts.size());
         Map<byte[], StoredPart> newLocations = createLocationMap();
         for (byte[] part : parts) {

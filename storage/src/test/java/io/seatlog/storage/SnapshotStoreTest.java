@@ -64,6 +64,13 @@ class SnapshotStoreTest {
     }
 
     @Test
+    void throttleRunsBetweenTheWritesOfASave() {
+        List<Long> operationCounts = new ArrayList<>();
+        store.save(createParts(0, 10), () -> operationCounts.add(disk.getOperationCount()));
+        assertThat(operationCounts).hasSize(5).doesNotHaveDuplicates();
+    }
+
+    @Test
     void slidingWindowWritesEachPartOnceInConstantSpace() {
         List<byte[]> window = new ArrayList<>(createParts(0, 60));
         store.save(window);

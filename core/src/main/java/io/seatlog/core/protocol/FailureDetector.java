@@ -86,7 +86,7 @@ final class FailureDetector {
 
     /**
      * @param deferredMask the peers with messages that have arrived but are not handled yet
-     * @param extensionMicros added to the timeout of each peer that is not suspected yet
+     * @param extensionMicros added to the timeout of each peer that is not suspected yet, up to a limit
      */
     void updateSuspicions(int deferredMask, long extensionMicros) {
         long now = clock.getMonotonicMicros();
@@ -96,7 +96,8 @@ final class FailureDetector {
         }
         lastCheckAt = now;
         for (Peer peer : peers) {
-            long timeout = peer.getSuspicionTimeout() + (peer.isSuspected ? 0 : extensionMicros);
+            long timeout = peer.getSuspicionTimeout()
+                    + (peer.isSuspected ? 0 : Math.min(extensionMicros, Timeouts.MAX_SUSPICION_EXTENSION));
             // A peer that was never heard may still be starting.
             long observationTime = peer.announcedAt == 0 ? Timeouts.CONTACT : timeout;
             boolean isObservable = now - observingSince > observationTime && (deferredMask >> peer.index & 1) == 0;

@@ -197,7 +197,7 @@ final class Recovery {
                 instanceCount += ledger.getLog(peer.index).instances.countEntries(decidedThrough, Long.MAX_VALUE);
             }
         }
-        return Math.min(instanceCount * Timeouts.RECOVERY_PER_INSTANCE / 2, Timeouts.MAX_SUSPICION_EXTENSION);
+        return instanceCount * Timeouts.RECOVERY_PER_INSTANCE / 2;
     }
 
     /** Continues the ballots that have more requests than one turn sends. */

@@ -88,6 +88,7 @@ public final class ReplicaCore {
     private @Nullable Snapshot pendingSnapshot;
 
     private long requiredWatermark;
+    private long logStallMicros;
     private long proposedAt;
     private long nextProposalAt;
     private long checkedAt;
@@ -159,6 +160,11 @@ public final class ReplicaCore {
     /** @param monotonicMicros positive, and never decreasing */
     public void setTime(long monotonicMicros, long wallMicros) {
         clock.setTime(monotonicMicros, wallMicros);
+    }
+
+    /** Reports how much longer than usual log syncs take. The peers may share the cause, so suspicions wait longer. */
+    public void setLogStall(long stallMicros) {
+        logStallMicros = stallMicros;
     }
 
     public void start() {
@@ -320,7 +326,7 @@ public final class ReplicaCore {
 
     private void runChecks() {
         membership.runChecks();
-        detector.updateSuspicions(inbox.getDeferredMask(), recovery.estimateBusyMicros());
+        detector.updateSuspicions(inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * logStallMicros);
         abstentions.abstainFromSuspects();
         finishStep();
         trigger.updateStuckMask(

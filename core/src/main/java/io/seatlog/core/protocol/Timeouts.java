@@ -55,7 +55,7 @@ final class Timeouts {
     /** Each instance of a ballot extends its timeouts by this much, since every replica has to process it. */
     static final long RECOVERY_PER_INSTANCE = 10;
 
-    /** The most by which a suspect's open instances extend the suspicion timeouts of the other peers. */
+    /** The most by which a suspect's open instances and slow log syncs extend the suspicion timeouts. */
     static final long MAX_SUSPICION_EXTENSION = 400_000;
 
     /** The pause after a ballot that no quorum answered. It lets another recoverer back off and finish a ballot. */
