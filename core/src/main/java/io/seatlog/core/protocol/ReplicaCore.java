@@ -9,36 +9,11 @@ import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
-import io.seatlog.core.message.Message.Abstain;
-import io.seatlog.core.message.Message.Accept;
-import io.seatlog.core.message.Message.AcceptNop;
-import io.seatlog.core.message.Message.AcceptNopOk;
-import io.seatlog.core.message.Message.AcceptOk;
-import io.seatlog.core.message.Message.Announcement;
-import io.seatlog.core.message.Message.Commit;
-import io.seatlog.core.message.Message.CommitNop;
-import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Payload;
-import io.seatlog.core.message.Message.PreAccept;
-import io.seatlog.core.message.Message.Probe;
-import io.seatlog.core.message.Message.ProbeReply;
-import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.message.Message.ProposerState;
-import io.seatlog.core.message.Message.Pull;
-import io.seatlog.core.message.Message.PullDone;
-import io.seatlog.core.message.Message.Recover;
-import io.seatlog.core.message.Message.RecoverOk;
-import io.seatlog.core.message.Message.SnapshotPart;
-import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.SnapshotSaved;
-import io.seatlog.core.message.Message.Truncated;
-import io.seatlog.core.message.Message.Validate;
-import io.seatlog.core.message.Message.ValidateOk;
-import io.seatlog.core.message.Message.Vote;
-import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.model.CoreConfig;
-import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +42,6 @@ public final class ReplicaCore {
     private final Ledger ledger;
     private final FailureDetector detector;
     private final Membership membership;
-    private final Acceptor acceptor;
     private final Learner learner;
     private final LookaheadPolicy policy;
     private final Stamper stamper;
@@ -83,6 +57,7 @@ public final class ReplicaCore {
     private final Submissions submissions;
     private final Admission admission;
     private final Heartbeats heartbeats;
+    private final MessageDispatcher dispatcher;
 
     /** The snapshot to restore at the start, or a peer's snapshot that is being saved. */
     private @Nullable Snapshot pendingSnapshot;
@@ -102,13 +77,12 @@ public final class ReplicaCore {
     public ReplicaCore(CoreConfig config, @Nullable Snapshot snapshot, long seed) {
         var random = new SplittableRandom(seed);
         self = config.self();
-        inbox = new Inbox(config.getReplicaCount(), this::handleEnvelope);
         outbox = new Outbox(self, config.getReplicaCount());
         clock = new ClusterClock(config.thresholds());
         ledger = new Ledger(config.getReplicaCount(), outbox);
         detector = new FailureDetector(config, clock, counters);
         membership = new Membership(config, ledger, clock, outbox, random);
-        acceptor = new Acceptor(ledger, membership, outbox);
+        var acceptor = new Acceptor(ledger, membership, outbox);
         learner = new Learner(config.thresholds(), ledger, counters);
         policy = new LookaheadPolicy(config.lookahead(), clock);
         stamper = new Stamper(config, ledger, membership, detector, policy, clock, outbox);
@@ -124,6 +98,24 @@ public final class ReplicaCore {
         submissions = new Submissions(config.maxBatchCommands(), clock, counters);
         admission = new Admission(config, membership, detector, stamper, feed, submissions, clock);
         heartbeats = new Heartbeats(config, ledger, stamper, membership, detector, clock, outbox);
+        dispatcher = new MessageDispatcher(
+                self,
+                ledger,
+                detector,
+                membership,
+                acceptor,
+                learner,
+                policy,
+                proposer,
+                abstentions,
+                recovery,
+                snapshotFetcher,
+                snapshotSender,
+                catchUp,
+                feed,
+                outbox,
+                this::onSnapshotFetched);
+        inbox = new Inbox(config.getReplicaCount(), dispatcher::handleEnvelope);
         pendingSnapshot = snapshot;
         if (snapshot != null) {
             ledger.adoptSnapshot(snapshot.watermark());
@@ -149,7 +141,7 @@ public final class ReplicaCore {
                 stamper.restoreState(new ProposerState(proposal.id().timestamp(), proposal.initialDeps(), 0));
             }
         }
-        finishStep();
+        dispatcher.finishStep();
     }
 
     /** Whether the snapshot is as recent as the replayed log requires. Otherwise state has been lost. */
@@ -209,16 +201,6 @@ public final class ReplicaCore {
         inbox.addEnvelope(sender, envelope);
     }
 
-    private void handleEnvelope(int sender, Envelope envelope) {
-        boolean isCurrent = membership.onEnvelope(sender, envelope);
-        for (Message message : envelope.messages()) {
-            if (isCurrent || Membership.isProbeTraffic(message)) {
-                handleMessage(sender, message);
-                finishStep();
-            }
-        }
-    }
-
     public void onExecutorOutput(ExecutorOutput output) {
         switch (output) {
             case ExecutorOutput.Executed executed -> submissions.onExecuted(executed.timestamp(), executed.results());
@@ -261,7 +243,7 @@ public final class ReplicaCore {
             runChecks();
         }
         recovery.sendAccepts();
-        finishStep();
+        dispatcher.finishStep();
         proposeBatches();
         if (isHeartbeatDue) {
             heartbeats.sendHeartbeats(policy.isOn(), trigger.getStuckMask());
@@ -271,7 +253,7 @@ public final class ReplicaCore {
             submissions.expireFlights(now);
             learner.removeDecided();
         }
-        finishStep();
+        dispatcher.finishStep();
     }
 
     /** Returns the monotonic time by which {@link #runTimers} must be called again. */
@@ -292,7 +274,7 @@ public final class ReplicaCore {
     /** Starts a recovery ballot now, as the failure detector would. It is safe at any time. */
     public void startRecovery(int coordinator, long through) {
         recovery.startBallot(coordinator, through);
-        finishStep();
+        dispatcher.finishStep();
     }
 
     /** Refuses all further commands. */
@@ -328,11 +310,11 @@ public final class ReplicaCore {
         membership.runChecks();
         detector.updateSuspicions(inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * logStallMicros);
         abstentions.abstainFromSuspects();
-        finishStep();
+        dispatcher.finishStep();
         trigger.updateStuckMask(
                 proposer.getOldestTimestamp() <= stamper.findBlockedThrough(), proposer.isOldestRoundRejected());
         recovery.runChecks(trigger);
-        finishStep();
+        dispatcher.finishStep();
         // What seems to be missing may be among the deferred messages.
         if (inbox.getDeferredMask() == 0 || clock.getMonotonicMicros() - repairedAt > Timeouts.CONTACT) {
             repairedAt = clock.getMonotonicMicros();
@@ -345,7 +327,7 @@ public final class ReplicaCore {
         if (feed.getProgress().graphInstanceCount() > 0) {
             policy.onExecutionLag(admission.getExecutionLagMicros());
         }
-        finishStep();
+        dispatcher.finishStep();
     }
 
     private void proposeBatches() {
@@ -369,135 +351,11 @@ public final class ReplicaCore {
                             Timeouts.MAX_BATCH_INTERVAL);
             policy.onProposal(proposal);
             proposer.propose(proposal, stamper.isLatestProposalLeased());
-            finishStep();
+            dispatcher.finishStep();
         }
     }
 
-    /** Handles the messages to this replica and the decisions that the current input has caused. */
-    private void finishStep() {
-        while (true) {
-            for (Instance instance = ledger.pollDecided(); instance != null; instance = ledger.pollDecided()) {
-                feed.onDecided(instance);
-                if (instance.id.coordinator() == self) {
-                    proposer.onDecided(instance);
-                }
-            }
-            Message message = outbox.pollOwnMessage();
-            if (message == null) {
-                return;
-            }
-            handleMessage(self, message);
-        }
-    }
-
-    private void handleMessage(int sender, Message message) {
-        switch (message) {
-            case PreAccept(Proposal proposal) -> {
-                policy.onProposal(proposal);
-                acceptor.onPreAccept(sender, proposal);
-                onProposalReceived(sender, proposal.id());
-            }
-            case Vote vote -> proposer.onVote(sender, vote);
-            case Accept accept -> {
-                recovery.onBallotSeen(accept.id().coordinator(), accept.ballot());
-                if (accept.proposal() != null) {
-                    policy.onProposal(accept.proposal());
-                }
-                acceptor.onAccept(sender, accept);
-                onProposalReceived(sender, accept.id());
-            }
-            case AcceptOk ok -> {
-                proposer.onAcceptOk(sender, ok);
-                learner.onAcceptOk(sender, ok);
-            }
-            case Commit commit -> learner.onCommit(commit.id(), commit.deps());
-            case Payload(Proposal proposal) -> {
-                storeProposal(proposal);
-                catchUp.onPayload(sender, proposal.batch().getByteCount());
-            }
-            case Abstain abstain -> {
-                onPeerClosed(sender, abstain.coordinator(), abstain.interval().through());
-                abstentions.onAbstain(sender, abstain);
-            }
-            case Recover recover -> recovery.onRecover(recover, acceptor.onRecover(sender, recover));
-            case RecoverOk reply -> onRecoverOk(sender, reply);
-            case Promise promise -> {
-                onPeerClosed(sender, promise.coordinator(), promise.through());
-                recovery.onRejection(promise);
-            }
-            case Validate validate -> {
-                recovery.onBallotSeen(validate.proposal().id().coordinator(), validate.ballot());
-                storeProposal(validate.proposal());
-                acceptor.onValidate(sender, validate);
-            }
-            case ValidateOk reply -> recovery.onValidateOk(sender, reply);
-            case Waiting waiting -> recovery.onWaiting(waiting);
-            case AcceptNop accept -> {
-                recovery.onBallotSeen(accept.coordinator(), accept.ballot());
-                acceptor.onAcceptNop(sender, accept);
-            }
-            case AcceptNopOk ok -> learner.onAcceptNopOk(sender, ok);
-            case CommitNop commit -> ledger.commitNops(commit.coordinator(), commit.intervals());
-            case Pull pull -> catchUp.onPull(sender, pull);
-            case PullDone(int coordinator) -> catchUp.onPullDone(sender, coordinator);
-            case Truncated(long through) -> {
-                if (sender != self) {
-                    detector.getPeer(sender).truncatedThrough = through;
-                }
-            }
-            case SnapshotRequest request -> snapshotSender.onRequest(sender, request);
-            case SnapshotPart part -> onSnapshotPart(sender, part);
-            case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
-            case Probe probe -> membership.onProbe(sender, probe);
-            case ProbeReply reply -> membership.onProbeReply(sender, reply);
-            case MembershipState _, ProposerState _, SnapshotSaved _ -> {}
-        }
-    }
-
-    private void storeProposal(Proposal proposal) {
-        ledger.storeProposal(proposal);
-        learner.onProposalReceived(proposal.id());
-    }
-
-    private void onProposalReceived(int sender, InstanceId id) {
-        learner.onProposalReceived(id);
-        if (sender != self && sender == id.coordinator()) {
-            detector.onTimestampAnnounced(sender, id.timestamp());
-        }
-    }
-
-    private void onPeerClosed(int sender, int coordinator, long through) {
-        if (coordinator == self && sender != self) {
-            Peer peer = detector.getPeer(sender);
-            peer.closedThrough = Math.max(peer.closedThrough, through);
-        }
-    }
-
-    private void onRecoverOk(int sender, RecoverOk reply) {
-        reply.instances().forEach(report -> {
-            storeProposal(report.proposal());
-            if (report.committedDeps() != null) {
-                learner.onCommit(report.proposal().id(), report.committedDeps());
-            }
-        });
-        ledger.commitNops(reply.coordinator(), reply.committedNops());
-        recovery.onRecoverOk(sender, reply);
-    }
-
-    private void onHeartbeat(int sender, Heartbeat heartbeat) {
-        membership.onHeartbeat(sender, heartbeat);
-        detector.onHeartbeat(sender, heartbeat);
-        Announcement announcement = heartbeat.announcement();
-        if (announcement != null) {
-            ledger.markUnused(sender, announcement.unused());
-        }
-    }
-
-    private void onSnapshotPart(int sender, SnapshotPart part) {
-        Snapshot snapshot = snapshotFetcher.onPart(sender, part);
-        if (snapshot == null) {
-            return;
-        }
+    private void onSnapshotFetched(Snapshot snapshot) {
         if (compaction.saveSnapshot(snapshot)) {
             pendingSnapshot = snapshot;
         } else {

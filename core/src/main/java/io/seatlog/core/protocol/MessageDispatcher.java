@@ -1,0 +1,190 @@
+package io.seatlog.core.protocol;
+
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.Abstain;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Probe;
+import io.seatlog.core.message.Message.ProbeReply;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.ProposerState;
+import io.seatlog.core.message.Message.Pull;
+import io.seatlog.core.message.Message.PullDone;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.message.Message.SnapshotSaved;
+import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Validate;
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.message.Message.Waiting;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Proposal;
+import java.util.function.Consumer;
+
+/** Passes each message, from a peer or from this replica, to the parts of the protocol that it concerns. */
+record MessageDispatcher(
+        int self,
+        Ledger ledger,
+        FailureDetector detector,
+        Membership membership,
+        Acceptor acceptor,
+        Learner learner,
+        LookaheadPolicy policy,
+        Proposer proposer,
+        Abstentions abstentions,
+        Recovery recovery,
+        SnapshotFetcher snapshotFetcher,
+        SnapshotSender snapshotSender,
+        CatchUp catchUp,
+        ExecutorFeed feed,
+        Outbox outbox,
+        Consumer<Snapshot> onSnapshotFetched) {
+    void handleEnvelope(int sender, Envelope envelope) {
+        boolean isCurrent = membership.onEnvelope(sender, envelope);
+        for (Message message : envelope.messages()) {
+            if (isCurrent || Membership.isProbeTraffic(message)) {
+                handleMessage(sender, message);
+                finishStep();
+            }
+        }
+    }
+
+    /** Handles the messages to this replica and the decisions that the current input has caused. */
+    void finishStep() {
+        while (true) {
+            for (Instance instance = ledger.pollDecided(); instance != null; instance = ledger.pollDecided()) {
+                feed.onDecided(instance);
+                if (instance.id.coordinator() == self) {
+                    proposer.onDecided(instance);
+                }
+            }
+            Message message = outbox.pollOwnMessage();
+            if (message == null) {
+                return;
+            }
+            handleMessage(self, message);
+        }
+    }
+
+    private void handleMessage(int sender, Message message) {
+        switch (message) {
+            case PreAccept(Proposal proposal) -> {
+                policy.onProposal(proposal);
+                acceptor.onPreAccept(sender, proposal);
+                onProposalReceived(sender, proposal.id());
+            }
+            case Vote vote -> proposer.onVote(sender, vote);
+            case Accept accept -> {
+                recovery.onBallotSeen(accept.id().coordinator(), accept.ballot());
+                if (accept.proposal() != null) {
+                    policy.onProposal(accept.proposal());
+                }
+                acceptor.onAccept(sender, accept);
+                onProposalReceived(sender, accept.id());
+            }
+            case AcceptOk ok -> {
+                proposer.onAcceptOk(sender, ok);
+                learner.onAcceptOk(sender, ok);
+            }
+            case Commit commit -> learner.onCommit(commit.id(), commit.deps());
+            case Payload(Proposal proposal) -> {
+                storeProposal(proposal);
+                catchUp.onPayload(sender, proposal.batch().getByteCount());
+            }
+            case Abstain abstain -> {
+                onPeerClosed(sender, abstain.coordinator(), abstain.interval().through());
+                abstentions.onAbstain(sender, abstain);
+            }
+            case Recover recover -> recovery.onRecover(recover, acceptor.onRecover(sender, recover));
+            case RecoverOk reply -> onRecoverOk(sender, reply);
+            case Promise promise -> {
+                onPeerClosed(sender, promise.coordinator(), promise.through());
+                recovery.onRejection(promise);
+            }
+            case Validate validate -> {
+                recovery.onBallotSeen(validate.proposal().id().coordinator(), validate.ballot());
+                storeProposal(validate.proposal());
+                acceptor.onValidate(sender, validate);
+            }
+            case ValidateOk reply -> recovery.onValidateOk(sender, reply);
+            case Waiting waiting -> recovery.onWaiting(waiting);
+            case AcceptNop accept -> {
+                recovery.onBallotSeen(accept.coordinator(), accept.ballot());
+                acceptor.onAcceptNop(sender, accept);
+            }
+            case AcceptNopOk ok -> learner.onAcceptNopOk(sender, ok);
+            case CommitNop commit -> ledger.commitNops(commit.coordinator(), commit.intervals());
+            case Pull pull -> catchUp.onPull(sender, pull);
+            case PullDone(int coordinator) -> catchUp.onPullDone(sender, coordinator);
+            case Truncated(long through) -> {
+                if (sender != self) {
+                    detector.getPeer(sender).truncatedThrough = through;
+                }
+            }
+            case SnapshotRequest request -> snapshotSender.onRequest(sender, request);
+            case SnapshotPart part -> {
+                Snapshot snapshot = snapshotFetcher.onPart(sender, part);
+                if (snapshot != null) {
+                    onSnapshotFetched.accept(snapshot);
+                }
+            }
+            case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+            case Probe probe -> membership.onProbe(sender, probe);
+            case ProbeReply reply -> membership.onProbeReply(sender, reply);
+            case MembershipState _, ProposerState _, SnapshotSaved _ -> {}
+        }
+    }
+
+    private void storeProposal(Proposal proposal) {
+        ledger.storeProposal(proposal);
+        learner.onProposalReceived(proposal.id());
+    }
+
+    private void onProposalReceived(int sender, InstanceId id) {
+        learner.onProposalReceived(id);
+        if (sender != self && sender == id.coordinator()) {
+            detector.onTimestampAnnounced(sender, id.timestamp());
+        }
+    }
+
+    private void onPeerClosed(int sender, int coordinator, long through) {
+        if (coordinator == self && sender != self) {
+            Peer peer = detector.getPeer(sender);
+            peer.closedThrough = Math.max(peer.closedThrough, through);
+        }
+    }
+
+    private void onRecoverOk(int sender, RecoverOk reply) {
+        reply.instances().forEach(report -> {
+            storeProposal(report.proposal());
+            if (report.committedDeps() != null) {
+                learner.onCommit(report.proposal().id(), report.committedDeps());
+            }
+        });
+        ledger.commitNops(reply.coordinator(), reply.committedNops());
+        recovery.onRecoverOk(sender, reply);
+    }
+
+    private void onHeartbeat(int sender, Heartbeat heartbeat) {
+        membership.onHeartbeat(sender, heartbeat);
+        detector.onHeartbeat(sender, heartbeat);
+        Announcement announcement = heartbeat.announcement();
+        if (announcement != null) {
+            ledger.markUnused(sender, announcement.unused());
+        }
+    }
+}
