@@ -10,11 +10,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Reads {@code cluster.toml}. */
 final class ConfigParser {
     private static final int MAX_FILE_BYTES = 1 << 20;
+    private static final int MAX_SEARCHED_VALUE_LINES = 100;
+    private static final TomlMapper MAPPER = new TomlMapper();
 
     private ConfigParser() {}
 
@@ -23,12 +26,12 @@ final class ConfigParser {
             throw new IllegalArgumentException(
                     file + " has " + Files.size(file) + " bytes: expected at most " + MAX_FILE_BYTES);
         }
-        String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+        String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).replaceFirst("^\uFEFF", "");
         if (text.indexOf('\0') >= 0) {
             throw new IllegalArgumentException(file + " contains NUL bytes, as UTF-16 does: save it as UTF-8");
         }
         try {
-            return parseCluster(new TomlTable(new TomlMapper().readTree(text.replaceFirst("^\uFEFF", "")), ""), file);
+            return parseCluster(new TomlTable(MAPPER.readTree(text), ""), file);
         } catch (JacksonException exception) {
             throw new IllegalArgumentException(file + ": " + describeSyntaxError(exception, text), exception);
         } catch (IllegalArgumentException exception) {
@@ -37,11 +40,44 @@ final class ConfigParser {
     }
 
     private static String describeSyntaxError(JacksonException exception, String text) {
-        int lineNumber =
-                exception.getLocation() == null ? 0 : exception.getLocation().getLineNr();
-        String line = text.lines().skip(Math.max(0, lineNumber - 1)).findFirst().orElse("");
+        TokenStreamLocation location = exception.getLocation();
+        String cause = exception.getOriginalMessage();
+        if (location == null || location.getLineNr() < 1) {
+            return "invalid TOML: " + cause;
+        }
+        int lineNumber = "Duplicate key".equals(cause)
+                ? findLastKeyLineNumber(text.substring(0, (int) location.getCharOffset()))
+                : location.getLineNr();
+        String line = text.lines().skip(lineNumber - 1).findFirst().orElse("");
         return "invalid TOML at line " + lineNumber + " (" + FileErrors.escapeInvisibleCharacters(line.strip()) + "): "
-                + exception.getOriginalMessage();
+                + cause;
+    }
+
+    /** Jackson locates a duplicate key at the token after its value, where {@code precedingText} ends. */
+    private static int findLastKeyLineNumber(String precedingText) {
+        List<String> lines = precedingText.lines().map(String::strip).toList();
+        int endIndex = lines.size();
+        while (endIndex > 1
+                && (lines.get(endIndex - 1).isEmpty() || lines.get(endIndex - 1).startsWith("#"))) {
+            endIndex--;
+        }
+        // A value can span lines. Its key starts the shortest suffix that is valid by itself.
+        for (int index = endIndex - 1; index >= Math.max(0, endIndex - MAX_SEARCHED_VALUE_LINES); index--) {
+            if (isValidToml(String.join("\n", lines.subList(index, endIndex)))) {
+                return index + 1;
+            }
+        }
+        // No suffix is valid if the duplicate is inside an inline table.
+        return endIndex;
+    }
+
+    private static boolean isValidToml(String text) {
+        try {
+            MAPPER.readTree(text);
+            return true;
+        } catch (JacksonException _) {
+            return false;
+        }
     }
 
     private static ClusterConfig parseCluster(TomlTable table, Path file) {

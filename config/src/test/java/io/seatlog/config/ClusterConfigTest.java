@@ -81,6 +81,34 @@ class ClusterConfigTest {
         assertThat(loadText("\uFEFF" + SAMPLE.replace("\n", "\r\n"))).isEqualTo(loadText(SAMPLE));
     }
 
+    /** A slash stands for a line ending. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            f = 1/f = 2                                 | 2 (f = 2)
+            f = 1/f = 2/                                | 2 (f = 2)
+            f = 1/f = 2/e = 1                           | 2 (f = 2)
+            f = 1/f = 2 # two//# e = 0/  /[[replicas]]  | 2 (f = 2 # two)
+            f = 1/f = 2//# comment//                    | 2 (f = 2)
+            [[a]]/b = 1/[[a]]/b = 2/"b" = "x"//c = 1    | 5 ("b" = "x")
+            a = 1/a = [/{ b = 1 },/]/c = 1              | 2 (a = [)
+            a = [/{ b = 1 },/{ b = 2, b = 3 },/]/c = 1  | 3 ({ b = 2, b = 3 },)
+            a = { b = 1, b = 2 }/c = 1                  | 1 (a = { b = 1, b = 2 })
+            """)
+    void namesLineOfDuplicateKey(String lines, String expectedLine) {
+        for (String text : List.of(lines.replace("/", "\n"), "\uFEFF" + lines.replace("/", "\r\n"))) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> loadText(text))
+                    .withMessageEndingWith("cluster.toml: invalid TOML at line " + expectedLine + ": Duplicate key");
+        }
+    }
+
+    @Test
+    void namesLineOfDuplicateKeyInLongFile() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> loadText("# \uD83D\uDCBA\r\n".repeat(5000) + "f = 1\r\nf = 2\r\ne = 1\r\n"))
+                .withMessageContaining("line 5002 (f = 2)");
+    }
+
     @Test
     void namesEncodingOfUtf16File() throws IOException {
         Path file = Files.writeString(directory.resolve("cluster.toml"), SAMPLE, StandardCharsets.UTF_16);
