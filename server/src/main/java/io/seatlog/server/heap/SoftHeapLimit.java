@@ -7,6 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps ZGC's soft heap limit a margin above the live data, and {@link HeapPrefaulter} ahead of it. Without a limit, ZGC
@@ -22,18 +23,19 @@ public final class SoftHeapLimit {
 
     private final HotSpotDiagnosticMXBean diagnostics =
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    private final MemoryPoolMXBean oldGeneration;
-    private final GarbageCollectorMXBean majorCycles = ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
-            .findAny()
-            .orElseThrow();
+    private final LiveDataSampler liveData;
     private final long minMarginBytes;
     private final boolean isAdjustable;
     private long limitBytes;
-    private long majorCycleCount = -1;
 
     private SoftHeapLimit(MemoryPoolMXBean oldGeneration, long minMarginBytes) {
-        this.oldGeneration = oldGeneration;
+        GarbageCollectorMXBean majorCycles = ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
+                .findAny()
+                .orElseThrow();
+        liveData = new LiveDataSampler(
+                majorCycles::getCollectionCount,
+                () -> oldGeneration.getCollectionUsage().getUsed());
         this.minMarginBytes = minMarginBytes;
         VMOption option = diagnostics.getVMOption(OPTION_NAME);
         isAdjustable = option.getOrigin() == VMOption.Origin.DEFAULT || option.getOrigin() == VMOption.Origin.ERGONOMIC;
@@ -69,16 +71,8 @@ public final class SoftHeapLimit {
     }
 
     private void adjustLimit() {
-        // After a minor cycle the usage includes promoted garbage, and a limit that followed it would put off the major
-        // one.
-        long cycleCount = majorCycles.getCollectionCount();
-        if (cycleCount == majorCycleCount) {
-            return;
-        }
-        majorCycleCount = cycleCount;
-        long liveBytes = oldGeneration.getCollectionUsage().getUsed();
         long newLimitBytes = computeLimitBytes(
-                liveBytes + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
+                liveData.getLiveBytes() + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
                 Runtime.getRuntime().maxMemory());
         if (isAdjustable && newLimitBytes != limitBytes) {
             limitBytes = newLimitBytes;
@@ -89,5 +83,30 @@ public final class SoftHeapLimit {
     static long computeLimitBytes(long liveBytes, long maxHeapBytes) {
         long marginBytes = Math.max(MIN_MARGIN_BYTES, liveBytes / LIVE_BYTES_PER_MARGIN_BYTE);
         return Math.min(maxHeapBytes, Math.max(HeapPreTouch.WORKING_HEAP_BYTES, liveBytes + marginBytes));
+    }
+
+    /**
+     * Reads the old generation's usage once per major cycle. After a minor cycle the usage includes promoted garbage, and
+     * a limit that followed it would delay the major one.
+     */
+    static final class LiveDataSampler {
+        private final LongSupplier majorCycleCount;
+        private final LongSupplier usedBytes;
+        private long sampledCycleCount = -1;
+        private long liveBytes;
+
+        LiveDataSampler(LongSupplier majorCycleCount, LongSupplier usedBytes) {
+            this.majorCycleCount = majorCycleCount;
+            this.usedBytes = usedBytes;
+        }
+
+        long getLiveBytes() {
+            long cycleCount = majorCycleCount.getAsLong();
+            if (cycleCount != sampledCycleCount) {
+                sampledCycleCount = cycleCount;
+                liveBytes = usedBytes.getAsLong();
+            }
+            return liveBytes;
+        }
     }
 }
