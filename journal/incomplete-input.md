@@ -13,18 +13,43 @@ each send 2 MiB of a 3 MiB message to a replica with 256 MiB of direct memory. W
 | gRPC's settings | They bound a message and the calls per connection; the product is 128 GiB per connection. Flow control does not help, since gRPC returns the window for the bytes of an incomplete message. Not built |
 | A timeout per message | Bounds the duration, not the memory. Not built |
 | An allocator per connection | Exact, but it wraps every buffer on the per-command path. Not built |
-| A `ServerStreamTracer` that counts fragments, and eviction of the largest connections | On main. The replica survives the test with at most 8 of those connections open |
+| A `ServerStreamTracer` that counts fragments, and eviction of the largest connections | The replica survives the test with at most 8 of those connections open, but not [four others](#what-a-tracer-does-not-see) |
+| The tracer, and a listener that sees each DATA frame before gRPC does | On main |
+| Counting each call without a complete message as one buffer | Would evict idle streams, and miss a prefix after the first message. Not built |
 
 A fragment is a slice that retains its whole receive buffer, so counting payload bytes would miss small fragments between
 other traffic. Each counts as 64 KiB instead, which overestimates a large message fourfold. The limit is only a quarter of
 the direct memory, because Netty can merge two reads into a larger buffer, and closed connections release theirs later.
 
-A call costs one small object and one map lookup. A message that arrives within one read takes no lock. The effect on
-throughput has not been measured.
+## What a tracer does not see
+
+With the tracer alone, each of these ended the replica of `IncompleteInputTest` within about 3 s, from one connection:
+
+| Input | Cause | Now |
+|---|---|---|
+| One byte of a prefix per call | gRPC reports only the bytes of a body | Each frame counts |
+| A complete request of two bytes per call, without a half-close | We assumed that gRPC parses it at once. It keeps the slices until the half-close | Its frames count until then |
+| Empty DATA frames | gRPC queues their slices | They are dropped, unless they end the stream |
+| 2 MiB per call to an unknown method, from a client that does not read | The call stays open until its status is written, and never requests its input | Each frame counts |
+
+Two more cases went uncounted. A compressed request counted with its wire size, although the health service's `Watch` keeps
+the uncompressed one. And an increase was checked only after a read, although an unblocked stream decodes without one.
+
+## Cost
+
+A call costs two small objects and a stream property, and a frame one lookup of its stream. A message that arrives within one
+read takes no lock. `FrontEndBenchmark` with unary calls from `h2load -c 8 -m 256`, on four saturated event loops, beside other
+jobs (load average over 20); the difference is within the noise:
+
+| Version | Commands/s in three runs | Bytes allocated per command |
+|---|---|---|
+| Tracer alone | 193,000, 174,000, 198,000 | 8,490 to 8,570 |
+| With the frame listener | 187,000, 196,000, 180,000 | 8,510 to 8,560 |
 
 ## Not counted
 
-- A call that stalls within the 5-byte prefix of a message: gRPC tells the tracer nothing, yet retains a receive buffer.
 - An incomplete HTTP/2 frame or TLS record, or an HTTP request: at most one of each per connection.
-- Input that a blocked stream has not requested: see [slow clients](slow-clients.md).
+- Input that a blocked stream has not requested, beyond five frames: see [slow clients](slow-clients.md). Counting each
+  frame would evict a slow reader long before it fills its window. Small frames there can retain more than the window, and
+  once unblocked they count with their payload only. Such a stream needs a token, if the cluster has tokens.
 - The heap objects of an open call, which only the limits on calls and connections bound.

@@ -121,7 +121,7 @@ public final class FrontEnd implements AutoCloseable {
     }
 
     private void startGrpcServer(FrontEndOptions options) throws IOException {
-        var inputLimiter = new IncompleteInputLimiter(grpcConnections);
+        var inputLimiter = new IncompleteInputLimiter();
         NettyServerBuilder builder = NettyServerBuilder.forAddress(options.grpcAddress())
                 .channelFactory(() -> grpcConnections.createServerChannel(inputLimiter::installHandler))
                 .addStreamTracerFactory(inputLimiter)

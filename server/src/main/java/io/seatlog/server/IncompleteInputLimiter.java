@@ -1,13 +1,17 @@
 package io.seatlog.server;
 
-import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerStreamTracer;
-import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.util.AttributeKey;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.internal.PlatformDependent;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,36 +29,29 @@ import org.slf4j.LoggerFactory;
  */
 final class IncompleteInputLimiter extends ServerStreamTracer.Factory {
     private static final Logger LOGGER = LoggerFactory.getLogger(IncompleteInputLimiter.class);
-    private static final AttributeKey<ConnectionUsage> USAGE_KEY = AttributeKey.valueOf(ConnectionUsage.class, "usage");
-    // A fragment of any size is a slice that retains its whole receive buffer.
-    private static final long MIN_FRAGMENT_BYTES = 64 << 10;
+    private static final ServerStreamTracer NO_OP_TRACER = new ServerStreamTracer() {};
+    // gRPC does not tell a tracer factory the connection of a call.
+    private static final FastThreadLocal<@Nullable ConnectionUsage> READING_CONNECTION = new FastThreadLocal<>();
     // Four messages of 4 MiB, in frames of 16 KiB.
     private static final long MIN_LIMIT_BYTES = 64 << 20;
-    // Every valid command is smaller.
-    private static final long MAX_UNCOUNTED_REQUEST_BYTES = 1 << 10;
 
     private final long limitBytes = Math.max(MIN_LIMIT_BYTES, PlatformDependent.maxDirectMemory() / 4);
-    private final ClientConnections connections;
     // This object's lock guards the next three fields.
     private final Set<ConnectionUsage> evictionCandidates = new HashSet<>();
     private long candidateBytes;
     // Includes evicted connections, until their event loops have released the buffers.
     private long totalBytes;
 
-    IncompleteInputLimiter(ClientConnections connections) {
-        this.connections = connections;
-    }
-
     /** Call it before gRPC adds its handlers to {@code channel}. */
     void installHandler(Channel channel) {
-        var usage = new ConnectionUsage(channel);
-        channel.attr(USAGE_KEY).set(usage);
-        channel.pipeline().addFirst(usage);
+        channel.pipeline().addFirst(new ConnectionUsage(channel));
     }
 
     @Override
     public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
-        return new CallUsage();
+        ConnectionUsage connection = READING_CONNECTION.get();
+        // Outside a read, only a connection that is closing decodes a call.
+        return connection == null ? NO_OP_TRACER : connection.createCallUsage();
     }
 
     /** Adds the change of {@code usage} to the totals, and returns whether {@code totalBytes} exceeds the limit. */
@@ -107,6 +104,8 @@ final class IncompleteInputLimiter extends ServerStreamTracer.Factory {
         private final Channel channel;
         // Confined to the event loop.
         private long currentBytes;
+        private boolean isCheckPending;
+        private @Nullable DataFrameListener frameListener;
         // Written by the event loop, under the limiter's lock.
         private long publishedBytes;
         // Guarded by the limiter's lock.
@@ -118,7 +117,15 @@ final class IncompleteInputLimiter extends ServerStreamTracer.Factory {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
+            isCheckPending = true;
+            READING_CONNECTION.set(this);
             context.fireChannelRead(bytes);
+            READING_CONNECTION.set(null);
+            checkLimit();
+        }
+
+        private void checkLimit() {
+            isCheckPending = false;
             if (currentBytes > publishedBytes && publishUsage(this)) {
                 evictConnections();
                 // Closed connections release their buffers in a task, which runs only after all pending reads.
@@ -127,50 +134,71 @@ final class IncompleteInputLimiter extends ServerStreamTracer.Factory {
             }
         }
 
-        void addBytes(long deltaBytes) {
+        CallUsage createCallUsage() {
+            if (frameListener == null) {
+                // With TLS, the handler exists only after the handshake.
+                frameListener =
+                        DataFrameListener.installListener(channel.pipeline().get(Http2ConnectionHandler.class));
+            }
+            var call = new CallUsage(this::addBytes);
+            frameListener.attachToNewestStream(call);
+            return call;
+        }
+
+        private void addBytes(long deltaBytes) {
             currentBytes += deltaBytes;
             if (currentBytes < publishedBytes) {
                 publishUsage(this);
+            } else if (currentBytes > publishedBytes && !isCheckPending) {
+                // An unblocked stream decodes its buffered input without a read.
+                isCheckPending = true;
+                channel.eventLoop().execute(this::checkLimit);
             }
         }
     }
 
-    /** The current message of one call. gRPC calls these methods on the connection's event loop. */
-    private final class CallUsage extends ServerStreamTracer {
-        private @Nullable ConnectionUsage connection;
-        private boolean clientSendsOneMessage;
-        private long messageBytes;
+    /** Reports each DATA frame to the usage of its call, before gRPC receives it. */
+    private static final class DataFrameListener extends Http2FrameListenerDecorator {
+        private final Http2Connection connection;
+        private final Http2Connection.PropertyKey usageKey;
 
-        @Override
-        public void serverCallStarted(ServerCallInfo<?, ?> call) {
-            Channel channel = connections.findChannel(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
-            connection = channel == null ? null : channel.attr(USAGE_KEY).get();
-            clientSendsOneMessage = call.getMethodDescriptor().getType().clientSendsOneMessage();
+        private DataFrameListener(Http2ConnectionHandler handler) {
+            super(handler.decoder().frameListener());
+            connection = handler.connection();
+            usageKey = connection.newKey();
         }
 
-        @Override
-        public void inboundWireSize(long fragmentBytes) {
-            addBytes(Math.max(fragmentBytes, MIN_FRAGMENT_BYTES));
+        static DataFrameListener installListener(Http2ConnectionHandler handler) {
+            var listener = new DataFrameListener(handler);
+            handler.decoder().frameListener(listener);
+            return listener;
         }
 
-        @Override
-        public void inboundMessageRead(int sequence, long wireBytes, long uncompressedBytes) {
-            // gRPC keeps the parsed request of such a call on the heap until the client half-closes.
-            boolean isRetained = clientSendsOneMessage && wireBytes > MAX_UNCOUNTED_REQUEST_BYTES;
-            addBytes((isRetained ? wireBytes : 0) - messageBytes);
-        }
-
-        @Override
-        public void streamClosed(Status status) {
-            addBytes(-messageBytes);
-            connection = null;
-        }
-
-        private void addBytes(long deltaBytes) {
-            if (connection != null) {
-                messageBytes += deltaBytes;
-                connection.addBytes(deltaBytes);
+        void attachToNewestStream(CallUsage call) {
+            Http2Stream stream = connection.stream(connection.remote().lastStreamCreated());
+            // Repeated headers of an older stream must not replace the usage of the newest one.
+            if (stream != null && stream.getProperty(usageKey) == null) {
+                stream.setProperty(usageKey, call);
             }
+        }
+
+        @Override
+        public int onDataRead(
+                ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream)
+                throws Http2Exception {
+            if (!data.isReadable() && !endOfStream) {
+                // gRPC would queue the empty slice, and thus retain its receive buffer.
+                return padding;
+            }
+            CallUsage call = connection.stream(streamId).getProperty(usageKey);
+            if (call != null) {
+                call.addFrame(data.readableBytes());
+            }
+            int processedBytes = super.onDataRead(context, streamId, data, padding, endOfStream);
+            if (call != null && endOfStream) {
+                call.recordHalfClose();
+            }
+            return processedBytes;
         }
     }
 }
