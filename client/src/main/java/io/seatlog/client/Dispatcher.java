@@ -4,11 +4,6 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoop;
 import io.seatlog.api.Status;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher implements ReplicaConnection.Listener {
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long LOCAL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long READINESS_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long CONGESTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    static final long LOCAL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Gives 400 ms, so that an unresolved command is settled soon after an overload ends. */
     private static final int MAX_UNRESOLVED_BACKOFF_COUNT = 4;
@@ -32,6 +25,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     final CountDownLatch connected = new CountDownLatch(1);
 
     private final ClientOptions options;
+    private final EventLoop loop;
     private final ResultHandler handler;
     private final InFlightLimit inFlightLimit;
     private final long requestTimeoutNanos;
@@ -40,12 +34,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private final ResultColumns results = new ResultColumns();
     private final RetryBudget retryBudget = new RetryBudget();
     private final RefusalDelay refusalDelay = new RefusalDelay();
-    /** The incomplete batches, in order of their deadlines. */
-    private final Set<PendingBatch> batches = new LinkedHashSet<>();
-
-    private final PriorityQueue<Transmission> queue =
-            new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
-    private long nextAttemptId;
+    private final DeadlineQueue deadlines = new DeadlineQueue(System.nanoTime());
+    private final SendQueue sendQueue;
+    private boolean continuationScheduled;
     private long lastTickNanos = System.nanoTime();
     private boolean skippedFailureDetection;
     private volatile boolean anyReplicaReady;
@@ -62,12 +53,14 @@ final class Dispatcher implements ReplicaConnection.Listener {
             ResultHandler handler,
             InFlightLimit inFlightLimit) {
         this.options = options;
+        this.loop = loop;
         this.handler = handler;
         this.inFlightLimit = inFlightLimit;
         requestTimeoutNanos = options.requestTimeout().toNanos();
         attemptTimeoutNanos = options.attemptTimeout().toNanos();
         maxSendDelayNanos = options.silenceTimeout().toNanos() / 4;
         replicas = new ReplicaSet(options, order, loop, this);
+        sendQueue = new SendQueue(replicas, maxSendDelayNanos, this::refuseResolvedCommands);
     }
 
     /** Callable from any thread. */
@@ -76,12 +69,12 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     void submitBatch(PendingBatch batch) {
-        batches.add(batch);
+        deadlines.addBatch(batch);
         retryBudget.recordSubmissions(batch.getCommandCount());
         Transmission transmission = new Transmission(batch, 0, getFlushNanos(batch));
         transmission.indexes.set(0, batch.getCommandCount());
-        queue.add(transmission);
-        sendDueTransmissions(System.nanoTime());
+        sendQueue.addTransmission(transmission);
+        processDueWork(System.nanoTime());
     }
 
     void runTick() {
@@ -89,23 +82,19 @@ final class Dispatcher implements ReplicaConnection.Listener {
         // After a pause of this process the answers are still in the socket, and every replica looks silent.
         skippedFailureDetection = !skippedFailureDetection && nowNanos - lastTickNanos > LOCAL_PAUSE_NANOS;
         lastTickNanos = nowNanos;
-        if (skippedFailureDetection) {
-            return;
+        if (!skippedFailureDetection) {
+            for (ReplicaConnection replica : replicas.connections) {
+                replica.maintainConnection(nowNanos);
+                supersedeOverdueAttempts(replica, nowNanos);
+            }
         }
-        while (!batches.isEmpty() && nowNanos - batches.iterator().next().deadlineNanos >= 0) {
-            failBatch(batches.iterator().next());
-        }
-        for (ReplicaConnection replica : replicas.connections) {
-            replica.maintainConnection(nowNanos);
-            supersedeOverdueAttempts(replica, nowNanos);
-        }
-        sendDueTransmissions(nowNanos);
+        processDueWork(nowNanos);
     }
 
     /** Gives every incomplete command its final status. */
     void failAllBatches() {
-        List.copyOf(batches).forEach(this::failBatch);
-        queue.clear();
+        deadlines.listBatches().forEach(this::failBatch);
+        sendQueue.removeAllTransmissions();
     }
 
     @Override
@@ -114,15 +103,19 @@ final class Dispatcher implements ReplicaConnection.Listener {
         if (replicas.isNearestReplicaKnown()) {
             connected.countDown();
         }
-        sendDueTransmissions(System.nanoTime());
+        processDueWork(System.nanoTime());
     }
 
     @Override
     public void onStreamClosed(ReplicaConnection replica) {
         long nowNanos = System.nanoTime();
-        replica.attempts.values().forEach(attempt -> supersedeAttempt(attempt, nowNanos));
-        replica.attempts.clear();
-        sendDueTransmissions(nowNanos);
+        for (Attempt attempt = replica.attempts.findOldestActiveAttempt();
+                attempt != null;
+                attempt = replica.attempts.findOldestActiveAttempt()) {
+            supersedeAttempt(attempt, nowNanos);
+        }
+        replica.attempts.removeSupersededAttempts();
+        processDueWork(nowNanos);
     }
 
     @Override
@@ -139,7 +132,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
             handleAnswers(replica, nowNanos);
         }
         queueOpenRetry();
-        sendDueTransmissions(nowNanos);
+        processDueWork(nowNanos);
     }
 
     private void handleAnswers(ReplicaConnection replica, long nowNanos) {
@@ -151,13 +144,13 @@ final class Dispatcher implements ReplicaConnection.Listener {
             updateHealth(replica, status, nowNanos);
             long sequence = results.getSequence(i);
             if (attempt == null || attempt.id != Attempt.decodeId(sequence)) {
-                attempt = replica.attempts.get(Attempt.decodeId(sequence));
+                attempt = replica.attempts.findAttempt(Attempt.decodeId(sequence));
             }
             int position = Attempt.decodePosition(sequence);
             if (attempt != null && attempt.isUnanswered(position)) {
                 attempt.markAnswered(position);
                 if (attempt.isFullyAnswered()) {
-                    replica.attempts.remove(attempt.id);
+                    replica.attempts.removeAttempt(attempt);
                 }
                 handleAnswer(attempt, attempt.indexes[position], status, results.getDetail(i), error, nowNanos);
             }
@@ -210,6 +203,8 @@ final class Dispatcher implements ReplicaConnection.Listener {
             failCommand(batch, index);
         } else if (mayRetry && !attempt.superseded) {
             addToRetry(attempt, index, status, detail, nowNanos);
+        } else if (!batch.isUnresolved(index)) {
+            sendQueue.unblockTransmissions(batch);
         }
     }
 
@@ -261,7 +256,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
 
     private void queueOpenRetry() {
         if (openRetry != null && openRetry.dueNanos - openRetry.batch.deadlineNanos < 0) {
-            queue.add(openRetry);
+            sendQueue.addTransmission(openRetry);
         }
         openRetry = null;
         openRetryAttempt = null;
@@ -273,10 +268,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
      */
     private void supersedeOverdueAttempts(ReplicaConnection replica, long nowNanos) {
         long silenceNanos = options.silenceTimeout().toNanos() + replica.health.getRoundTripNanos();
-        for (Attempt attempt : replica.attempts.values()) {
-            if (attempt.superseded) {
-                continue;
-            }
+        for (Attempt attempt = replica.attempts.findOldestActiveAttempt();
+                attempt != null;
+                attempt = replica.attempts.findOldestActiveAttempt()) {
             long ageNanos = nowNanos - attempt.sentNanos;
             boolean silent = ageNanos >= silenceNanos && !replica.isExecuting(nowNanos);
             if (silent) {
@@ -292,10 +286,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     private void supersedeAttempt(Attempt attempt, long nowNanos) {
-        if (attempt.superseded) {
-            return;
-        }
-        attempt.superseded = true;
+        attempt.replica.attempts.markSuperseded(attempt);
         Transmission retry = new Transmission(attempt.batch, attempt.triedReplicas, nowNanos);
         for (int position = 0; position < attempt.indexes.length; position++) {
             int index = attempt.indexes[position];
@@ -304,51 +295,19 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 retry.indexes.set(index);
             }
         }
-        queue.add(retry);
+        sendQueue.addTransmission(retry);
     }
 
-    private void sendDueTransmissions(long nowNanos) {
-        for (Transmission next = queue.peek(); next != null && nowNanos - next.dueNanos >= 0; next = queue.peek()) {
-            if (next.batch.isCompleted() || nowNanos - next.batch.deadlineNanos >= 0) {
-                queue.remove();
-                continue;
-            }
-            ReplicaConnection replica = replicas.selectReplica(next.triedReplicas);
-            if (replica == null) {
-                return;
-            }
-            queue.remove();
-            dispatchTransmission(next, replica, nowNanos);
+    /** Every event ends with this call, because the tick can be far behind in the event loop's task queue. */
+    private void processDueWork(long nowNanos) {
+        deadlines.expireBatches(nowNanos, this::failBatch);
+        if (sendQueue.sendDueTransmissions(nowNanos) && !continuationScheduled) {
+            continuationScheduled = true;
+            loop.execute(() -> {
+                continuationScheduled = false;
+                processDueWork(System.nanoTime());
+            });
         }
-    }
-
-    /** Sends the commands, queues them again, or refuses those that would only add to a backlog. */
-    private void dispatchTransmission(Transmission transmission, ReplicaConnection replica, long nowNanos) {
-        PendingBatch batch = transmission.batch;
-        long triedReplicas = transmission.triedReplicas | replica.bit;
-        boolean isCongested = replica.isCongested();
-        if (transmission.getWaitNanos(nowNanos) >= maxSendDelayNanos) {
-            if (replica.isOverloaded(nowNanos) || (isCongested && !replicas.hasReadyUntriedReplica(triedReplicas))) {
-                refuseResolvedCommands(transmission);
-            }
-            transmission.triedReplicas = isCongested ? triedReplicas : transmission.triedReplicas;
-        }
-        if (isCongested) {
-            deferTransmission(transmission, nowNanos + CONGESTION_POLL_NANOS);
-            return;
-        }
-        int[] indexes = transmission.getIncompleteIndexes();
-        if (!replica.health.isReady() && hasUnresolvedCommand(batch, indexes)) {
-            // A refusal cannot settle these commands, so it would only use up their attempts.
-            deferTransmission(transmission, nowNanos + READINESS_POLL_NANOS);
-        } else if (indexes.length > 0) {
-            sendAttempt(new Attempt(nextAttemptId++, batch, replica, indexes, triedReplicas, nowNanos));
-        }
-    }
-
-    private void deferTransmission(Transmission transmission, long dueNanos) {
-        transmission.deferUntil(dueNanos);
-        queue.add(transmission);
     }
 
     private void refuseResolvedCommands(Transmission transmission) {
@@ -362,20 +321,6 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 }
             }
         }
-    }
-
-    private static boolean hasUnresolvedCommand(PendingBatch batch, int[] indexes) {
-        return Arrays.stream(indexes).anyMatch(batch::isUnresolved);
-    }
-
-    private static void sendAttempt(Attempt attempt) {
-        PendingBatch batch = attempt.batch;
-        for (int index : attempt.indexes) {
-            batch.recordAttempt(index);
-        }
-        batch.attempts.add(attempt);
-        attempt.replica.attempts.put(attempt.id, attempt);
-        attempt.replica.sendCommands(batch.encodeCommands(attempt.indexes, attempt.getFirstSequence()));
     }
 
     void failBatch(PendingBatch batch) {
@@ -401,8 +346,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private void completeCommand(PendingBatch batch, int index) {
         batch.markCompleted(index);
         if (batch.isCompleted()) {
-            batches.remove(batch);
-            batch.attempts.forEach(attempt -> attempt.replica.attempts.remove(attempt.id));
+            deadlines.removeBatch(batch);
+            sendQueue.unblockTransmissions(batch);
+            batch.attempts.forEach(attempt -> attempt.replica.attempts.removeAttempt(attempt));
             inFlightLimit.releasePermits(batch.getCommandCount());
         }
     }

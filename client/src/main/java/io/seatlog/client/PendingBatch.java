@@ -65,6 +65,10 @@ final class PendingBatch {
         return remainingCount == 0;
     }
 
+    boolean isExpired(long nowNanos) {
+        return nowNanos - deadlineNanos >= 0;
+    }
+
     /** Returns true if an attempt was sent and not refused, so that the command may execute. */
     boolean isUnresolved(int index) {
         return attemptCounts[index] > refusalCounts[index];

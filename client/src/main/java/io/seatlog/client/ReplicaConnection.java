@@ -14,8 +14,6 @@ import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.SeatLogGrpc;
 import java.lang.System.Logger.Level;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -51,8 +49,7 @@ final class ReplicaConnection {
     final long bit;
 
     final ReplicaHealth health = new ReplicaHealth();
-    /** The attempts that await an answer on the current stream, by ID and oldest first. */
-    final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+    final AttemptTable attempts = new AttemptTable();
 
     private final Endpoint endpoint;
     private final ClientOptions options;

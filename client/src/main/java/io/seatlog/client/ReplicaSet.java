@@ -30,10 +30,21 @@ final class ReplicaSet {
     /** Returns the nearest reachable replica of the best rank, or null if none is reachable. */
     @Nullable
     ReplicaConnection selectReplica(long triedReplicas) {
+        return selectBestReplica(triedReplicas, false);
+    }
+
+    /** Like {@link #selectReplica}, among the replicas that are ready and not congested. */
+    @Nullable
+    ReplicaConnection selectWritableReplica(long triedReplicas) {
+        return selectBestReplica(triedReplicas, true);
+    }
+
+    private @Nullable ReplicaConnection selectBestReplica(long triedReplicas, boolean mustBeWritable) {
         ReplicaConnection best = null;
         int bestRank = Integer.MAX_VALUE;
         for (ReplicaConnection candidate : connections) {
-            if (candidate.isReachable()) {
+            if (candidate.isReachable()
+                    && (!mustBeWritable || (candidate.health.isReady() && !candidate.isCongested()))) {
                 int rank = computeRank(candidate, triedReplicas);
                 if (best == null || rank < bestRank || (rank == bestRank && isNearer(candidate, best))) {
                     best = candidate;

@@ -1,0 +1,53 @@
+package io.seatlog.client;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The incomplete batches, in order of their deadlines. It reads no clock. */
+final class DeadlineQueue {
+    private final Set<PendingBatch> batches = new LinkedHashSet<>();
+    private long lastCheckNanos;
+    private long suspendedUntilNanos;
+
+    DeadlineQueue(long nowNanos) {
+        lastCheckNanos = nowNanos;
+        suspendedUntilNanos = nowNanos;
+    }
+
+    void addBatch(PendingBatch batch) {
+        batches.add(batch);
+    }
+
+    void removeBatch(PendingBatch batch) {
+        batches.remove(batch);
+    }
+
+    List<PendingBatch> listBatches() {
+        return List.copyOf(batches);
+    }
+
+    /**
+     * Removes each batch whose deadline has passed, and passes it to {@code onExpired}. After a pause of this process,
+     * expiry is suspended for one tick interval, so that the answers in the socket are read first.
+     */
+    void expireBatches(long nowNanos, Consumer<PendingBatch> onExpired) {
+        boolean wasSuspended = lastCheckNanos - suspendedUntilNanos < 0;
+        if (!wasSuspended && nowNanos - lastCheckNanos > Dispatcher.LOCAL_PAUSE_NANOS) {
+            suspendedUntilNanos = nowNanos + Dispatcher.TICK_NANOS;
+        }
+        lastCheckNanos = nowNanos;
+        if (nowNanos - suspendedUntilNanos < 0) {
+            return;
+        }
+        while (!batches.isEmpty()) {
+            PendingBatch oldest = batches.iterator().next();
+            if (!oldest.isExpired(nowNanos)) {
+                return;
+            }
+            batches.remove(oldest);
+            onExpired.accept(oldest);
+        }
+    }
+}
