@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.seatlog</groupId>
     <artifactId>seatlog</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>seatlog-api</artifactId>
   <description>The gRPC API definition and its generated classes.</description>

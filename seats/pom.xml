@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.seatlog</groupId>
     <artifactId>seatlog</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>seatlog-seats</artifactId>
   <description>The seat inventory state machine.</description>
