@@ -47,11 +47,15 @@ export class Cluster {
     this.configFile = path.join(directory, 'cluster.toml');
   }
 
-  /** @param {string} settings Top-level lines for cluster.toml, which apply from a replica's next start. */
-  async createReplicas(settings) {
+  /**
+   * @param {string} settings Top-level lines for cluster.toml, which apply from a replica's next start.
+   * @param {string} [basePort] Passed to `seatlog cluster`, which validates it.
+   */
+  async createReplicas(settings, basePort) {
     fs.mkdirSync(this.directory);
     const logFile = `${this.directory}.log`;
-    const launcher = this.spawnLauncher(['cluster', '--data-dir', this.directory], logFile);
+    const portOptions = basePort === undefined ? [] : ['--base-port', basePort];
+    const launcher = this.spawnLauncher(['cluster', '--data-dir', this.directory, ...portOptions], logFile);
     const isReady = () => {
       if (launcher.exitCode !== null)
         throw new Error(`seatlog cluster exited with ${launcher.exitCode}; see ${logFile}`);

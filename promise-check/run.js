@@ -28,6 +28,7 @@ const USAGE = `Usage: promise-check/run.js [OPTION]...
   --lookahead MODE      auto, on or off (default auto)
   --faults A,B          Only these faults, in this order: ${Object.keys(FAULTS).join(', ')}
   --time-limit-s N      Starts no fault later than N seconds after the start, and fails if any remains
+  --base-port P         The cluster's first port; P to P+204 must be outside the ephemeral range (default: any free ports)
   --history FILE        Checks the history.json of an earlier run, without a cluster`;
 
 /** @param {string} message @returns {never} */
@@ -45,6 +46,7 @@ function parseOptions() {
         lookahead: { type: 'string', default: 'auto' },
         faults: { type: 'string' },
         'time-limit-s': { type: 'string', default: '1500' },
+        'base-port': { type: 'string' },
         history: { type: 'string' },
         help: { type: 'boolean' },
       },
@@ -70,9 +72,16 @@ function parseOptions() {
 /** @param {Cluster} cluster @param {ReturnType<typeof parseOptions>} options */
 async function recordHistory(
   cluster,
-  { seed, lookahead, faults, 'background-rate': backgroundRate, 'time-limit-s': timeLimitSeconds },
+  {
+    seed,
+    lookahead,
+    faults,
+    'background-rate': backgroundRate,
+    'time-limit-s': timeLimitSeconds,
+    'base-port': basePort,
+  },
 ) {
-  await cluster.createReplicas(`warmup_ms = 0\nlookahead = "${lookahead}"\n`);
+  await cluster.createReplicas(`warmup_ms = 0\nlookahead = "${lookahead}"\n`, basePort);
   if (lookahead !== 'auto') {
     await cluster.stopReplicas(cluster.endpoints, 'SIGTERM');
     cluster.startReplicas(cluster.endpoints);
