@@ -2,11 +2,14 @@ package io.seatlog.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Splitter;
 import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -19,6 +22,8 @@ public final class PortLayout {
     // Below the ephemeral range, so that no outgoing connection takes the port of a replica that is down.
     private static final int MIN_AUTOMATIC_PORT = 10_000;
     private static final int MAX_AUTOMATIC_PORT = 32_000;
+    private static final int MIN_AUTOMATIC_PORT_COUNT = 1000;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int MAX_ATTEMPT_COUNT = 100;
 
     private PortLayout() {}
@@ -37,9 +42,10 @@ public final class PortLayout {
     }
 
     public static List<ReplicaConfig> assignFreePorts(List<String> names) throws IOException {
+        int basePortBound = findBasePortBound(EPHEMERAL_RANGE_FILE, names.size());
         for (int attempt = 1; ; attempt++) {
             List<ReplicaConfig> replicas =
-                    assignPorts(names, ThreadLocalRandom.current().nextInt(MIN_AUTOMATIC_PORT, MAX_AUTOMATIC_PORT));
+                    assignPorts(names, ThreadLocalRandom.current().nextInt(MIN_AUTOMATIC_PORT, basePortBound));
             try {
                 checkPortsFree(replicas);
                 return replicas;
@@ -49,6 +55,19 @@ public final class PortLayout {
                 }
             }
         }
+    }
+
+    /** Returns the exclusive bound of automatic base ports. An ephemeral range that leaves too few is ignored. */
+    static int findBasePortBound(Path ephemeralRangeFile, int replicaCount) throws IOException {
+        if (!Files.isReadable(ephemeralRangeFile)) {
+            return MAX_AUTOMATIC_PORT;
+        }
+        String range = Files.readAllLines(ephemeralRangeFile).getFirst();
+        int bound =
+                Integer.parseInt(Splitter.onPattern("\\s").splitToList(range).getFirst()) - PEER_OFFSET - replicaCount;
+        return bound < MIN_AUTOMATIC_PORT + MIN_AUTOMATIC_PORT_COUNT
+                ? MAX_AUTOMATIC_PORT
+                : Math.min(bound, MAX_AUTOMATIC_PORT);
     }
 
     /** Without this check, another cluster on the same ports could answer the readiness probe. */
