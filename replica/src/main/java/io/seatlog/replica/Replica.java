@@ -74,6 +74,7 @@ public final class Replica implements CommandLog, AutoCloseable {
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final AtomicLong uncountedRefusals = new AtomicLong();
     private volatile boolean isOverloaded;
+    private volatile boolean isInstallingSnapshot;
     private volatile LogStatus status;
     private long statusPublishedAt;
     private long coreMonotonicMicros;
@@ -293,8 +294,9 @@ public final class Replica implements CommandLog, AutoCloseable {
         }
         advanceTime(ClockReading.readClocks());
         inputs.forEach(Runnable::run);
-        core.setLogStall(logWriter.getSyncMonitor().getStallMicros());
+        core.setLogStall(logWriter.getSyncMonitor().sampleStallMicros());
         core.runTimers();
+        isInstallingSnapshot = core.isInstallingSnapshot();
         Output output = core.takeOutput();
         if (!output.isEmpty()) {
             logWriter.addOutput(output);
@@ -350,23 +352,20 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     private long saveSnapshots(List<Snapshot> snapshots) {
         for (Snapshot snapshot : snapshots) {
-            // A replica that catches up waits for this save, and has no client whom a slower log sync would delay.
-            if (hasClients()) {
-                storage.snapshotStore()
-                        .save(
-                                snapshot.encodeParts(),
-                                logWriter.getSyncMonitor().createSnapshotThrottle(this::hasClients));
-            } else {
+            // Only a peer's snapshot is urgent. A congested disk also ends SERVING, and large steps would prolong that.
+            if (isInstallingSnapshot) {
                 storage.snapshotStore().saveUrgently(snapshot.encodeParts());
+            } else {
+                Runnable throttle = logWriter.getSyncMonitor().createSnapshotThrottle(this::canDelaySnapshot);
+                storage.snapshotStore().save(snapshot.encodeParts(), throttle);
             }
             protocolWorker.add(() -> core.onSnapshotSaved(snapshot));
         }
         return Worker.NO_TIMEOUT;
     }
 
-    private boolean hasClients() {
-        LogStatus.State state = getStatus().state();
-        return state == LogStatus.State.SERVING || state == LogStatus.State.OVERLOADED;
+    private boolean canDelaySnapshot() {
+        return !isInstallingSnapshot && !isClosed.get() && !termination.isDone();
     }
 
     private void stopAfterFailure(Throwable cause) {

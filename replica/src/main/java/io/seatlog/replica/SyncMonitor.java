@@ -11,6 +11,7 @@ public final class SyncMonitor {
     private static final long NORMAL_SYNC_NANOS = Duration.ofMillis(20).toNanos();
 
     private static final long STALL_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long MAX_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
     private static final long QUIET_NANOS = Duration.ofMillis(200).toNanos();
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -20,13 +21,15 @@ public final class SyncMonitor {
     private final Ticker ticker;
     private boolean isSyncing;
     private long syncStartedAt;
+    private long sampledAt;
     private long stallEndedAt;
     private long longestStallEndedAt;
     private long longestStallNanos;
 
     public SyncMonitor(Ticker ticker) {
         this.ticker = ticker;
-        stallEndedAt = ticker.read() - QUIET_NANOS;
+        sampledAt = ticker.read();
+        stallEndedAt = sampledAt - QUIET_NANOS;
     }
 
     /** Runs {@code sync} and records its duration. Only one thread may call this. */
@@ -36,10 +39,21 @@ public final class SyncMonitor {
         finishSync();
     }
 
-    /** Returns by how much the slowest recent sync, which may still be running, has exceeded the normal duration. */
-    synchronized long getStallMicros() {
+    /**
+     * Returns by how much the slowest recent sync has exceeded the normal duration. It counts only what its calls observe,
+     * so that a pause of this process is no stall.
+     */
+    synchronized long sampleStallMicros() {
         long now = ticker.read();
-        return Math.max(getRunningStallNanos(now), getRecentStallNanos(now)) / 1000;
+        if (now - sampledAt > MAX_SAMPLE_INTERVAL_NANOS) {
+            syncStartedAt = now;
+        }
+        sampledAt = now;
+        if (getRunningStallNanos(now) > getRecentStallNanos(now)) {
+            longestStallNanos = getRunningStallNanos(now);
+            longestStallEndedAt = now;
+        }
+        return getRecentStallNanos(now) / 1000;
     }
 
     /**
@@ -74,15 +88,10 @@ public final class SyncMonitor {
 
     private synchronized void finishSync() {
         long now = ticker.read();
-        long stallNanos = getRunningStallNanos(now);
-        isSyncing = false;
-        if (stallNanos > 0) {
+        if (getRunningStallNanos(now) > 0) {
             stallEndedAt = now;
         }
-        if (stallNanos > getRecentStallNanos(now)) {
-            longestStallNanos = stallNanos;
-            longestStallEndedAt = now;
-        }
+        isSyncing = false;
     }
 
     private long getRunningStallNanos(long now) {

@@ -21,7 +21,7 @@ class SyncMonitorTest {
     void fastSyncsDelayNothing() {
         monitor.measureSync(() -> advanceTime(20));
         createThrottle(50).run();
-        assertThat(monitor.getStallMicros()).isZero();
+        assertThat(monitor.sampleStallMicros()).isZero();
         assertThat(pollCount).hasValue(0);
     }
 
@@ -29,13 +29,23 @@ class SyncMonitorTest {
     void stallCountsWhileItLastsAndDecaysAfterwards() {
         monitor.measureSync(() -> {
             advanceTime(220);
-            assertThat(monitor.getStallMicros()).isEqualTo(200_000);
+            assertThat(monitor.sampleStallMicros()).isEqualTo(200_000);
         });
         monitor.measureSync(() -> {});
         advanceTime(1000);
-        assertThat(monitor.getStallMicros()).isEqualTo(100_000);
+        assertThat(monitor.sampleStallMicros()).isEqualTo(100_000);
         advanceTime(1000);
-        assertThat(monitor.getStallMicros()).isZero();
+        assertThat(monitor.sampleStallMicros()).isZero();
+    }
+
+    @Test
+    void pauseOfTheProcessIsNoStall() {
+        monitor.measureSync(() -> {
+            advanceTime(1000);
+            assertThat(monitor.sampleStallMicros()).isZero();
+        });
+        monitor.measureSync(() -> advanceTime(1000));
+        assertThat(monitor.sampleStallMicros()).isZero();
     }
 
     @Test

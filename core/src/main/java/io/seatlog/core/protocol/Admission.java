@@ -71,7 +71,12 @@ final class Admission {
                 && timestamp - clock.getClusterMicros() <= Timeouts.MAX_TIMESTAMP_LEAD;
     }
 
-    void updateState(long decidedWatermark) {
+    void updateState(long decidedWatermark, long logStallMicros) {
+        if (submissions.getInFlightCommandCount() > 0
+                && logStallMicros > Timeouts.SATURATED_DISK_STALL
+                && getExecutionLagMicros() > Timeouts.SATURATED_DISK_LAG) {
+            window.recordDiskSaturation(clock.getMonotonicMicros());
+        }
         long executorDelay = measureExecutorDelay(decidedWatermark);
         boolean isExecutorBehind = executorDelay > Timeouts.MAX_EXECUTOR_DELAY;
         // A replica that catches up without commands of its own is not saturated.

@@ -12,6 +12,9 @@ final class AdmissionWindow {
     /** A saturated executor would only queue the fixed part, so that shrinks until it has kept up for this long. */
     private static final long SATURATION_MEMORY = 3 * SECOND;
 
+    /** The fixed part while the disk is saturated. It doubles each second afterwards, so that a backlog enters gradually. */
+    private static final long SATURATED_DISK_COMMAND_COUNT = 2048;
+
     private final int fixedCommandCount;
 
     /** Own commands executed in each of the last seconds, by second modulo the length. */
@@ -20,6 +23,7 @@ final class AdmissionWindow {
     private long currentSecond;
     private long executedBeforeCurrentSecond;
     private long saturatedUntil;
+    private long diskSaturatedAt;
     private long limit;
 
     AdmissionWindow(int fixedCommandCount) {
@@ -28,6 +32,10 @@ final class AdmissionWindow {
 
     long getLimit() {
         return limit;
+    }
+
+    void recordDiskSaturation(long monotonicMicros) {
+        diskSaturatedAt = monotonicMicros;
     }
 
     /** @param executedCount own commands since the start */
@@ -41,7 +49,11 @@ final class AdmissionWindow {
         if (executorDelayMicros > Timeouts.MAX_EXECUTOR_DELAY / (monotonicMicros < saturatedUntil ? 3 : 1)) {
             saturatedUntil = monotonicMicros + SATURATION_MEMORY;
         }
-        limit = Math.ceilDiv(fixedCommandCount, monotonicMicros < saturatedUntil ? 4 : 1)
-                + Arrays.stream(executedPerSecond).max().orElseThrow() / 2;
+        long fixedPart = Math.ceilDiv(fixedCommandCount, monotonicMicros < saturatedUntil ? 4 : 1);
+        if (diskSaturatedAt > 0) {
+            long doublingCount = Math.min((monotonicMicros - diskSaturatedAt) / SECOND, Integer.SIZE);
+            fixedPart = Math.min(fixedPart, SATURATED_DISK_COMMAND_COUNT << doublingCount);
+        }
+        limit = fixedPart + Arrays.stream(executedPerSecond).max().orElseThrow() / 2;
     }
 }

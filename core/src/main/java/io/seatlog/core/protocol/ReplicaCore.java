@@ -154,7 +154,7 @@ public final class ReplicaCore {
         clock.setTime(monotonicMicros, wallMicros);
     }
 
-    /** Reports how much longer than usual log syncs take. The peers may share the cause, so suspicions wait longer. */
+    /** Reports how much longer than usual log syncs take. This delays suspicions, and can reduce admission. */
     public void setLogStall(long stallMicros) {
         logStallMicros = stallMicros;
     }
@@ -178,6 +178,11 @@ public final class ReplicaCore {
         } else if (commands.commandCount() > 0) {
             submissions.admit(commands, listener);
         }
+    }
+
+    /** Whether this replica waits until a peer's snapshot is saved. */
+    public boolean isInstallingSnapshot() {
+        return pendingSnapshot != null;
     }
 
     public boolean isOverloaded() {
@@ -323,7 +328,7 @@ public final class ReplicaCore {
         }
         snapshotFetcher.runChecks();
         compaction.runChecks();
-        admission.updateState(Math.min(ledger.getDecidedWatermark(), clock.getClusterMicros()));
+        admission.updateState(Math.min(ledger.getDecidedWatermark(), clock.getClusterMicros()), logStallMicros);
         if (feed.getProgress().graphInstanceCount() > 0) {
             policy.onExecutionLag(admission.getExecutionLagMicros());
         }

@@ -87,6 +87,11 @@ final class Timeouts {
     /** Commands are refused while decided instances wait longer for the executor. */
     static final long MAX_EXECUTOR_DELAY = 700_000;
 
+    /** Admission shrinks while both the log's stall and the execution lag exceed these. See journal/congested-disk.md. */
+    static final long SATURATED_DISK_STALL = 80_000;
+
+    static final long SATURATED_DISK_LAG = 1_000_000;
+
     /** An admitted command is answered after this time, with OUTCOME_UNKNOWN if necessary. */
     static final long REQUEST_DEADLINE = 2_500_000;
 

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Refusals at the limits of the deduplication table and of the commands in flight. */
 class AdmissionTest extends Scenario {
@@ -81,6 +83,24 @@ class AdmissionTest extends Scenario {
         requireProgress(R0, R1, R2, R3, R4);
         assertThat(admitted).allMatch(attempt -> attempt.outcome == Outcome.EXECUTED);
         assertThat(refusedRequests).noneMatch(request -> hasExecuted(R0, request));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1200, false", "200, 500, false", "200, 1200, true"})
+    void shrinksTheWindowOnlyIfSlowSyncsAndExecutionLagCoincide(long stallMillis, long lagMillis, boolean isRefused) {
+        startCluster();
+        runFor(SECOND);
+        getReplica(R0).runStep(core -> core.setLogStall(stallMillis * MILLISECOND));
+        submitBatch(R0);
+        // Heartbeats pass, so the quorum remains while nothing commits.
+        runFor(lagMillis * MILLISECOND, ALL_BUT_LIVENESS);
+
+        List<Attempt> attempts = new ArrayList<>();
+        while (attempts.size() < 3_000) {
+            attempts.addAll(submitBatch(R0));
+        }
+        assertThat(attempts.getFirst().outcome).isNull();
+        assertThat(attempts.getLast().outcome).isEqualTo(isRefused ? Outcome.OVERLOADED : null);
     }
 
     /** Each command has a new request ID and a key of its own. */
