@@ -40,7 +40,8 @@ final class ClientFixture implements ResultHandler, AutoCloseable {
                         replicas.stream().map(ScriptedReplica::getEndpoint).toList())
                 .withRequestTimeout(TIMEOUT.multipliedBy(2))
                 .withSilenceTimeout(TIMEOUT.multipliedBy(2))
-                .withAttemptTimeout(TIMEOUT.multipliedBy(2));
+                // A stall of a twentieth of this counts as saturation, and ends retries.
+                .withAttemptTimeout(TIMEOUT.multipliedBy(40));
     }
 
     void connectClient() throws InterruptedException {
