@@ -2,6 +2,7 @@ package io.seatlog.applier;
 
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
@@ -52,7 +53,7 @@ final class BatchTask {
     private void prefetchIndexSlots(DeduplicationTable table) {
         for (int commandIndex : commandIndexes) {
             long idHigh = commands.getRequestIdHigh(commandIndex);
-            long ageMicros = timestampMicros - (idHigh >>> 16) * 1000;
+            long ageMicros = timestampMicros - Command.decodeRequestMillis(idHigh) * 1000;
             boolean expired = ageMicros > retryWindowMicros || ageMicros < -CommandApplier.MAX_REQUEST_ID_LEAD_MICROS;
             lookups.addLookup(
                     expired ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh),

@@ -73,7 +73,7 @@ public final class Replica implements CommandLog, AutoCloseable {
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final AtomicLong uncountedRefusals = new AtomicLong();
-    private volatile boolean isOverloaded;
+    private volatile long overloadCutoffMillis = Long.MAX_VALUE;
     private volatile boolean isInstallingSnapshot;
     private volatile LogStatus status;
     private long statusPublishedAt;
@@ -173,8 +173,8 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     @Override
-    public boolean refuseIfOverloaded(int commandCount) {
-        if (!isOverloaded || isClosed.get() || termination.isDone()) {
+    public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
+        if (requestMillis < overloadCutoffMillis || isClosed.get() || termination.isDone()) {
             return false;
         }
         uncountedRefusals.addAndGet(commandCount);
@@ -302,7 +302,7 @@ public final class Replica implements CommandLog, AutoCloseable {
             logWriter.addOutput(output);
         }
         long now = ClockReading.readMonotonicMicros();
-        isOverloaded = core.isOverloaded();
+        overloadCutoffMillis = core.getOverloadCutoffMillis();
         idleHeartbeats.setIdle(core.isIdle());
         if (now - statusPublishedAt >= STATUS_INTERVAL_MICROS) {
             statusPublishedAt = now;

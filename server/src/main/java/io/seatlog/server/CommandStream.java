@@ -66,7 +66,8 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
         }
         try {
             StreamCodec.BatchHeader header = codec.readBatch(message);
-            if (header.commandCount() > 0 && dispatcher.refuseIfOverloaded(header.commandCount())) {
+            if (header.commandCount() > 0
+                    && dispatcher.refuseIfOverloaded(header.commandCount(), header.firstRequestMillis())) {
                 sendRefusals(header);
             } else {
                 submitBatch(codec.decodeBatch());

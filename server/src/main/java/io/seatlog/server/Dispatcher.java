@@ -120,8 +120,8 @@ final class Dispatcher {
     }
 
     /** See {@link CommandLog#refuseIfOverloaded}. */
-    boolean refuseIfOverloaded(int commandCount) {
-        boolean isRefused = log.refuseIfOverloaded(commandCount);
+    boolean refuseIfOverloaded(int commandCount, long requestMillis) {
+        boolean isRefused = log.refuseIfOverloaded(commandCount, requestMillis);
         if (isRefused) {
             latencies.recordImmediateRefusals(commandCount);
         }

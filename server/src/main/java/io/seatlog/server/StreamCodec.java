@@ -9,11 +9,13 @@ import io.seatlog.api.CommandBatch;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -35,7 +37,7 @@ final class StreamCodec {
     };
 
     /** @param commandCount 0 if it cannot be known without decoding the columns */
-    record BatchHeader(long firstSequence, int commandCount) {}
+    record BatchHeader(long firstSequence, int commandCount, long firstRequestMillis) {}
 
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_COLUMN_BYTES = MAX_VARINT_BYTES * Dispatcher.MAX_SUBMISSION_COMMANDS;
@@ -63,17 +65,27 @@ final class StreamCodec {
         CodedInputStream fields = CodedInputStream.newInstance(input, 0, inputLength);
         long firstSequence = 0;
         int requestIdBytes = 0;
+        long firstRequestIdHigh = 0;
         int operationBytes = 0;
         for (int tag = fields.readTag(); tag != 0; tag = fields.readTag()) {
             switch (tag) {
                 case FIRST_SEQUENCE_TAG -> firstSequence = fields.readInt64();
-                case REQUEST_IDS_TAG -> requestIdBytes = skipColumn(fields);
+                case REQUEST_IDS_TAG -> {
+                    requestIdBytes = skipColumn(fields);
+                    if (requestIdBytes >= Long.BYTES) {
+                        firstRequestIdHigh =
+                                ByteBuffer.wrap(input).getLong(fields.getTotalBytesRead() - requestIdBytes);
+                    }
+                }
                 case OPERATIONS_TAG -> operationBytes += skipColumn(fields);
                 default -> fields.skipField(tag);
             }
         }
         // A valid operation takes one byte.
-        return new BatchHeader(firstSequence, requestIdBytes == RequestIds.BYTES * operationBytes ? operationBytes : 0);
+        return new BatchHeader(
+                firstSequence,
+                requestIdBytes == RequestIds.BYTES * operationBytes ? operationBytes : 0,
+                Command.decodeRequestMillis(firstRequestIdHigh));
     }
 
     private static int skipColumn(CodedInputStream fields) throws IOException {

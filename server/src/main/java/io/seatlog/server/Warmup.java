@@ -99,8 +99,8 @@ public final class Warmup implements CommandLog {
     }
 
     @Override
-    public boolean refuseIfOverloaded(int commandCount) {
-        return log.refuseIfOverloaded(commandCount);
+    public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
+        return log.refuseIfOverloaded(commandCount, requestMillis);
     }
 
     @Override

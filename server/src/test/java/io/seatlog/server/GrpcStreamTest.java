@@ -103,8 +103,12 @@ class GrpcStreamTest extends FrontEndFixture {
         int count = Dispatcher.MAX_SUBMISSION_COMMANDS + 10;
         log.state = LogStatus.State.OVERLOADED;
         var call = openStream();
-        call.write(createHolds(0, count).setFirstSequence(-5).build());
+        CommandBatch batch = createHolds(0, count).setFirstSequence(-5).build();
+        call.write(batch);
         Map<Long, StreamResult> results = readResults(call, count);
+        assertThat(log.checkedRequestMillis)
+                .isPositive()
+                .isEqualTo(batch.getRequestIds().asReadOnlyByteBuffer().getLong() >>> 16);
         assertThat(List.copyOf(results.keySet()))
                 .isEqualTo(LongStream.range(-5, count - 5).boxed().toList());
         assertThat(results.values()).containsOnly(new StreamResult(Status.OVERLOADED, 100, ""));

@@ -22,6 +22,7 @@ final class InProcessLog implements CommandLog {
     volatile LogStatus.State state = LogStatus.State.SERVING;
     volatile Outcome forcedOutcome;
     volatile long clockOffsetMicros;
+    volatile long checkedRequestMillis;
 
     volatile boolean hasWatermark = true;
 
@@ -49,7 +50,8 @@ final class InProcessLog implements CommandLog {
     }
 
     @Override
-    public boolean refuseIfOverloaded(int commandCount) {
+    public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
+        checkedRequestMillis = requestMillis;
         return state == LogStatus.State.OVERLOADED;
     }
 

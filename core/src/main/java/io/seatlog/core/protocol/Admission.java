@@ -1,10 +1,14 @@
 package io.seatlog.core.protocol;
 
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.Command;
 import io.seatlog.command.LogStatus.State;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.model.CoreConfig;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.stream.IntStream;
 
 /** Refuses commands before they are proposed if they would not execute in time. */
 final class Admission {
@@ -19,6 +23,7 @@ final class Admission {
     private final ClusterClock clock;
 
     private final AdmissionWindow window;
+    private final BatchReader reader = new BatchReader();
 
     /** The decided watermarks that the executor has not reached, oldest first. */
     private final Queue<DecidedSample> backlog = new ArrayDeque<>();
@@ -54,6 +59,33 @@ final class Admission {
         return state == State.SERVING && submissions.getInFlightCommandCount() >= window.getLimit()
                 ? State.OVERLOADED
                 : state;
+    }
+
+    boolean canAdmit(Batch commands) {
+        return switch (getState()) {
+            case SERVING -> true;
+            case OVERLOADED -> hasRequestBefore(commands, getOverloadCutoffMillis());
+            default -> false;
+        };
+    }
+
+    /**
+     * Old requests can exceed the window. They are mostly retries with an unknown outcome, which no refusal can settle, so
+     * they must not compete with new commands. See journal/congested-disk.md.
+     */
+    long getOverloadCutoffMillis() {
+        if (getState() != State.OVERLOADED) {
+            return Long.MAX_VALUE;
+        }
+        return state == State.SERVING && submissions.getInFlightCommandCount() < window.getPriorityLimit()
+                ? (clock.getClusterMicros() - Timeouts.PRIORITY_REQUEST_AGE) / 1000
+                : 0;
+    }
+
+    private boolean hasRequestBefore(Batch commands, long cutoffMillis) {
+        reader.load(commands);
+        return IntStream.range(0, commands.commandCount())
+                .anyMatch(index -> Command.decodeRequestMillis(reader.getRequestIdHigh(index)) < cutoffMillis);
     }
 
     static Outcome getRefusal(State state) {

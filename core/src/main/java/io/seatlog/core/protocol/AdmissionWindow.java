@@ -34,6 +34,11 @@ final class AdmissionWindow {
         return limit;
     }
 
+    /** Returns the limit for requests with priority. */
+    long getPriorityLimit() {
+        return limit + limit / 2;
+    }
+
     void recordDiskSaturation(long monotonicMicros) {
         diskSaturatedAt = monotonicMicros;
     }

@@ -172,9 +172,8 @@ public final class ReplicaCore {
 
     /** See {@link io.seatlog.command.CommandLog#submit}. The listener is called on the thread that owns this object. */
     public void submit(Batch commands, Consumer<Results> listener) {
-        LogStatus.State state = admission.getState();
-        if (state != LogStatus.State.SERVING) {
-            submissions.refuse(commands, listener, Admission.getRefusal(state));
+        if (!admission.canAdmit(commands)) {
+            submissions.refuse(commands, listener, Admission.getRefusal(admission.getState()));
         } else if (commands.commandCount() > 0) {
             submissions.admit(commands, listener);
         }
@@ -185,8 +184,9 @@ public final class ReplicaCore {
         return pendingSnapshot != null;
     }
 
-    public boolean isOverloaded() {
-        return admission.getState() == LogStatus.State.OVERLOADED;
+    /** Returns the earliest time in a request ID that {@link #submit} would now answer with OVERLOADED. */
+    public long getOverloadCutoffMillis() {
+        return admission.getOverloadCutoffMillis();
     }
 
     /** Whether nothing waits for a peer's heartbeat, so that the driver may hold it until the next turn. */

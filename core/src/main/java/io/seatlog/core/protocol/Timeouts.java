@@ -92,6 +92,9 @@ final class Timeouts {
 
     static final long SATURATED_DISK_LAG = 1_000_000;
 
+    /** A request with an older ID is admitted in preference to new ones. */
+    static final long PRIORITY_REQUEST_AGE = 1_500_000;
+
     /** An admitted command is answered after this time, with OUTCOME_UNKNOWN if necessary. */
     static final long REQUEST_DEADLINE = 2_500_000;
 

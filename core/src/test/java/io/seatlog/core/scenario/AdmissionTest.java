@@ -85,6 +85,27 @@ class AdmissionTest extends Scenario {
         assertThat(refusedRequests).noneMatch(request -> hasExecuted(R0, request));
     }
 
+    @Test
+    void admitsOldRequestsUpToHalfAWindowBeyondTheLimit() {
+        startCluster(new Settings().setMinInFlightCommands(2 * BATCH_COMMANDS));
+        List<Request> oldRequests = IntStream.rangeClosed(0, BATCH_COMMANDS)
+                .mapToObj(index -> createRequest("old" + index, KEY))
+                .toList();
+        runFor(SECOND);
+        Request recentRequest = createRequest("recent", KEY);
+        runFor(SECOND);
+        submitBatch(R0);
+        submitBatch(R0);
+
+        assertThat(submitRequest(R0, recentRequest).outcome).isEqualTo(Outcome.OVERLOADED);
+        List<Attempt> attempts =
+                oldRequests.stream().map(request -> submitRequest(R0, request)).toList();
+        requireProgress(R0);
+
+        assertThat(attempts.subList(0, BATCH_COMMANDS)).allMatch(attempt -> attempt.outcome == Outcome.EXECUTED);
+        assertThat(attempts.getLast().outcome).isEqualTo(Outcome.OVERLOADED);
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 1200, false", "200, 500, false", "200, 1200, true"})
     void shrinksTheWindowOnlyIfSlowSyncsAndExecutionLagCoincide(long stallMillis, long lagMillis, boolean isRefused) {
