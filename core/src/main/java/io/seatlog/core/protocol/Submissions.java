@@ -45,6 +45,7 @@ final class Submissions {
         return inFlightCommandCount;
     }
 
+    /** Omits commands past their deadline: they execute in a burst after a stall, which is no measure of capacity. */
     long getExecutedCommandCount() {
         return executedCommandCount;
     }
@@ -119,7 +120,9 @@ final class Submissions {
         if (flight == null) {
             return;
         }
-        executedCommandCount += results.getCount();
+        if (clock.getMonotonicMicros() < flight.deadline) {
+            executedCommandCount += results.getCount();
+        }
         if (flight.reported.cardinality() + results.getCount() == flight.commandCount) {
             flightsByTimestamp.remove(timestamp);
         } else {

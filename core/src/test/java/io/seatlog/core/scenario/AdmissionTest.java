@@ -124,6 +124,19 @@ class AdmissionTest extends Scenario {
         assertThat(attempts.getLast().outcome).isEqualTo(isRefused ? Outcome.OVERLOADED : null);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 2500", "500, 3500", "60000, 5000"})
+    void extendsTheRequestDeadlineByTwiceTheLogStallUpToALimit(long stallMillis, long expectedDeadlineMillis) {
+        startCluster();
+        getReplica(R0).runStep(core -> core.setLogStall(stallMillis * MILLISECOND));
+        Attempt attempt = submitBatch(R0).getFirst();
+
+        runFor((expectedDeadlineMillis - 100) * MILLISECOND, ALL_BUT_LIVENESS);
+        assertThat(attempt.outcome).isNull();
+        runFor(300 * MILLISECOND, ALL_BUT_LIVENESS);
+        assertThat(attempt.outcome).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+    }
+
     /** Each command has a new request ID and a key of its own. */
     private List<Attempt> submitBatch(int replica) {
         return cluster.submitRequests(
