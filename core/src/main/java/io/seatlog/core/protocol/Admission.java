@@ -103,6 +103,14 @@ final class Admission {
                 && timestamp - clock.getClusterMicros() <= Timeouts.MAX_TIMESTAMP_LEAD;
     }
 
+    /** While the whole cluster is stalled, a retry would only be logged again, behind the command that it repeats. */
+    long computeDeadlineExtension(long logStallMicros) {
+        long currentThrough = clock.getClusterMicros() - Timeouts.SATURATED_DISK_LAG;
+        int currentPeerMask = detector.getPeerMask(peer ->
+                peer.heartbeat != null && peer.heartbeat.decidedThrough().getMinimum() > currentThrough);
+        return currentPeerMask == 0 ? Math.min(2 * logStallMicros, Timeouts.MAX_DEADLINE_EXTENSION) : 0;
+    }
+
     void updateState(long decidedWatermark, long logStallMicros) {
         if (submissions.getInFlightCommandCount() > 0
                 && logStallMicros > Timeouts.SATURATED_DISK_STALL

@@ -255,8 +255,7 @@ public final class ReplicaCore {
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
             cleanedAt = now;
-            // A retry would be written to the congested log again, and wait behind the command that it repeats.
-            submissions.expireFlights(now - Math.min(2 * logStallMicros, Timeouts.MAX_DEADLINE_EXTENSION));
+            submissions.expireFlights(now - admission.computeDeadlineExtension(logStallMicros));
             learner.removeDecided();
         }
         dispatcher.finishStep();

@@ -98,7 +98,7 @@ final class Timeouts {
     /** An admitted command is answered after this time, with OUTCOME_UNKNOWN if necessary. */
     static final long REQUEST_DEADLINE = 2_500_000;
 
-    /** A stalled log extends that deadline by twice the stall, up to this. */
+    /** While every peer lags too, a stalled log extends that deadline by twice the stall, up to this. */
     static final long MAX_DEADLINE_EXTENSION = 2_500_000;
 
     /** Executed instances stay in memory at most this long, for peers that lag. */

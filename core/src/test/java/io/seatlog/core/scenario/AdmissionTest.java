@@ -137,6 +137,20 @@ class AdmissionTest extends Scenario {
         assertThat(attempt.outcome).isEqualTo(Outcome.OUTCOME_UNKNOWN);
     }
 
+    @Test
+    void keepsTheRequestDeadlineWhileThePeersMakeProgress() {
+        startCluster();
+        getReplica(R0).runStep(core -> core.setLogStall(60 * SECOND));
+        Attempt attempt = submitBatch(R0).getFirst();
+
+        // R0 sends nothing before its sync. It must not learn the Nop, after which it would refuse the command.
+        runFor(
+                2700 * MILLISECOND,
+                packet -> packet.sender() == R0 || (packet.receiver() == R0 && !packet.isLivenessTraffic()));
+
+        assertThat(attempt.outcome).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+    }
+
     /** Each command has a new request ID and a key of its own. */
     private List<Attempt> submitBatch(int replica) {
         return cluster.submitRequests(
