@@ -69,6 +69,7 @@ public final class Replica implements CommandLog, AutoCloseable {
     private final ExecutorRunner executorRunner;
     private final BackupCapture backupCapture = new BackupCapture();
     private final IdleHeartbeats idleHeartbeats = new IdleHeartbeats();
+    private final PendingSubmissions pendingSubmissions = new PendingSubmissions();
     private final AtomicLong inputBacklogBytes = new AtomicLong();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -166,9 +167,12 @@ public final class Replica implements CommandLog, AutoCloseable {
     public void submit(Batch commands, Consumer<Results> listener) {
         if (isClosed.get() || termination.isDone()) {
             refuseCommands(commands, listener, Outcome.NO_QUORUM);
-        } else if (!offerInput(commands.getByteCount(), () -> core.submit(commands, listener))) {
+            return;
+        }
+        Consumer<Results> trackedListener = pendingSubmissions.addSubmission(commands.commandCount(), listener);
+        if (!offerInput(commands.getByteCount(), () -> core.submit(commands, trackedListener))) {
             uncountedRefusals.addAndGet(commands.commandCount());
-            refuseCommands(commands, listener, Outcome.OVERLOADED);
+            refuseCommands(commands, trackedListener, Outcome.OVERLOADED);
         }
     }
 
@@ -256,6 +260,8 @@ public final class Replica implements CommandLog, AutoCloseable {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
         }
         listWorkers().forEach(Worker::requestStop);
+        // The log thread may be blocked in a sync.
+        pendingSubmissions.abortSubmissions();
         listWorkers().forEach(Worker::awaitStop);
         transport.close();
         storage.log().close();
@@ -376,6 +382,7 @@ public final class Replica implements CommandLog, AutoCloseable {
                 cause instanceof StorageException ? null : cause);
         listWorkers().forEach(Worker::requestStop);
         termination.completeExceptionally(cause);
+        pendingSubmissions.abortSubmissions();
     }
 
     private static void refuseCommands(Batch commands, Consumer<Results> listener, Outcome outcome) {

@@ -148,7 +148,9 @@ class ReplicaTest {
     @Test
     void stopsWhenTheStateMachineThrows() throws Exception {
         addToCounter(0, 1);
-        replicas[0].submit(createCommand(-1).build(), _ -> {});
+        var results = new CompletableFuture<Results>();
+        replicas[0].submit(createCommand(-1).build(), results::complete);
+        assertThat(results.get().getOutcome(0)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
         assertThatThrownBy(replicas[0]::awaitTermination)
                 .isInstanceOf(ExecutionException.class)
                 .hasRootCauseMessage("negative amount -1");

@@ -1,0 +1,67 @@
+package io.seatlog.replica;
+
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Answers the commands that a stopped core has not reported, without reading its state, which may be broken. Thread-safe. */
+final class PendingSubmissions {
+    private final Set<Submission> submissions = ConcurrentHashMap.newKeySet();
+    private volatile boolean isAborted;
+
+    /** Returns the listener to give to the core. */
+    Consumer<Results> addSubmission(int commandCount, Consumer<Results> listener) {
+        var submission = new Submission(commandCount, listener);
+        if (commandCount > 0) {
+            submissions.add(submission);
+        }
+        if (isAborted) {
+            submission.reportUnknownOutcomes();
+        }
+        return submission::reportResults;
+    }
+
+    /** Reports OUTCOME_UNKNOWN for every unreported command, also of submissions that are added later. */
+    void abortSubmissions() {
+        isAborted = true;
+        submissions.forEach(Submission::reportUnknownOutcomes);
+    }
+
+    private final class Submission {
+        private final int commandCount;
+        private final Consumer<Results> listener;
+        private final BitSet reportedIndexes = new BitSet(0);
+        private int remainingCount;
+
+        Submission(int commandCount, Consumer<Results> listener) {
+            this.commandCount = commandCount;
+            this.listener = listener;
+            remainingCount = commandCount;
+        }
+
+        synchronized void reportResults(Results results) {
+            if (remainingCount == 0) {
+                return;
+            }
+            remainingCount -= results.getCount();
+            if (remainingCount == 0) {
+                submissions.remove(this);
+            } else {
+                for (int entry = 0; entry < results.getCount(); entry++) {
+                    reportedIndexes.set(results.getCommandIndex(entry));
+                }
+            }
+            listener.accept(results);
+        }
+
+        synchronized void reportUnknownOutcomes() {
+            reportResults(Results.createUniform(
+                    IntStream.range(0, commandCount).filter(index -> !reportedIndexes.get(index)),
+                    Outcome.OUTCOME_UNKNOWN));
+        }
+    }
+}
