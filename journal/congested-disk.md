@@ -52,8 +52,43 @@ need about 65 MB/s. One run each; a cell is the slowest answer in seconds, and t
   saved its snapshot in large steps without waiting, which prolonged the congestion. Now only a peer's snapshot is urgent.
 - A paused process would see one very long sync, so a stall counts only while the protocol thread samples it.
 
-At a quarter of the log's need the cluster now executes about 75,000 commands/s, but it still misses the 5 s bound. What was admitted
-before the first sign takes seconds to write. The likely reason that it lasts is that retries of unresolved commands compete with new ones for the window.
+At a quarter of the log's need the cluster then executed about 75,000 commands/s, but still missed the 5 s bound.
+
+## Retries with an unknown outcome
+
+The timeline of that experiment had two separate episodes of slow answers.
+
+- **After the crash,** the failed replica's clients retried elsewhere. No refusal can settle such a command, and each attempt had the same
+  chance of admission as a new command, which gave a geometric tail.
+- **When the cap began,** a second of load had already been admitted. It executed after about 4 s, but the replicas had answered
+  `OUTCOME_UNKNOWN` at 2.5 s, so all of it went through the log again.
+
+Each row adds to the one above. A cell is the slowest answer in seconds, and then the unknown outcomes; one run per figure.
+
+| Change | 30 MB/s | 15 MB/s: start of the cap | 15 MB/s: crash |
+|---|---|---|---|
+| Before (6547436) | 6.3; 0 | 10; 167,000 | 10; 93 |
+| Request IDs over 1.5 s old can exceed the window by half (7baca0a) | 2.5; 0 | 10; 33,000 | 3.7; 0 |
+| A log stall extends the request deadline | | 9.7; 0 | 2.5; 0 |
+| Commands past 2.5 s do not count as throughput (e2468e8) | | 6.1 and 3.9; 0 | 2.7 and 3.1; 0 |
+| **The extension applies only while every peer lags** (2de528b) | | 6.4; 0 | 3.7; 0 |
+
+- The age of the ID needs no API change and covers every client. A client whose clock is behind gains priority, but only within the larger limit.
+- The extension alone gained little. The late commands executed in one burst, the window took that for capacity, and a second stall followed.
+- An unconditional extension was a wrong guess. With one hung disk, the promise check's HTTP client got its 504 after 5.08 s; it now takes 2.6 s.
+- The restarted replica's catch-up shares the capped disk. It caused a third episode, of 5.1 to 5.8 s, in three of the last four runs.
+- Not built: a client that sheds new commands for its retries, since other clients would take the room; and answering retries
+  from the deduplication table, which belongs to another thread.
+
+On five machines, with a power loss during the cap:
+
+| Cap per disk | Slowest answer, s: 6547436 | e2468e8 | 8a4e2a0 |
+|---|---|---|---|
+| 10 MiB/s, three quarters of the need | 8.7 | 3.5, 3.1 | 3.0, 3.7 |
+| 3.25 MiB/s, a quarter | | 6.2, 6.9 | 10, 10, 9.0, with up to 877 unknown |
+
+**At a quarter the bound is still missed.** The condition on the extension is not the cause: without it, the machines of the last column took 10 and
+8.1 s. Execution lag stayed near 1.3 s, so the retries seem to wait for admission. An untested guess is a snapshot that has used up its 20 s of delay.
 
 ## A smaller log
 
