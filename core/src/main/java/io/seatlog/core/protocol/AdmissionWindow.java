@@ -25,6 +25,7 @@ final class AdmissionWindow {
     private long saturatedUntil;
     private long diskSaturatedAt;
     private long limit;
+    private boolean isDiskLimited;
 
     AdmissionWindow(int fixedCommandCount) {
         this.fixedCommandCount = fixedCommandCount;
@@ -34,9 +35,9 @@ final class AdmissionWindow {
         return limit;
     }
 
-    /** Returns the limit for requests with priority. */
+    /** Exceeds the limit only while the disk reduces it. Where the CPU is saturated, old requests are a backlog, not retries. */
     long getPriorityLimit() {
-        return limit + limit / 2;
+        return isDiskLimited ? limit + limit / 2 : limit;
     }
 
     void recordDiskSaturation(long monotonicMicros) {
@@ -55,9 +56,12 @@ final class AdmissionWindow {
             saturatedUntil = monotonicMicros + SATURATION_MEMORY;
         }
         long fixedPart = Math.ceilDiv(fixedCommandCount, monotonicMicros < saturatedUntil ? 4 : 1);
+        isDiskLimited = false;
         if (diskSaturatedAt > 0) {
             long doublingCount = Math.min((monotonicMicros - diskSaturatedAt) / SECOND, Integer.SIZE);
-            fixedPart = Math.min(fixedPart, SATURATED_DISK_COMMAND_COUNT << doublingCount);
+            long diskPart = SATURATED_DISK_COMMAND_COUNT << doublingCount;
+            isDiskLimited = diskPart < fixedPart;
+            fixedPart = Math.min(fixedPart, diskPart);
         }
         limit = fixedPart + Arrays.stream(executedPerSecond).max().orElseThrow() / 2;
     }
