@@ -82,13 +82,16 @@ seat pages, and they bound the replay after a restart.
 
 ## Result
 
-seatlog holds 2,000,000/s and the peer 3,000,000/s. Twice the peer is out of reach on one machine: both run the same applier, front end and
-checker, which use all CPUs at about 4,000,000/s.
+After that round seatlog held 2,000,000/s and the peer 3,000,000/s. Both write about the same bytes, so the deficit was in how seatlog took a
+slow disk; [congested-disk.md](congested-disk.md) removed it. Runs that passed since, with the systems taking turns:
 
-Both also write about the same bytes, so seatlog's deficit is in how it takes a slow disk. Its heartbeats wait behind log syncs, so replicas
-suspect each other and recover instances, which the logs of the 4,000,000/s run show. Its admission window then refuses what the peer would
-queue. Not yet tried:
+| Commit | Offered/s | seatlog | SOFAJRaft |
+|---|---|---|---|
+| 0a229ef | 3,250,000 | 3 of 3; p99 389, 246, 361 ms | 3 of 3; p99 526, 383, 535 ms |
+| 0a229ef | 3,500,000 | 0 of 1; 8% refused | 0 of 1; 45% refused |
+| 8a4e2a0, a second machine | 3,250,000 | 1 of 3 | 0 of 3 |
+| 8a4e2a0, a third | 3,000,000 | 2 of 3 | 2 of 3 |
+| The same | 2,500,000 | 3 of 3 | 3 of 3 |
 
-- Extending the suspicion timeout by the replica's own sync time.
-- Pausing a snapshot while log syncs are slow.
-- Encoding the timestamp of a request ID relative to its batch.
+The highest rate differs between machines, for both systems alike, and their ratio is 1. Twice the peer is out of reach on one machine: both
+run the same applier, front end and checker, which use all CPUs at about 4,000,000/s.
