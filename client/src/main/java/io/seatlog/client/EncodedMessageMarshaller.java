@@ -1,6 +1,7 @@
 package io.seatlog.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Drainable;
 import io.grpc.KnownLength;
@@ -42,7 +43,10 @@ final class EncodedMessageMarshaller implements MethodDescriptor.Marshaller<Byte
         @Override
         public int drainTo(OutputStream target) throws IOException {
             int byteCount = available();
-            message.substring(message.size() - byteCount).writeTo(target);
+            // ByteString.writeTo(OutputStream) would first make a defensive copy.
+            CodedOutputStream output = CodedOutputStream.newInstance(target, 0);
+            output.writeRawBytes(message.substring(message.size() - byteCount));
+            output.flush();
             skipNBytes(byteCount);
             return byteCount;
         }
