@@ -103,7 +103,7 @@ final class BenchRun {
                 loads.add(new RegionLoad(plan, region, createSenderFactory(region, credentials)));
             }
             if (options.load() instanceof LoadSource.Generated generated) {
-                HeapReservation.reserveHeap(checker.getLedger(), workload, generated.rate());
+                HeapReservation.reserveHeap(checker, workload, generated.rate());
             }
             checker.loadInitialState(awaitReadyReplicas(loads));
             return runLoad(plan, loads, checker, threads);

@@ -18,8 +18,7 @@ final class HistoryPipeline implements AutoCloseable {
     /** A history that is silent for this long no longer keeps others from extending the model. */
     static final long SILENCE_TIMEOUT_MILLIS = 2_000;
 
-    private static final int QUEUE_BYTES =
-            (int) Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 32);
+    static final int QUEUE_BYTES = (int) Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 32);
     private static final int SLOT_COUNT = 4;
 
     /** A chunk, and reused decoders for its events. */

@@ -36,6 +36,11 @@ public final class OnlineChecker implements AutoCloseable {
         followers.stream().limit(historyCount).forEach(HistoryFollower::subscribeHistory);
     }
 
+    /** Returns the most heap that received but unchecked history can take. */
+    public long getMaxBacklogBytes() {
+        return followers.stream().filter(HistoryFollower::isSubscribed).count() * HistoryPipeline.QUEUE_BYTES;
+    }
+
     public RequestLedger getLedger() {
         return checker.ledger;
     }

@@ -1,6 +1,6 @@
 package io.seatlog.bench.load;
 
-import io.seatlog.bench.check.RequestLedger;
+import io.seatlog.bench.check.OnlineChecker;
 import io.seatlog.bench.workload.Workload;
 import java.util.stream.LongStream;
 
@@ -14,6 +14,9 @@ public final class HeapReservation {
     private static final long MAX_GARBAGE_BYTES =
             Math.min(4L << 30, Runtime.getRuntime().maxMemory() / 6);
 
+    /** Above this rate the checker, whose threads have a low priority, gets too little CPU time to keep up. */
+    private static final double SATURATING_RATE_PER_CPU = 125_000;
+
     private HeapReservation() {}
 
     /** Returns the space above the live data that lets the collector keep up cheaply at {@code rate}. */
@@ -21,10 +24,12 @@ public final class HeapReservation {
         return Math.min(MAX_GARBAGE_BYTES, (long) (rate * GARBAGE_BYTES_PER_COMMAND_PER_SECOND));
     }
 
-    /** Allocates the ledger's pages, and touches the space that short-lived objects will take at {@code rate}. */
-    public static void reserveHeap(RequestLedger ledger, Workload workload, double rate) {
-        ledger.allocatePages(workload.streamBlockIndexes());
-        touchMemory(computeGarbageBytes(rate));
+    /** Allocates the ledger's pages, and touches the space for garbage and the checker's backlog at {@code rate}. */
+    public static void reserveHeap(OnlineChecker checker, Workload workload, double rate) {
+        checker.getLedger().allocatePages(workload.streamBlockIndexes());
+        boolean saturatesCpus =
+                rate > SATURATING_RATE_PER_CPU * Runtime.getRuntime().availableProcessors();
+        touchMemory(computeGarbageBytes(rate) + (saturatesCpus ? checker.getMaxBacklogBytes() : 0));
         System.gc();
     }
 
