@@ -7,9 +7,13 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers the commands that a stopped core has not reported, without reading its state, which may be broken. Thread-safe. */
 final class PendingSubmissions {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PendingSubmissions.class);
+
     private final Set<Submission> submissions = ConcurrentHashMap.newKeySet();
     private volatile boolean isAborted;
 
@@ -28,7 +32,13 @@ final class PendingSubmissions {
     /** Reports OUTCOME_UNKNOWN for every unreported command, also of submissions that are added later. */
     void abortSubmissions() {
         isAborted = true;
-        submissions.forEach(Submission::reportUnknownOutcomes);
+        for (Submission submission : submissions) {
+            try {
+                submission.reportUnknownOutcomes();
+            } catch (RuntimeException exception) {
+                LOGGER.error("A listener threw while the replica was stopping", exception);
+            }
+        }
     }
 
     private final class Submission {

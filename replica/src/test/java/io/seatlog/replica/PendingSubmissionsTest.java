@@ -33,6 +33,20 @@ class PendingSubmissionsTest {
         assertThat(reports).containsExactly("0 OUTCOME_UNKNOWN");
     }
 
+    @Test
+    void abortReachesEveryListenerEvenIfTheyThrow() {
+        for (int index = 0; index < 2; index++) {
+            submissions.addSubmission(1, results -> {
+                recordResults(results);
+                throw new IllegalStateException("listener failure");
+            });
+        }
+
+        submissions.abortSubmissions();
+
+        assertThat(reports).containsExactly("0 OUTCOME_UNKNOWN", "0 OUTCOME_UNKNOWN");
+    }
+
     private void recordResults(Results results) {
         for (int entry = 0; entry < results.getCount(); entry++) {
             reports.add(results.getCommandIndex(entry) + " " + results.getOutcome(entry));
