@@ -60,7 +60,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         attemptTimeoutNanos = options.attemptTimeout().toNanos();
         maxSendDelayNanos = options.silenceTimeout().toNanos() / 4;
         replicas = new ReplicaSet(options, order, loop, this);
-        sendQueue = new SendQueue(replicas, maxSendDelayNanos, this::refuseResolvedCommands);
+        sendQueue = new SendQueue(replicas, maxSendDelayNanos, this::isLoopSaturated, this::refuseResolvedCommands);
     }
 
     /** Callable from any thread. */
@@ -211,7 +211,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     /** Keeps a refusal prompt: a retry as slow as the slowest recent refusal must end within one attempt timeout in all. */
     private boolean canRetryPromptly(Attempt attempt, long nowNanos) {
         // Retries would multiply the backlog of a saturated event loop.
-        if (nowNanos - lastTickNanos > computeMaxTickGapNanos(attemptTimeoutNanos)) {
+        if (isLoopSaturated(nowNanos)) {
             return false;
         }
         long delayNanos = nowNanos - attempt.sentNanos;
@@ -220,6 +220,10 @@ final class Dispatcher implements ReplicaConnection.Listener {
         // The retry can also wait to be sent.
         long expectedAnswerNanos = nowNanos + Math.min(maxSendDelayNanos, attemptTimeoutNanos / 4) + expectedDelayNanos;
         return expectedAnswerNanos - getFlushNanos(attempt.batch) < attemptTimeoutNanos;
+    }
+
+    private boolean isLoopSaturated(long nowNanos) {
+        return nowNanos - lastTickNanos > computeMaxTickGapNanos(attemptTimeoutNanos);
     }
 
     /** On an idle event loop too, the last tick can be a whole tick interval ago. */

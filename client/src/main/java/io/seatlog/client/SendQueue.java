@@ -8,6 +8,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * Holds transmissions until they are due and a replica can take them. Confined to the event loop. The work of one call
@@ -21,6 +22,7 @@ final class SendQueue {
 
     private final ReplicaSet replicas;
     private final long maxSendDelayNanos;
+    private final LongPredicate isLoopSaturated;
     private final Consumer<Transmission> refuseResolvedCommands;
     private final Queue<Transmission> scheduled =
             new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
@@ -29,9 +31,14 @@ final class SendQueue {
 
     private long nextAttemptId;
 
-    SendQueue(ReplicaSet replicas, long maxSendDelayNanos, Consumer<Transmission> refuseResolvedCommands) {
+    SendQueue(
+            ReplicaSet replicas,
+            long maxSendDelayNanos,
+            LongPredicate isLoopSaturated,
+            Consumer<Transmission> refuseResolvedCommands) {
         this.replicas = replicas;
         this.maxSendDelayNanos = maxSendDelayNanos;
+        this.isLoopSaturated = isLoopSaturated;
         this.refuseResolvedCommands = refuseResolvedCommands;
     }
 
@@ -114,6 +121,9 @@ final class SendQueue {
                 refuseResolvedCommands.accept(transmission);
             }
             transmission.triedReplicas = isCongested ? triedReplicas : transmission.triedReplicas;
+        } else if (replica.isOverloaded(nowNanos) && isLoopSaturated.test(nowNanos)) {
+            // Sending costs this thread more than refusing, and every earlier answer would wait for it.
+            refuseResolvedCommands.accept(transmission);
         }
         if (isCongested && !isBlocked) {
             transmission.deferUntil(nowNanos + CONGESTION_POLL_NANOS);

@@ -4,11 +4,13 @@ import static io.seatlog.client.ClientFixture.waitUntil;
 import static io.seatlog.client.ScriptedReplica.answerWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientFixture.Result;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,29 @@ class OverloadTest {
         Result result = fixture.runCommand();
         assertThat(result.status()).isEqualTo(Status.OVERLOADED);
         assertThat(result.attemptCount()).isLessThan(10);
+    }
+
+    @Test
+    void saturatedClientRefusesNewCommandsOnlyForAReplicaThatShedsLoad() throws Exception {
+        fixture.connectClient(options -> options.withAttemptTimeout(Duration.ofSeconds(10)));
+        assertThat(runCommandOnSaturatedLoop()).isEqualTo(new Result(Status.OK, 1, 1));
+
+        fixture.first.script = answerWith(Status.OVERLOADED, 1);
+        fixture.runCommand();
+        fixture.first.script = ScriptedReplica.EXECUTE;
+
+        assertThat(runCommandOnSaturatedLoop()).isEqualTo(new Result(Status.OVERLOADED, 100, 0));
+        assertThat(fixture.first.requests).hasSize(2);
+    }
+
+    private Result runCommandOnSaturatedLoop() throws Exception {
+        var loop = fixture.client.getEventLoop();
+        // No tick runs between two tasks that the loop itself has queued.
+        var tag = loop.submit(() -> {
+            loop.execute(() -> Uninterruptibles.sleepUninterruptibly(550, TimeUnit.MILLISECONDS));
+            return fixture.sendCommands(1);
+        });
+        return fixture.awaitResult(tag.get());
     }
 
     @Test
