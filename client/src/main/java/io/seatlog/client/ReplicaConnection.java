@@ -62,6 +62,9 @@ final class ReplicaConnection {
     private long lastWritableNanos;
     private long lastProbeAnswerNanos;
     private long lastProbeEndNanos;
+    /** Bytes that have entered the emulated delay since the last tick. The stream cannot count them as unsent. */
+    private long delayedBytes;
+
     private int initialProbesLeft = INITIAL_PROBE_COUNT;
     private boolean streamEstablished;
     private boolean probing;
@@ -96,7 +99,7 @@ final class ReplicaConnection {
     }
 
     boolean isCongested() {
-        return stream != null && streamEstablished && !stream.isReady();
+        return stream != null && streamEstablished && (!stream.isReady() || delayedBytes >= MAX_UNSENT_BYTES);
     }
 
     void recordExecuted(long nowNanos) {
@@ -109,6 +112,9 @@ final class ReplicaConnection {
 
     void sendCommands(ByteString commands) {
         ClientCall<ByteString, ByteString> target = stream;
+        if (!endpoint.emulatedRoundTrip().isZero()) {
+            delayedBytes += commands.size();
+        }
         runAfterOneWayDelay(() -> {
             if (target != null && target == stream) {
                 target.sendMessage(commands);
@@ -153,6 +159,7 @@ final class ReplicaConnection {
 
     /** Sends a probe if one is due, and replaces a stream that has stopped working. */
     void maintainConnection(long nowNanos) {
+        delayedBytes = 0;
         if (stream != null) {
             if (stream.isReady()) {
                 lastWritableNanos = nowNanos;
