@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadTest {
     private static final int[] WIDE_SEATS =
@@ -22,27 +24,36 @@ class OverloadTest {
     @AutoClose
     private final ClientFixture fixture = new ClientFixture();
 
-    @Test
-    void refusesWhatItCannotSendToAReplicaThatDoesNotRead() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void refusesWhatItCannotSendToAReplicaThatDoesNotRead(int roundTripMillis) throws Exception {
         fixture.first.readsCommands = false;
+        Endpoint endpoint = fixture.first.getEndpoint();
         fixture.client = new BatchClient(
-                new ClientOptions(List.of(fixture.first.getEndpoint()))
+                new ClientOptions(List.of(
+                                new Endpoint(endpoint.host(), endpoint.port(), Duration.ofMillis(roundTripMillis))))
                         .withRequestTimeout(ClientFixture.TIMEOUT.multipliedBy(2))
                         .withAttemptTimeout(ClientFixture.TIMEOUT.multipliedBy(2))
                         .withSilenceTimeout(Duration.ofSeconds(8)),
                 fixture);
         waitUntil(() -> fixture.first.streamCount.get() > 0);
-        // 20 MB, of which the flow control window and the send buffer take about 6.
+        // 20 MB, of which the flow control window and the send buffer take about 6. All arrive in one turn of the loop.
+        long lastTag =
+                fixture.client.getEventLoop().submit(this::sendWideCommands).get();
+
+        assertThat(fixture.awaitResult(lastTag)).isEqualTo(new Result(Status.OVERLOADED, 100, 0));
+        fixture.client.close();
+        assertThat(fixture.results.get(1L).status()).isEqualTo(Status.OUTCOME_UNKNOWN);
+    }
+
+    private long sendWideCommands() {
         long tag = 0;
         for (int index = 0; index < 60_000; index++) {
             tag = fixture.allocateTag();
             fixture.client.submit(tag, tag, tag, Operation.RELEASE, WIDE_SEATS, WIDE_SEATS.length, tag, 0);
         }
         fixture.client.flush();
-
-        assertThat(fixture.awaitResult(tag)).isEqualTo(new Result(Status.OVERLOADED, 100, 0));
-        fixture.client.close();
-        assertThat(fixture.results.get(1L).status()).isEqualTo(Status.OUTCOME_UNKNOWN);
+        return tag;
     }
 
     @Test
