@@ -25,7 +25,6 @@ final class AdmissionWindow {
     private long saturatedUntil;
     private long diskSaturatedAt;
     private long limit;
-    private boolean isDiskLimited;
 
     AdmissionWindow(int fixedCommandCount) {
         this.fixedCommandCount = fixedCommandCount;
@@ -35,9 +34,9 @@ final class AdmissionWindow {
         return limit;
     }
 
-    /** Exceeds the limit only while the disk reduces it. Where the CPU is saturated, old requests are a backlog, not retries. */
+    /** Returns the limit for requests with priority. */
     long getPriorityLimit() {
-        return isDiskLimited ? limit + limit / 2 : limit;
+        return limit + limit / 2;
     }
 
     void recordDiskSaturation(long monotonicMicros) {
@@ -56,12 +55,9 @@ final class AdmissionWindow {
             saturatedUntil = monotonicMicros + SATURATION_MEMORY;
         }
         long fixedPart = Math.ceilDiv(fixedCommandCount, monotonicMicros < saturatedUntil ? 4 : 1);
-        isDiskLimited = false;
         if (diskSaturatedAt > 0) {
             long doublingCount = Math.min((monotonicMicros - diskSaturatedAt) / SECOND, Integer.SIZE);
-            long diskPart = SATURATED_DISK_COMMAND_COUNT << doublingCount;
-            isDiskLimited = diskPart < fixedPart;
-            fixedPart = Math.min(fixedPart, diskPart);
+            fixedPart = Math.min(fixedPart, SATURATED_DISK_COMMAND_COUNT << doublingCount);
         }
         limit = fixedPart + Arrays.stream(executedPerSecond).max().orElseThrow() / 2;
     }

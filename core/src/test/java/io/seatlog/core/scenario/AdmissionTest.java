@@ -85,29 +85,25 @@ class AdmissionTest extends Scenario {
         assertThat(refusedRequests).noneMatch(request -> hasExecuted(R0, request));
     }
 
-    @ParameterizedTest
-    @CsvSource({"200, 100000, 1024", "0, 2048, 0"})
-    void admitsOldRequestsBeyondTheWindowOnlyIfTheDiskLimitsIt(
-            long stallMillis, int windowCommands, int expectedCount) {
-        startCluster(new Settings().setMinInFlightCommands(windowCommands));
-        List<Request> oldRequests = IntStream.range(0, 1100)
+    @Test
+    void admitsOldRequestsUpToHalfAWindowBeyondTheLimit() {
+        startCluster(new Settings().setMinInFlightCommands(2 * BATCH_COMMANDS));
+        List<Request> oldRequests = IntStream.rangeClosed(0, BATCH_COMMANDS)
                 .mapToObj(index -> createRequest("old" + index, KEY))
                 .toList();
         runFor(SECOND);
-        getReplica(R0).runStep(core -> core.setLogStall(stallMillis * MILLISECOND));
-        cluster.submitRequests(
-                R0,
-                IntStream.range(0, 2048)
-                        .mapToObj(index -> createRequest("new" + index, KEY))
-                        .toList());
         Request recentRequest = createRequest("recent", KEY);
-        runFor(1200 * MILLISECOND, ALL_BUT_LIVENESS);
+        runFor(SECOND);
+        submitBatch(R0);
+        submitBatch(R0);
 
         assertThat(submitRequest(R0, recentRequest).outcome).isEqualTo(Outcome.OVERLOADED);
-        assertThat(oldRequests.stream()
-                        .map(request -> submitRequest(R0, request))
-                        .filter(attempt -> attempt.outcome == null))
-                .hasSize(expectedCount);
+        List<Attempt> attempts =
+                oldRequests.stream().map(request -> submitRequest(R0, request)).toList();
+        requireProgress(R0);
+
+        assertThat(attempts.subList(0, BATCH_COMMANDS)).allMatch(attempt -> attempt.outcome == Outcome.EXECUTED);
+        assertThat(attempts.getLast().outcome).isEqualTo(Outcome.OVERLOADED);
     }
 
     @ParameterizedTest
