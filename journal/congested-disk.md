@@ -75,7 +75,8 @@ Each row adds to the one above. A cell is the slowest answer in seconds, and the
 
 - The age of the ID needs no API change and covers every client. A client whose clock is behind gains priority, but only within the larger limit.
 - Priority first applied to any full window. The `overload` scenario then missed its refusal bound in one run of two, with 2.95 s against 2.5 s.
-  It now applies only while the disk limits the window. That keeps the gain: 2.3 s at 30 MB/s. Two runs of six still missed, so the cause is open.
+  Applying it only while the disk limits the window (877d293) was a wrong guess: two runs of six still missed. [overload.md](overload.md) has the cause,
+  and why priority applies to any full window again.
   Alternating on one machine, the slowest refusal took 1.9, 1.6 and 1.8 s at 6547436, and 1.8, 2.8 and 1.7 s at 877d293.
 - The extension alone gained little. The late commands executed in one burst, the window took that for capacity, and a second stall followed.
 - An unconditional extension was a wrong guess. With one hung disk, the promise check's HTTP client got its 504 after 5.08 s; it now takes 2.6 s.

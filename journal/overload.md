@@ -55,8 +55,48 @@ One client against a front end that refuses everything, at 2,400,000 commands/s 
 | A lock and a clock reading per message; the default `maxInFlight` (c490c60) | 96 ns | 1.5 s |
 | Reused arrays (f6cefcc) | 63 ns | 1.6 s |
 
+## Late refusals in one run of three
+
+At 877d293 the limit was missed in two runs of six. Flight recordings, and a log of late ticks and of each slow refusal's attempts, showed
+two kinds of episode, both in the client's process.
+
+- **In the first 3 s,** the I/O threads got 40 to 60% of a core while the JIT recompiled their refusal paths. A turn of the event loop took 300 to
+  800 ms, and an attempt needs several turns. The client kept sending new commands meanwhile. Bytes in the emulated delay also escaped the
+  stream's limit of 4 MiB, so remote replicas looked silent and got second copies.
+- **After about 10 s,** the checker's backlog had filled the reserved heap, and threads waited up to 220 ms for each new page.
+  A third of the allocation was a defensive copy in `ByteString.writeTo(OutputStream)`.
+
+The flight recorder was on in these runs, which makes the episodes worse. The first five rows took turns.
+
+| Change | Slowest refusal per run, s | Generator's largest delay, ms |
+|---|---|---|
+| None | 2.43, 2.41, 1.74; in six earlier runs 2.11 to 3.18 | 290 |
+| Only no copy (0a6eb84) | 1.88, 1.77, 1.83 | 489 |
+| Only heap for the backlog (9a65448) | 2.24, 2.12, 1.88 | 62 |
+| Only refusing while the tick is late and the replica sheds load (03e9069) | 1.95, 2.11, 1.92 | 507 |
+| All three | 1.81, **2.77**, 1.80; in four earlier runs 1.70 to 2.14 | 99 |
+| Also counting bytes in the emulated delay (7bda1a0); not measured alone | 1.99, 1.77, 2.16, 1.91, 1.79, 1.67 | 162 |
+
+Without the recorder, in six alternating runs on another machine, the old code took 1.59 to 3.87 s and the three changes 1.63 to 1.79 s.
+
+The changes cost throughput where the handler is the bottleneck. With 0.7 µs per result, 1,200,000 commands/s and a fault on a saturated
+8-core machine, the client executed 22% fewer commands; three other workloads were within about 6%. Over all 36 runs per client, unknown
+outcomes fell from 17.9 to 2.9 million.
+
+## A fault during the overload
+
+`--scenario overload --faults F`, with virginia down from second 5 to 15. The commands that a paused replica holds are unresolved, so their
+retries must be admitted elsewhere.
+
+| Priority for [old requests](congested-disk.md) | Fault | Unknown | Slowest answer, s |
+|---|---|---|---|
+| Only on a saturated disk (877d293) | Kill | 0, 0 | 2.5, 2.3 |
+| The same | Pause | 813,859 and 538,928 | 10.0, 10.0 |
+| **In any full window** (15a5d36) | Pause | 0, 0, 0 | 3.7, 4.8, 3.7 |
+
 ## Wrong guesses
 
+- **That a saturated client should wait longer before it takes an overloaded replica for silent.** The one run with that rule took 2.58 s.
 - **That the generator's late start was deoptimization.** It ran 1.5 s behind for the first 4 s, and warming up its retry paths
   changed nothing. A profile showed page allocation again: the list that held the touched memory was a dead local variable, which
   the interpreter kept alive through `System.gc()`. With that fixed, the generator's p99 delay fell from 1,581 to 14 ms.

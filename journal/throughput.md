@@ -92,6 +92,8 @@ slow disk; [congested-disk.md](congested-disk.md) removed it. Runs that passed s
 | 8a4e2a0, a second machine | 3,250,000 | 1 of 3 | 0 of 3 |
 | 8a4e2a0, a third | 3,000,000 | 2 of 3 | 2 of 3 |
 | The same | 2,500,000 | 3 of 3 | 3 of 3 |
+| 0d82807, a fourth | 3,000,000 | 2 of 3 | 2 of 3 |
+| The same | 2,500,000 | 3 of 3 | 3 of 3 |
 
 The highest rate differs between machines, for both systems alike, and their ratio is 1. Twice the peer is out of reach on one machine: both
 run the same applier, front end and checker, which use all CPUs at about 4,000,000/s.
