@@ -130,7 +130,10 @@ final class BenchRun {
                         recoveryDuration,
                         config.replicas().size(),
                         config.getSeatCount());
-                checkHeapSize(workload.streamBlockIndexes().count() << Workload.BLOCK_BITS);
+                HeapReservation.checkHeapSize(
+                        workload.streamBlockIndexes().count() << Workload.BLOCK_BITS,
+                        rate,
+                        Runtime.getRuntime().maxMemory());
                 listener.onPhase("Warming up the load generator");
                 GeneratorWarmup.warmUpGenerator(profile, rate, options.clients());
                 yield workload;
@@ -146,16 +149,6 @@ final class BenchRun {
                 yield workload;
             }
         };
-    }
-
-    private static void checkHeapSize(long commandCount) {
-        long neededMib = (long) (commandCount * 2 * Long.BYTES * 1.5) >> 20;
-        long heapMib = Runtime.getRuntime().maxMemory() >> 20;
-        if (neededMib > heapMib) {
-            throw new IllegalArgumentException(
-                    "checking %d commands needs a heap of %d MiB, but the limit is %d MiB: lower the rate or the duration, or set -Xmx in SEATLOG_JAVA_OPTS"
-                            .formatted(commandCount, neededMib, heapMib));
-        }
     }
 
     private Function<ResultHandler, CommandSender> createSenderFactory(int region, ClientCredentials credentials)
