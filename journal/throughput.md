@@ -94,6 +94,8 @@ slow disk; [congested-disk.md](congested-disk.md) removed it. Runs that passed s
 | The same | 2,500,000 | 3 of 3 | 3 of 3 |
 | 0d82807, a fourth | 3,000,000 | 2 of 3 | 2 of 3 |
 | The same | 2,500,000 | 3 of 3 | 3 of 3 |
+| 7665d9b | 2,500,000 and 3,000,000 | 3 of 3 each | 3 of 3 each |
+| 7665d9b, a separate series | 3,500,000 | 0 of 3; 4 to 10% refused | 0 of 3; 47 to 61% refused |
 
 The highest rate differs between machines, for both systems alike, and their ratio is 1. Twice the peer is out of reach on one machine: both
 run the same applier, front end and checker, which use all CPUs at about 4,000,000/s.
