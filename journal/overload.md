@@ -94,6 +94,15 @@ retries must be admitted elsewhere.
 | The same | Pause | 813,859 and 538,928 | 10.0, 10.0 |
 | **In any full window** (15a5d36) | Pause | 0, 0, 0 | 3.7, 4.8, 3.7 |
 
+On one 8-core machine at 3,000,000/s, the slowest answer still exceeds 5 s in 14 of 18 runs, against 18 before. Its median fell from 10.2 to
+6.2 s. The two series ran on different machines and did not alternate.
+
+## The generator's heap check
+
+The check counted only the ledger, so `-Xmx2g` accepted 88 s at 1,001,000/s and ran out of memory. It now adds 512 bytes per command per second
+for the commands in flight, up to 1 GiB (7665d9b). That figure is an estimate from one GC log. A fixed allowance would have refused small
+runs that fit. With 2,760 MiB, just above the new limit, the same run on 8 cores finishes, but its check is `INCOMPLETE`.
+
 ## Wrong guesses
 
 - **That a saturated client should wait longer before it takes an overloaded replica for silent.** The one run with that rule took 2.58 s.
