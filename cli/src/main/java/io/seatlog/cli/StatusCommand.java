@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,7 +43,12 @@ final class StatusCommand extends ClientCommand {
         ObjectNode json = OutputOptions.createJsonObject().put("readyCount", readyCount);
         ArrayNode replicasJson = json.putArray("replicas");
         probes.forEach(probe -> addReplica(probe, table, replicasJson.addObject()));
-        output.printResult(table + "\n" + readyCount + " of " + probes.size() + " replicas accept commands", json);
+        String notices = probes.stream()
+                .flatMap(probe -> probe.status().getNoticesList().stream()
+                        .map(notice -> probe.replica().name() + ": " + notice + "\n"))
+                .collect(Collectors.joining());
+        output.printResult(
+                table + "\n" + notices + readyCount + " of " + probes.size() + " replicas accept commands", json);
         probes.stream()
                 .filter(probe -> !probe.error().isEmpty())
                 .forEach(probe -> output.printError(probe.describeState()));
@@ -75,6 +81,7 @@ final class StatusCommand extends ClientCommand {
             json.put("error", probe.error());
         }
         status.getSuspectedReplicasList().forEach(json.putArray("suspectedReplicas")::add);
+        status.getNoticesList().forEach(json.putArray("notices")::add);
         new TreeMap<>(status.getMetricsMap()).forEach(json.putObject("metrics")::put);
     }
 }

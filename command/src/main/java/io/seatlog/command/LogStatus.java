@@ -2,14 +2,43 @@ package io.seatlog.command;
 
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A recent view of one replica.
  *
  * @param suspectedReplicas indexes of the replicas that this one suspects
  * @param metrics a value for each metric that the log measures
+ * @param notices sentences for the operator about what this replica waits for, or what needs attention
  */
-public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric, Long> metrics) {
+public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric, Long> metrics, List<String> notices) {
+    private static final Pattern REPLICA_REFERENCE = Pattern.compile("replica #(\\d+)");
+
+    public LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric, Long> metrics) {
+        this(state, suspectedReplicas, metrics, List.of());
+    }
+
+    /** Returns the way in which a notice refers to a set of replicas. */
+    public static String describeReplicas(int replicaMask) {
+        return IntStream.range(0, Integer.SIZE)
+                .filter(index -> (replicaMask >> index & 1) != 0)
+                .mapToObj(index -> "replica #" + index)
+                .collect(Collectors.joining(", "));
+    }
+
+    /** Returns the notices with names in place of the references from {@link #describeReplicas}. */
+    public List<String> formatNotices(List<String> replicaNames) {
+        return notices.stream()
+                .map(notice -> REPLICA_REFERENCE
+                        .matcher(notice)
+                        .replaceAll(
+                                match -> Matcher.quoteReplacement(replicaNames.get(Integer.parseInt(match.group(1))))))
+                .toList();
+    }
+
     /** The replica accepts commands only in {@link #SERVING}. */
     public enum State {
         STARTING,

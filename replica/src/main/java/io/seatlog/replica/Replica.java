@@ -228,7 +228,8 @@ public final class Replica implements CommandLog, AutoCloseable {
     public LogStatus getStatus() {
         LogStatus current = status;
         return isClosed.get() || termination.isDone()
-                ? new LogStatus(LogStatus.State.STOPPING, current.suspectedReplicas(), current.metrics())
+                ? new LogStatus(
+                        LogStatus.State.STOPPING, current.suspectedReplicas(), current.metrics(), current.notices())
                 : current;
     }
 
@@ -330,6 +331,9 @@ public final class Replica implements CommandLog, AutoCloseable {
         if (!status.suspectedReplicas().equals(previous.suspectedReplicas())) {
             LOGGER.info("Suspected replicas: {}", status.suspectedReplicas());
         }
+        status.notices().stream()
+                .filter(notice -> !previous.notices().contains(notice))
+                .forEach(LOGGER::warn);
     }
 
     /** Another thread's reading can precede the last turn's. */

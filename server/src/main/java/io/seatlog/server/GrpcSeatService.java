@@ -109,6 +109,7 @@ final class GrpcSeatService {
                 .setVersion(BuildInfo.getVersion())
                 .setReady(status.state() == LogStatus.State.SERVING)
                 .setState(status.state().name())
+                .addAllNotices(status.formatNotices(options.replicaNames()))
                 .setSeatCount(options.seatCount());
         status.suspectedReplicas()
                 .forEach(index ->

@@ -109,7 +109,7 @@ public final class Warmup implements CommandLog {
         Map<Metric, Long> metrics = new EnumMap<>(Metric.class);
         metrics.putAll(status.metrics());
         metrics.put(Metric.WARMING_UP, thread.isAlive() ? 1L : 0L);
-        return new LogStatus(status.state(), status.suspectedReplicas(), metrics);
+        return new LogStatus(status.state(), status.suspectedReplicas(), metrics, status.notices());
     }
 
     private void runWarmup() {

@@ -15,6 +15,7 @@ import io.seatlog.core.message.Message.ProposerState;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -304,7 +305,8 @@ public final class ReplicaCore {
                 .filter(peer -> peer.isSuspected)
                 .map(peer -> peer.index)
                 .toList();
-        return new LogStatus(admission.getState(), suspected, metrics);
+        List<String> notices = new ArrayList<>();
+        return new LogStatus(admission.getState(), suspected, metrics, notices);
     }
 
     public Map<RecoveryBranch, Long> getRecoveryBranchCounts() {
