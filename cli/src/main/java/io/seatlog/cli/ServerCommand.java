@@ -25,6 +25,9 @@ final class ServerCommand implements Callable<Integer> {
     @Mixin
     private ReplicaOptions replica;
 
+    @Mixin
+    private DiskConfirmation confirmation;
+
     @Option(
             names = "--listen",
             paramLabel = "HOST",
@@ -45,6 +48,10 @@ final class ServerCommand implements Callable<Integer> {
         SoftHeapLimit.startAdjusting();
 
         Files.createDirectories(replica.dataDirectory);
+        if (confirmation.isGiven) {
+            confirmation.requireFirstUse(replica.dataDirectory);
+            SeatServer.trustDataDirectory(config, name, replica.dataDirectory);
+        }
         var pidFile = new PidFile(replica.dataDirectory, name);
         long pid = ProcessHandle.current().pid();
         // Start-up can take long, so write the ID early, unless another process may turn out to own the directory.
@@ -54,6 +61,7 @@ final class ServerCommand implements Callable<Integer> {
         try (SeatServer server = SeatServer.start(config, name, replica.dataDirectory);
                 var _ = new ShutdownHandler(server)) {
             pidFile.write(pid);
+            confirmation.recordStart(replica.dataDirectory);
             server.startWarmup();
             server.awaitTermination();
         }

@@ -58,6 +58,7 @@ public final class Replica implements CommandLog, AutoCloseable {
     private static final long MAX_BACKLOG_BYTES = 256L << 20;
 
     private final FileDisk disk;
+    private final MarkerFile marker;
     private final ReplicaStorage storage;
     private final ReplicaCore core;
     private final Transport transport;
@@ -82,13 +83,15 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     private Replica(
             FileDisk disk,
+            MarkerFile marker,
             CoreConfig config,
             StateMachine stateMachine,
             Transport transport,
             ExecutionListener listener) {
         this.disk = disk;
+        this.marker = marker;
         this.transport = transport;
-        storage = ReplicaStorage.open(disk, config, SEGMENT_BYTES, new SecureRandom().nextLong());
+        storage = ReplicaStorage.open(disk, marker, config, SEGMENT_BYTES, new SecureRandom().nextLong());
         core = storage.core();
         status = core.getStatus();
         decoder = ThreadLocal.withInitial(() -> new EnvelopeDecoder(config.getReplicaCount()));
@@ -99,7 +102,8 @@ public final class Replica implements CommandLog, AutoCloseable {
                         config, stateMachine, listener, this::onExecutorOutput, DeduplicationThread.createExecutor()),
                 backupCapture,
                 this::stopAfterFailure);
-        logWriter = new LogWriter(storage.log(), transport, faults, this::onOutputDurable, this::stopAfterFailure);
+        logWriter =
+                new LogWriter(storage.log(), marker, transport, faults, this::onOutputDurable, this::stopAfterFailure);
     }
 
     /**
@@ -107,9 +111,11 @@ public final class Replica implements CommandLog, AutoCloseable {
      * disk: a replica that starts on an empty directory rejoins safely from its peers.
      */
     public static void initializeDataDirectory(ReplicaOptions options) {
-        try (var disk = new FileDisk(options.dataDirectory())) {
+        try (var disk = new FileDisk(options.dataDirectory());
+                var marker = MarkerFile.openMarker(options)) {
             ReplicaStorage.requireNoSnapshot(disk);
-            ReplicaStorage.initializeDisk(disk, options.createCoreConfig(), SEGMENT_BYTES);
+            marker.deleteOrphans();
+            ReplicaStorage.initializeDisk(disk, marker, options.createCoreConfig(), SEGMENT_BYTES);
         }
     }
 
@@ -118,9 +124,26 @@ public final class Replica implements CommandLog, AutoCloseable {
      * and the backup's retry window, and all its replicas must start from the same backup.
      */
     public static void restoreDataDirectory(ReplicaOptions options, Backup backup) {
-        try (var disk = new FileDisk(options.dataDirectory())) {
+        try (var disk = new FileDisk(options.dataDirectory());
+                var marker = MarkerFile.openMarker(options)) {
             ReplicaStorage.requireNoSnapshot(disk);
-            ReplicaStorage.restoreDisk(disk, options.createCoreConfig(), SEGMENT_BYTES, backup);
+            ReplicaStorage.restoreDisk(disk, marker, options.createCoreConfig(), SEGMENT_BYTES, backup);
+        }
+    }
+
+    /**
+     * Records an operator's confirmation that the disk of a stopped replica was not rolled back, so that it votes after a
+     * reboot without waiting for its peers. Never call it at every start: a wrong confirmation can lose commands.
+     *
+     * @throws IllegalArgumentException if the directory is known to have lost records
+     */
+    public static void trustDataDirectory(ReplicaOptions options) {
+        try (var disk = new FileDisk(options.dataDirectory());
+                var marker = MarkerFile.openMarker(options)) {
+            checkArgument(
+                    ReplicaStorage.trustDisk(disk, marker, options.createCoreConfig(), SEGMENT_BYTES),
+                    "cannot trust the data directory %s: it is empty or has lost records, so it must rejoin from its peers",
+                    options.dataDirectory());
         }
     }
 
@@ -149,8 +172,9 @@ public final class Replica implements CommandLog, AutoCloseable {
     public static Replica start(
             ReplicaOptions options, StateMachine stateMachine, Transport transport, ExecutionListener listener) {
         var disk = new FileDisk(options.dataDirectory());
+        var marker = MarkerFile.openMarker(options);
         try {
-            var replica = new Replica(disk, options.createCoreConfig(), stateMachine, transport, listener);
+            var replica = new Replica(disk, marker, options.createCoreConfig(), stateMachine, transport, listener);
             replica.advanceTime(ClockReading.readClocks());
             replica.core.start();
             transport.start(replica::receiveMessage);
@@ -158,6 +182,7 @@ public final class Replica implements CommandLog, AutoCloseable {
             return replica;
         } catch (RuntimeException exception) {
             transport.close();
+            marker.close();
             disk.close();
             throw exception;
         }
@@ -266,6 +291,7 @@ public final class Replica implements CommandLog, AutoCloseable {
         listWorkers().forEach(Worker::awaitStop);
         transport.close();
         storage.log().close();
+        marker.close();
         disk.close();
         termination.complete(true);
     }

@@ -6,6 +6,7 @@ import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.Output;
@@ -16,6 +17,7 @@ import io.seatlog.storage.Quarantine;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.storage.WriteAheadLog;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -26,14 +28,14 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
 
     /** Makes {@code disk} that of a founding member of a cluster. */
-    public static void initializeDisk(Disk disk, CoreConfig config, int segmentBytes) {
+    public static void initializeDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
         try (var log = openEmptyLog(disk, segmentBytes)) {
-            writeInitialRecord(log, config, List.of());
+            writeInitialRecord(log, marker, config, List.of());
         }
     }
 
     /** Makes {@code disk} look like that of a founding member whose commands so far are all in a snapshot. */
-    static void restoreDisk(Disk disk, CoreConfig config, int segmentBytes, Backup backup) {
+    static void restoreDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes, Backup backup) {
         long watermark = backup.watermarkMicros();
         // Without a previous instance, every replica would announce that it has never used a timestamp. The protocol
         // cannot otherwise reach a state in which that is true and a snapshot has content.
@@ -43,7 +45,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                 watermark);
         try (var log = openEmptyLog(disk, segmentBytes)) {
             new SnapshotStore(disk).save(new Snapshot(watermark, new TreeMap<>(), backup.parts()).encodeParts());
-            writeInitialRecord(log, config, List.of(proposerState, new Message.SnapshotSaved(watermark)));
+            writeInitialRecord(log, marker, config, List.of(proposerState, new Message.SnapshotSaved(watermark)));
         }
     }
 
@@ -65,7 +67,8 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                 "cannot create a replica in " + disk + ": it already holds a log or a snapshot");
     }
 
-    private static void writeInitialRecord(WriteAheadLog log, CoreConfig config, List<Message> extraMessages) {
+    private static void writeInitialRecord(
+            WriteAheadLog log, PositionMarker marker, CoreConfig config, List<Message> extraMessages) {
         Output.LogRecord record = ReplicaCore.createInitialRecord(config);
         Envelope initial = record.envelope();
         List<Message> messages = Stream.concat(initial.messages().stream(), extraMessages.stream())
@@ -74,12 +77,31 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                 new EnvelopeEncoder().encode(new Envelope(initial.incarnation(), initial.position(), messages)),
                 record.retainUntil());
         log.sync();
+        marker.writePosition(new LogPosition(initial.incarnation(), initial.position()));
+    }
+
+    /** Lets the next start vote without a rejoin. Returns false, and changes nothing, if records are known to be missing. */
+    public static boolean trustDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
+        ReplicaStorage storage = replayFiles(disk, marker, config, segmentBytes, 0);
+        try (WriteAheadLog log = storage.log) {
+            if (!storage.core.trustDisk()) {
+                return false;
+            }
+            Output output = storage.core.takeOutput();
+            output.records()
+                    .forEach(record ->
+                            log.append(new EnvelopeEncoder().encode(record.envelope()), record.retainUntil()));
+            log.sync();
+            marker.writePosition(Objects.requireNonNull(output.marker()));
+            return true;
+        }
     }
 
     /** Replays the files. Damaged files are moved aside, and the replica then rejoins as if its disk were empty. */
-    public static ReplicaStorage open(Disk disk, CoreConfig config, int segmentBytes, long seed) {
+    public static ReplicaStorage open(
+            Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes, long seed) {
         try {
-            return replayFiles(disk, config, segmentBytes, seed);
+            return replayFiles(disk, marker, config, segmentBytes, seed);
         } catch (CorruptedStorageException exception) {
             String prefix = Quarantine.moveFilesAside(disk);
             LOGGER.error(
@@ -87,11 +109,12 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                     disk,
                     exception.getMessage(),
                     prefix);
-            return replayFiles(disk, config, segmentBytes, seed);
+            return replayFiles(disk, marker, config, segmentBytes, seed);
         }
     }
 
-    private static ReplicaStorage replayFiles(Disk disk, CoreConfig config, int segmentBytes, long seed) {
+    private static ReplicaStorage replayFiles(
+            Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes, long seed) {
         var snapshotStore = new SnapshotStore(disk);
         List<byte[]> parts = snapshotStore.load();
         var core = new ReplicaCore(config, parts == null ? null : Snapshot.decodeParts(parts), seed);
@@ -101,6 +124,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
             log.close();
             throw new CorruptedStorageException("the log is truncated beyond the snapshot, which is missing or old");
         }
+        core.checkMarker(marker.readPosition());
         return new ReplicaStorage(core, log, snapshotStore);
     }
 }

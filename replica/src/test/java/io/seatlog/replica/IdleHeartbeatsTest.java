@@ -7,6 +7,7 @@ import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.Probe;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class IdleHeartbeatsTest {
     private static final TimestampVector ZERO = TimestampVector.createZero(3);
     private static final Heartbeat HEARTBEAT =
-            new Heartbeat(new ClockSample(1, 1, 0, 0), null, true, 0, 0, ZERO, ZERO, 0, 0, ZERO);
+            new Heartbeat(new ClockSample(1, 1, 0, 0), null, true, 0, 0, ZERO, ZERO, 0, 0, ZERO, DiskState.CURRENT);
 
     private final IdleHeartbeats heartbeats = new IdleHeartbeats();
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.protocol.Output;
 import io.seatlog.storage.SimulatedDisk;
 import io.seatlog.storage.StorageException;
@@ -36,6 +37,22 @@ class LogWriterTest {
         public void close() {}
     }
 
+    private static final class RecordingMarker implements PositionMarker {
+        volatile LogPosition position;
+
+        @Override
+        public LogPosition readPosition() {
+            return position;
+        }
+
+        @Override
+        public void writePosition(LogPosition newPosition) {
+            position = newPosition;
+        }
+    }
+
+    private final RecordingMarker marker = new RecordingMarker();
+
     /** The disk fails only once, so a retry would succeed. */
     @ParameterizedTest(name = "disk operation {0} fails")
     @ValueSource(ints = {1, 2})
@@ -46,6 +63,7 @@ class LogWriterTest {
         var failure = new CompletableFuture<Throwable>();
         var writer = new LogWriter(
                 WriteAheadLog.open(disk, 1 << 16, _ -> {}),
+                marker,
                 transport,
                 new ReplicaFaults(),
                 durableOutputs::add,
@@ -54,6 +72,7 @@ class LogWriterTest {
         Output first = createOutput(1, true);
         writer.addOutput(first);
         assertThat(transport.messages.take()).isNotEmpty();
+        assertThat(marker.readPosition()).isEqualTo(first.marker());
 
         disk.scheduleFailure(ordinal);
         writer.addOutput(createOutput(2, true));
@@ -63,6 +82,7 @@ class LogWriterTest {
         assertThat(failure.get()).isInstanceOf(StorageException.class).hasMessageContaining("simulated I/O error");
         writer.getWorker().awaitStop();
         assertThat(transport.messages).isEmpty();
+        assertThat(marker.readPosition()).isEqualTo(first.marker());
         assertThat(durableOutputs).containsExactly(first);
     }
 
@@ -71,6 +91,7 @@ class LogWriterTest {
         List<Output> durableOutputs = new ArrayList<>();
         var writer = new LogWriter(
                 WriteAheadLog.open(new SimulatedDisk(1), 1 << 16, _ -> {}),
+                marker,
                 new RecordingTransport(),
                 new ReplicaFaults(),
                 durableOutputs::add,
@@ -88,6 +109,7 @@ class LogWriterTest {
         var envelope = new Envelope(0, position, List.of(new Promise(0, 5, position)));
         return new Output(
                 hasRecord ? List.of(new Output.LogRecord(envelope, position)) : List.of(),
+                hasRecord ? new LogPosition(0, position) : null,
                 List.of(new Output.Transmission(1, false, envelope)),
                 List.of(),
                 List.of(),

@@ -22,6 +22,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -133,6 +134,38 @@ class ReplicaTest {
         startReplica(0, "replica-0");
         assertThat(addToCounter(0, 1)).isEqualTo(6);
         assertThat(directory.resolve("replica-0")).isDirectoryContaining("glob:**/damaged-*");
+    }
+
+    @Test
+    void rejoinsIfSyncedGroupsAtTheEndOfTheLogAreZeroed() throws Exception {
+        addToCounter(0, 5);
+        Path segment = directory.resolve("replica-0").resolve("wal-segment-1");
+        byte[] shorterLog = Files.readAllBytes(segment);
+        addToCounter(0, 2);
+        stopCluster();
+        byte[] log = Files.readAllBytes(segment);
+        Arrays.fill(log, Arrays.mismatch(shorterLog, log), log.length, (byte) 0);
+        Files.write(segment, log);
+
+        startReplica(0, "replica-0");
+        assertThat(replicas[0].getStatus().notices()).anyMatch(notice -> notice.contains("damaged or rolled back"));
+        assertThat(directory.resolve("replica-0")).isDirectoryNotContaining("glob:**/damaged-*");
+
+        startReplica(1, "replica-1");
+        startReplica(2, "replica-2");
+        assertThat(addToCounter(0, 1)).isEqualTo(8);
+    }
+
+    @Test
+    void servesAfterRebootOfAllMachines() throws Exception {
+        addToCounter(0, 5);
+        stopCluster();
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            MarkerFile.deleteMarker(directory.resolve("replica-" + index));
+            startReplica(index, "replica-" + index);
+            assertThat(replicas[index].getStatus().notices()).anyMatch(notice -> notice.contains("after a reboot"));
+        }
+        assertThat(addToCounter(2, 1)).isEqualTo(6);
     }
 
     @Test

@@ -64,6 +64,11 @@ public final class SeatServer implements AutoCloseable {
                 createReplicaOptions(config, name, dataDirectory), BackupFile.loadBackup(backupFile, config));
     }
 
+    /** See {@link Replica#trustDataDirectory}. */
+    public static void trustDataDirectory(ClusterConfig config, String name, Path dataDirectory) {
+        Replica.trustDataDirectory(createReplicaOptions(config, name, dataDirectory));
+    }
+
     /**
      * Returns once the replica listens. It accepts commands later, when it has a quorum and has caught up.
      *

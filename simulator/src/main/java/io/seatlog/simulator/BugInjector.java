@@ -84,7 +84,7 @@ final class BugInjector {
     private Message rewriteMessage(int sender, Message message) {
         return switch (message) {
             case ValidateOk ok
-            when bug == PlantedBug.SKIPPED_VALIDATION -> new ValidateOk(ok.id(), ok.ballot(), false, List.of());
+            when bug == PlantedBug.SKIPPED_VALIDATION -> new ValidateOk(ok.id(), ok.ballot(), false, List.of(), false);
             case RecoverOk ok
             when bug == PlantedBug.ONE_BALLOT_FIELD ->
                 raiseAcceptedBallots(ok, previousBallots[sender][ok.coordinator()]);
@@ -107,7 +107,8 @@ final class BugInjector {
                 heartbeat.decidedThrough(),
                 heartbeat.requestedLimit(),
                 heartbeat.storedLimit(),
-                heartbeat.incarnations());
+                heartbeat.incarnations(),
+                heartbeat.diskState());
     }
 
     private static RecoverOk raiseAcceptedBallots(RecoverOk ok, long promisedBallot) {
@@ -122,6 +123,14 @@ final class BugInjector {
         List<AcceptedNop> nops = ok.acceptedNops().stream()
                 .map(nop -> new AcceptedNop(nop.interval(), Math.max(nop.ballot(), promisedBallot)))
                 .toList();
-        return new RecoverOk(ok.coordinator(), ok.ballot(), ok.through(), reports, ok.committedNops(), nops);
+        return new RecoverOk(
+                ok.coordinator(),
+                ok.ballot(),
+                ok.through(),
+                reports,
+                ok.committedNops(),
+                nops,
+                ok.incarnations(),
+                ok.diskState());
     }
 }

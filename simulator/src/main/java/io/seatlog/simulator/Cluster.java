@@ -48,15 +48,28 @@ final class Cluster {
                 .allMatch(process -> process != null && condition.test(process));
     }
 
+    int getServingMask() {
+        return hosts.stream()
+                .mapToInt(host -> 1 << host.index)
+                .filter(mask ->
+                        allProcessesMatch(mask, process -> process.getStatus().state() == LogStatus.State.SERVING))
+                .sum();
+    }
+
     long getMedianWallMicros() {
         return hosts.stream().mapToLong(Host::getWallMicros).sorted().toArray()[hosts.size() / 2];
+    }
+
+    void onStarted(int replica) {
+        rejoinCheckers.get(replica).onStarted();
     }
 
     void onRecordSynced(int replica, Envelope record) {
         context.trace().printMessages(() -> "R" + replica + " syncs #" + record.position(), record.messages());
         record.messages().forEach(message -> consensus.checkMessage(replica, message));
-        rejoinCheckers.get(replica).checkEnvelope(record);
+        rejoinCheckers.get(replica).checkRecord(record);
         coverage.countLeasedProposals(replica, record.messages());
+        hosts.get(replica).onRecordSynced(record);
         diskLosses.onRecordSynced(replica, record);
         bugInjector.onRecordSynced(replica, record);
     }
@@ -68,14 +81,14 @@ final class Cluster {
 
     void sendEnvelope(int sender, int receiver, Envelope envelope) {
         envelope.messages().forEach(message -> consensus.checkMessage(sender, message));
-        rejoinCheckers.get(sender).checkEnvelope(envelope);
+        rejoinCheckers.get(sender).checkSentEnvelope(envelope);
         diskLosses.onEnvelopeSent(sender, envelope);
         network.sendEnvelope(sender, receiver, bugInjector.rewriteEnvelope(sender, envelope));
     }
 
     private void receiveEnvelope(int sender, int receiver, Envelope envelope) {
         ReplicaProcess process = hosts.get(receiver).getProcess();
-        if (process != null && diskLosses.admitEnvelope(sender, receiver, envelope)) {
+        if (process != null) {
             process.receiveEnvelope(sender, envelope);
         } else {
             context.trace().printMessages(() -> "R" + sender + "->R" + receiver + " lost", envelope.messages());
@@ -91,12 +104,13 @@ final class Cluster {
                 text.append("down");
             } else {
                 LogStatus status = process.getStatus();
-                text.append("%s, suspects %s, decided through %s, executed through %s"
+                text.append("%s, suspects %s, decided through %s, executed through %s %s"
                         .formatted(
                                 status.state(),
                                 status.suspectedReplicas(),
                                 process.getMetric(Metric.DECIDED_WATERMARK_MICROS),
-                                process.getMetric(Metric.EXECUTED_WATERMARK_MICROS)));
+                                process.getMetric(Metric.EXECUTED_WATERMARK_MICROS),
+                                status.notices()));
             }
         }
         return text.toString();

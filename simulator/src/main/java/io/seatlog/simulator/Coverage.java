@@ -17,7 +17,12 @@ import java.util.stream.Stream;
 final class Coverage {
     enum Event {
         /** A proposal that is its own Accept. */
-        LEASED_PROPOSAL
+        LEASED_PROPOSAL,
+        TRUSTED_DISK,
+        /** Too few replicas could vote at the end of the faults, and no operator helped. */
+        UNAIDED_RESTART,
+        /** Two histories fitted the disks, and the cluster waited for the operator. */
+        AMBIGUOUS_HISTORY
     }
 
     private static final List<Metric> METRICS = List.of(

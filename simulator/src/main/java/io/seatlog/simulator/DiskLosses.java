@@ -1,46 +1,33 @@
 package io.seatlog.simulator;
 
-import io.seatlog.command.LogStatus;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.Abstain;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.MembershipState;
-import io.seatlog.core.message.Message.ProbeReply;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.simulator.Violation.Property;
 import io.seatlog.storage.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Damages disks within the fault model: at most f replicas have lost state and not finished rejoining, and a peer that
- * saw the lost writes answers the probe of a replica that was rolled back.
- */
+/** Damages disks within the fault model: at most f replicas have lost state and not voted since. */
 final class DiskLosses {
-    private record Backup(SimulatedDisk disk, long incarnation, long position) {
-        boolean isOlderThan(long otherIncarnation, long otherPosition) {
-            return otherIncarnation > incarnation || (otherIncarnation == incarnation && otherPosition > position);
-        }
-    }
+    /** A copy of a disk, and the fields of {@link Replica} at that time. */
+    record Image(SimulatedDisk disk, LogPosition synced, boolean hasForgotten, long rejoinThrough) {}
 
     private static final class Replica {
-        @Nullable
-        Envelope lastRecord;
+        LogPosition synced = new LogPosition(0, 1);
 
-        @Nullable
-        MembershipState membership;
+        /** The highest log position that the replica has sent to a peer. */
+        LogPosition revealed = new LogPosition(0, 0);
 
-        @Nullable
-        Backup backup;
+        /** Whether the disk lacks a revealed record, and no rejoin has ended since. */
+        boolean hasForgotten;
 
-        /** The backup that the disk was rolled back to, until the replica has detected that. */
-        @Nullable
-        Backup undetectedBackup;
-
-        int witness;
-
-        /** The peers whose probe replies have arrived without exposing the rollback. */
-        int unawareMask;
+        long rejoinThrough;
     }
 
     private final Context context;
@@ -59,11 +46,17 @@ final class DiskLosses {
         return lostMask;
     }
 
+    boolean isLost(int index) {
+        return (lostMask >> index & 1) != 0;
+    }
+
     boolean wipeDisk(Host host) {
         if (!beginLoss(host, "has its disk wiped")) {
             return false;
         }
         host.disk = new SimulatedDisk(context.random().drawLong());
+        replicas.get(host.index).hasForgotten = true;
+        replicas.get(host.index).rejoinThrough = 0;
         return true;
     }
 
@@ -75,109 +68,65 @@ final class DiskLosses {
         return true;
     }
 
-    /** Restores the backup of the disk if a peer can expose that, and takes a backup if there is none. */
-    boolean rollBackDisk(Host host) {
+    Image captureImage(Host host) {
         Replica replica = replicas.get(host.index);
-        Backup backup = replica.backup;
-        if (backup == null) {
-            Envelope record = replica.lastRecord;
-            if (record != null && host.getProcess() != null && !isLost(host.index)) {
-                replica.backup = new Backup(host.disk.copy(), record.incarnation(), record.position());
-            }
-            return false;
-        }
-        int witness = findWitness(host.index, backup);
-        if (witness < 0 || !beginLoss(host, "is rolled back to record " + backup.position)) {
-            return false;
-        }
-        host.disk = backup.disk;
-        replica.backup = null;
-        replica.undetectedBackup = backup;
-        replica.witness = witness;
-        replica.unawareMask = 0;
-        return true;
+        return new Image(host.disk.copy(), replica.synced, replica.hasForgotten, replica.rejoinThrough);
     }
 
-    void onStarted(int index, LogStatus.State state) {
-        Replica replica = replicas.get(index);
-        replica.lastRecord = null;
-        if (state == LogStatus.State.REJOINING) {
-            replica.undetectedBackup = null;
+    boolean rollBackDisk(Host host, Image image) {
+        if (!beginLoss(host, "is rolled back to " + image.synced)) {
+            return false;
         }
+        host.disk = image.disk.copy();
+        host.disk.crash();
+        Replica replica = replicas.get(host.index);
+        replica.hasForgotten = image.hasForgotten || image.synced.isBefore(replica.revealed);
+        replica.synced = image.synced;
+        replica.rejoinThrough = image.rejoinThrough;
+        return true;
     }
 
     void onRecordSynced(int index, Envelope record) {
         Replica replica = replicas.get(index);
-        replica.lastRecord = record;
+        replica.synced = new LogPosition(record.incarnation(), record.position());
         for (Message message : record.messages()) {
             if (message instanceof MembershipState state) {
-                replica.membership = state;
-                replica.undetectedBackup = state.hasLostState() ? null : replica.undetectedBackup;
+                replica.hasForgotten &=
+                        state.diskState() != DiskState.CURRENT || state.rejoinThrough() <= replica.rejoinThrough;
+                replica.rejoinThrough = state.rejoinThrough();
             }
         }
     }
 
     void onEnvelopeSent(int sender, Envelope envelope) {
+        Replica replica = replicas.get(sender);
+        var position = new LogPosition(envelope.incarnation(), envelope.position());
+        if (envelope.position() > 0 && replica.revealed.isBefore(position)) {
+            replica.revealed = position;
+        }
         if (isLost(sender) && envelope.messages().stream().anyMatch(DiskLosses::isSentByVoter)) {
-            if (replicas.get(sender).undetectedBackup != null) {
-                throw new Violation(Property.ROLLBACK_DETECTION, "R%d votes with a disk that was rolled back", sender);
+            if (replica.hasForgotten) {
+                throw new Violation(Property.ROLLBACK_DETECTION, "R%d votes with a disk that has lost records", sender);
             }
             context.trace().printEvent(() -> "R" + sender + " HOST has rejoined");
             lostMask &= ~(1 << sender);
         }
     }
 
-    /** Returns false for a probe reply that would complete a quorum in which no reply exposes a rollback. */
-    boolean admitEnvelope(int sender, int receiver, Envelope envelope) {
-        Replica replica = replicas.get(receiver);
-        Backup backup = replica.undetectedBackup;
-        if (backup == null) {
-            return true;
+    private boolean beginLoss(Host host, String description) {
+        int newMask = lostMask | 1 << host.index;
+        if (Integer.bitCount(newMask) > context.scenario().thresholds().maxFailures()) {
+            return false;
         }
-        for (Message message : envelope.messages()) {
-            if (message instanceof ProbeReply reply
-                    && !backup.isOlderThan(reply.incarnations().get(receiver), reply.position())) {
-                if (context.scenario().thresholds().isQuorum(replica.unawareMask | 1 << sender | 1 << receiver)) {
-                    return false;
-                }
-                replica.unawareMask |= 1 << sender;
-            }
-        }
+        lostMask = newMask;
+        host.stopProcess();
+        host.printEvent(description);
         return true;
     }
 
     private static boolean isSentByVoter(Message message) {
-        return message instanceof Heartbeat heartbeat && heartbeat.announcement() != null;
-    }
-
-    private boolean isLost(int index) {
-        return (lostMask >> index & 1) != 0;
-    }
-
-    private int findWitness(int index, Backup backup) {
-        for (int peer = 0; peer < replicas.size(); peer++) {
-            MembershipState state = replicas.get(peer).membership;
-            if (peer != index
-                    && !isLost(peer)
-                    && state != null
-                    && backup.isOlderThan(
-                            state.incarnations().get(index), state.positions().get(index))) {
-                return peer;
-            }
-        }
-        return -1;
-    }
-
-    private boolean beginLoss(Host host, String description) {
-        int newMask = lostMask | 1 << host.index;
-        if (Integer.bitCount(newMask) > context.scenario().thresholds().maxFailures()
-                || replicas.stream().anyMatch(other -> other.undetectedBackup != null && other.witness == host.index)) {
-            return false;
-        }
-        lostMask = newMask;
-        replicas.get(host.index).membership = null;
-        host.stopProcess();
-        host.printEvent(description);
-        return true;
+        return message instanceof Vote
+                || message instanceof Abstain
+                || (message instanceof Heartbeat heartbeat && heartbeat.announcement() != null);
     }
 }

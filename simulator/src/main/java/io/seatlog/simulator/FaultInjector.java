@@ -48,6 +48,7 @@ final class FaultInjector {
     private final Scenario scenario;
     private final SeededRandom random;
     private final List<FaultKind> kinds;
+    private final MachineFaults machines;
     private final int allMask;
     private final Host wrongClockHost;
     private int targetMask;
@@ -60,6 +61,7 @@ final class FaultInjector {
         this.scenario = context.scenario();
         this.random = context.random();
         kinds = List.copyOf(scenario.faultKinds());
+        machines = new MachineFaults(cluster, () -> isSuspended ? 0 : targetMask);
         allMask = scenario.getAllMask();
         targetMask = allMask;
         wrongClockHost = random.chooseElement(cluster.hosts);
@@ -82,8 +84,8 @@ final class FaultInjector {
         }
     }
 
-    /** Ends all faults of the replicas in {@code replicaMask} and of the links between them. */
-    void healReplicas(int replicaMask) {
+    /** Ends all faults of the replicas in {@code replicaMask} and of the links between them. An operator confirms the current disks. */
+    void healReplicas(int replicaMask, boolean hasOperator) {
         context.trace()
                 .printEvent(() -> "HEAL "
                         + cluster.listHosts(replicaMask).stream()
@@ -93,6 +95,9 @@ final class FaultInjector {
         for (Host host : cluster.listHosts(replicaMask & targetMask)) {
             host.extraSyncMicros = 0;
             host.disk.scheduleFailure(Integer.MAX_VALUE); // Replaces any scheduled crash.
+            if (hasOperator) {
+                host.trustDiskIfCurrent();
+            }
             host.startProcess();
             Objects.requireNonNull(host.getProcess()).setPaused(false);
         }
@@ -185,19 +190,19 @@ final class FaultInjector {
             case SPURIOUS_RECOVERY -> {
                 return targetMask == allMask && startRecovery(host);
             }
-            case CRASH -> crashHost(host, duration / 2);
+            case CRASH, POWER_LOSS -> machines.crashHost(host, kind == FaultKind.POWER_LOSS, duration / 2);
             case DISK_OPERATION_CRASH -> host.disk.scheduleCrash((int) random.drawLogUniform(1, 40));
-            case CLUSTER_CRASH ->
-                cluster.listHosts(targetMask).forEach(other -> crashHost(other, random.drawUniform(0, duration / 4)));
+            case CLUSTER_CRASH, CLUSTER_POWER_LOSS ->
+                cluster.listHosts(targetMask)
+                        .forEach(other -> machines.crashHost(
+                                other, kind == FaultKind.CLUSTER_POWER_LOSS, random.drawUniform(0, duration / 4)));
             case WIPED_DISK -> {
-                return restartAfterLoss(host, cluster.diskLosses.wipeDisk(host), duration);
+                return machines.restartAfterLoss(host, cluster.diskLosses.wipeDisk(host), duration);
             }
             case BIT_FLIP -> {
-                return restartAfterLoss(host, cluster.diskLosses.flipBit(host), duration);
+                return machines.restartAfterLoss(host, cluster.diskLosses.flipBit(host), duration);
             }
-            case ROLLBACK -> {
-                return restartAfterLoss(host, cluster.diskLosses.rollBackDisk(host), duration);
-            }
+            case ROLLBACK -> machines.scheduleRollback(host, duration);
         }
         return true;
     }
@@ -262,24 +267,5 @@ final class FaultInjector {
             process.startRecovery(coordinator, through);
         }
         return process != null;
-    }
-
-    private void crashHost(Host host, long downtimeMicros) {
-        host.stopProcess();
-        scheduleRestart(host, downtimeMicros);
-    }
-
-    private boolean restartAfterLoss(Host host, boolean isLost, long duration) {
-        if (isLost) {
-            scheduleRestart(host, duration / 4);
-        }
-        return isLost;
-    }
-
-    private void scheduleRestart(Host host, long downtimeMicros) {
-        if (kinds.contains(FaultKind.DISK_OPERATION_CRASH) && random.drawBoolean(0.2)) {
-            host.disk.scheduleCrash(1 + random.drawIndex(12));
-        }
-        host.scheduleAction(downtimeMicros, host::startProcess);
     }
 }

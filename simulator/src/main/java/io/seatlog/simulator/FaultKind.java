@@ -17,9 +17,12 @@ enum FaultKind {
     CLOCK_STEP(false),
     SPURIOUS_RECOVERY(true),
     CRASH(true),
-    /** Cuts the power in the middle of a disk operation. */
+    /** A crash with a reboot, which erases the position marker. */
+    POWER_LOSS(false),
+    /** A crash in the middle of a disk operation. In a scenario with power losses, it is one. */
     DISK_OPERATION_CRASH(false),
     CLUSTER_CRASH(false),
+    CLUSTER_POWER_LOSS(false),
     WIPED_DISK(false),
     BIT_FLIP(false),
     ROLLBACK(false);

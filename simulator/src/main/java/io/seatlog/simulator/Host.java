@@ -3,14 +3,19 @@ package io.seatlog.simulator;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Lookahead;
+import io.seatlog.replica.PositionMarker;
 import io.seatlog.replica.ReplicaStorage;
 import io.seatlog.storage.SimulatedDisk;
 import io.seatlog.storage.StorageException;
 import org.jspecify.annotations.Nullable;
 
-/** The machine of one replica: its disk and its clock, which outlive the processes that run on it. */
-final class Host {
+/** The machine of one replica: its disk, position marker and clock, which outlive the processes that run on it. */
+final class Host implements PositionMarker {
     final int index;
     SimulatedDisk disk;
     long clockOffsetMicros;
@@ -19,6 +24,10 @@ final class Host {
     private final Cluster cluster;
     private final Context context;
     private @Nullable ReplicaProcess process;
+    private @Nullable LogPosition marker;
+
+    /** Whether the machine has rebooted since the log last said that the disk is current. */
+    private boolean isUnverified;
 
     /** Counts starts and stops, so that a scheduled fault applies only to the state for which it was drawn. */
     private int generation;
@@ -29,7 +38,8 @@ final class Host {
         this.index = index;
         disk = new SimulatedDisk(context.random().drawLong());
         Scenario scenario = context.scenario();
-        ReplicaStorage.initializeDisk(disk, scenario.createConfig(index, Lookahead.AUTO), scenario.segmentBytes());
+        ReplicaStorage.initializeDisk(
+                disk, this, scenario.createConfig(index, Lookahead.AUTO), scenario.segmentBytes());
     }
 
     /** Returns null while the replica is down. */
@@ -50,9 +60,55 @@ final class Host {
         }
     }
 
-    /** Cuts the power, which ends the process and drops or tears the unsynced writes. */
-    void stopProcess() {
+    @Override
+    public @Nullable LogPosition readPosition() {
+        return marker;
+    }
+
+    @Override
+    public void writePosition(LogPosition position) {
+        marker = position;
+    }
+
+    boolean isUnverified() {
+        return isUnverified;
+    }
+
+    void onRecordSynced(Envelope record) {
+        isUnverified = isUnverified
+                && record.messages().stream()
+                        .noneMatch(message ->
+                                message instanceof MembershipState state && state.diskState() == DiskState.CURRENT);
+    }
+
+    /** Acts as an operator who knows the truth. It stops the process if the disk needs a confirmation and deserves it. */
+    void trustDiskIfCurrent() {
+        if (!isUnverified || cluster.diskLosses.isLost(index)) {
+            return;
+        }
+        stopProcess();
+        printEvent("has its disk trusted");
+        cluster.coverage.addCount(Coverage.Event.TRUSTED_DISK, 1);
+        Scenario scenario = context.scenario();
+        runDiskOperation(() -> {
+            if (!ReplicaStorage.trustDisk(
+                    disk, this, scenario.createConfig(index, Lookahead.AUTO), scenario.segmentBytes())) {
+                throw new Violation(
+                        Violation.Property.ROLLBACK_DETECTION, "R%d takes a current disk for a lost one", index);
+            }
+        });
+    }
+
+    void cutPower() {
         printEvent("loses power");
+        stopProcess();
+        marker = null;
+        isUnverified = true;
+    }
+
+    /** Ends the process. The unsynced writes are dropped or torn, as after an I/O error, but the marker stays. */
+    void stopProcess() {
+        printEvent("crashes");
         generation++;
         if (process != null) {
             process.stop();
@@ -81,7 +137,11 @@ final class Host {
                 throw exception;
             }
             printEvent(message);
-            stopProcess();
+            if (context.scenario().faultKinds().contains(FaultKind.POWER_LOSS)) {
+                cutPower();
+            } else {
+                stopProcess();
+            }
             scheduleAction(context.random().drawLogUniform(MILLISECOND, SECOND), this::startProcess);
         }
     }

@@ -9,6 +9,7 @@ import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Interval;
 import io.seatlog.simulator.Violation.Property;
 import java.util.List;
@@ -16,22 +17,47 @@ import java.util.List;
 /**
  * Checks that one replica never acts as an acceptor where it may have forgotten something: its rejoin point is above
  * all that it has voted on or promised, and it takes part in no ballot at or below that point.
+ * During a rejoin it takes part in unanimous ballots, whose outcome {@link ConsensusChecker} checks.
  */
 final class RejoinChecker {
     private final int replica;
     private long incarnation;
     private long rejoinThrough;
+    private boolean isRejoining;
+
+    /** The position of the last record of a rejoin. */
+    private long rejoinPosition;
 
     /** The highest timestamp in a vote, acceptance, validation or promise of any incarnation. */
     private long touchedThrough;
+
+    /** The same for the incarnations before the latest. */
+    private long forgettableThrough;
 
     RejoinChecker(int replica) {
         this.replica = replica;
     }
 
-    /** Takes each synced record, which includes the votes that a replica sends to itself, and each sent envelope. */
-    void checkEnvelope(Envelope envelope) {
-        for (Message message : envelope.messages()) {
+    /** A rejoin ends in the process in which it began. */
+    void onStarted() {
+        isRejoining = false;
+    }
+
+    /** Takes each synced record, which includes the votes that a replica sends to itself. */
+    void checkRecord(Envelope record) {
+        rejoinPosition = isRejoining ? record.position() : Math.min(rejoinPosition, record.position() - 1);
+        checkMessages(record.messages());
+    }
+
+    /** A group commit releases the last replies of a rejoin after the record that ends it. */
+    void checkSentEnvelope(Envelope envelope) {
+        if (envelope.position() > rejoinPosition) {
+            checkMessages(envelope.messages());
+        }
+    }
+
+    private void checkMessages(List<Message> messages) {
+        for (Message message : messages) {
             switch (message) {
                 case MembershipState state -> checkRejoinPoint(state);
                 case Vote vote -> checkTimestamp(message, vote.id().timestamp());
@@ -47,18 +73,21 @@ final class RejoinChecker {
     }
 
     private void checkRejoinPoint(MembershipState state) {
-        if (state.hasLostState() || state.incarnations().get(replica) <= incarnation) {
-            return;
+        if (state.incarnations().get(replica) > incarnation) {
+            incarnation = state.incarnations().get(replica);
+            forgettableThrough = touchedThrough;
         }
-        incarnation = state.incarnations().get(replica);
+        boolean wasRejoining = isRejoining;
+        isRejoining = state.diskState() != DiskState.CURRENT;
+        boolean hasRejoined = wasRejoining && !isRejoining && state.rejoinThrough() > rejoinThrough;
         rejoinThrough = state.rejoinThrough();
-        if (rejoinThrough < touchedThrough) {
+        if (hasRejoined && rejoinThrough < forgettableThrough) {
             throw new Violation(
                     Property.REJOIN,
                     "R%d rejoins above %d, but has voted or promised through %d",
                     replica,
                     rejoinThrough,
-                    touchedThrough);
+                    forgettableThrough);
         }
     }
 
@@ -68,7 +97,7 @@ final class RejoinChecker {
 
     private void checkIntervals(Message message, List<Interval> intervals) {
         for (Interval interval : intervals) {
-            if (!interval.intersect(0, rejoinThrough).isEmpty()) {
+            if (!isRejoining && !interval.intersect(0, rejoinThrough).isEmpty()) {
                 throw new Violation(
                         Property.REJOIN, "R%d has rejoined above %d, but issues %s", replica, rejoinThrough, message);
             }

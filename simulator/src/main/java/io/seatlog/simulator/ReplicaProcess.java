@@ -53,7 +53,7 @@ final class ReplicaProcess {
         SeededRandom random = context.random();
         CoreConfig config = scenario.createConfig(host.index, random.chooseElement(scenario.lookaheads()));
         host.printEvent("starts with lookahead " + config.lookahead());
-        storage = ReplicaStorage.open(host.disk, config, scenario.segmentBytes(), random.drawLong());
+        storage = ReplicaStorage.open(host.disk, host, config, scenario.segmentBytes(), random.drawLong());
         core = storage.core();
         inventory = new SeatInventory(scenario.seatCount());
         executionView = cluster.executions.createView(host.index);
@@ -71,7 +71,7 @@ final class ReplicaProcess {
         updateTime();
         core.start();
         runTurn(List.of());
-        cluster.diskLosses.onStarted(host.index, getStatus().state());
+        cluster.onStarted(host.index);
     }
 
     boolean isStopped() {
@@ -179,6 +179,9 @@ final class ReplicaProcess {
     }
 
     private void releaseOutput(Output output) {
+        if (output.marker() != null) {
+            host.writePosition(output.marker());
+        }
         if (!output.executorInputs().isEmpty()) {
             output.executorInputs().forEach(input -> cluster.onExecutorInput(host.index, input));
             executorThread.addItem(output.executorInputs());

@@ -73,7 +73,8 @@ record Scenario(
             }
         }
         if (isRecoveryStress) {
-            faultKinds.retainAll(EnumSet.of(FaultKind.CRASH, FaultKind.DUPLICATION, FaultKind.WIPED_DISK));
+            faultKinds.retainAll(
+                    EnumSet.of(FaultKind.CRASH, FaultKind.DUPLICATION, FaultKind.WIPED_DISK, FaultKind.ROLLBACK));
         }
         ClockFaults clockFaults = random.chooseValue(ClockFaults.values());
         if (clockFaults == ClockFaults.ONE_WRONG && thresholds.replicaCount() < 3) {
@@ -116,7 +117,7 @@ record Scenario(
     }
 
     int getAllMask() {
-        return (1 << getReplicaCount()) - 1;
+        return thresholds.getAllMask();
     }
 
     CoreConfig createConfig(int replica, Lookahead lookahead) {

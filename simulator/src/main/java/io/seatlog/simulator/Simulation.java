@@ -34,6 +34,9 @@ final class Simulation {
 
     private static final long REJOIN_TIMEOUT = 30 * SECOND;
 
+    /** A rejoin waits up to 5 s for the old limits to pass, and then the usual 5 s apply. */
+    private static final long UNAIDED_RESTART_TIMEOUT = 10 * SECOND;
+
     private final Context context;
     private final Scheduler scheduler;
     private final Cluster cluster;
@@ -79,8 +82,18 @@ final class Simulation {
         cluster.hosts.forEach(Host::startProcess);
         clients.startLoad();
         scheduler.advanceTime(context.scenario().faultPhaseMicros());
-        checkQuorumProgress();
-        faults.healReplicas(allMask);
+        int currentMask = cluster.hosts.stream()
+                        .mapToInt(host -> host.isUnverified() ? 0 : 1 << host.index)
+                        .sum()
+                & ~cluster.diskLosses.getLostMask();
+        if (context.scenario().thresholds().isQuorum(currentMask)) {
+            checkQuorumProgress(currentMask, false);
+        } else if (context.random().drawBoolean(0.3)) {
+            checkQuorumProgress(allMask & ~cluster.diskLosses.getLostMask(), true);
+        } else {
+            checkUnaidedRestart();
+        }
+        faults.healReplicas(allMask, false);
         waitUntil(
                 () -> cluster.allProcessesMatch(
                         allMask, process -> process.getStatus().state() == LogStatus.State.SERVING),
@@ -93,13 +106,30 @@ final class Simulation {
         checkConvergence();
     }
 
+    /** After more than f reboots and disk losses, all replicas together serve, unless two histories fit their disks. */
+    private void checkUnaidedRestart() {
+        cluster.coverage.addCount(Coverage.Event.UNAIDED_RESTART, 1);
+        faults.healReplicas(allMask, false);
+        BooleanSupplier isQuorumServing = () -> context.scenario().thresholds().isQuorum(cluster.getServingMask());
+        if (scheduler.runUntil(isQuorumServing, UNAIDED_RESTART_TIMEOUT)) {
+            return;
+        }
+        if (!AmbiguityChecker.hasTwoHistories(cluster)) {
+            throw new Violation(
+                    Property.PROGRESS, "no quorum serves, although one history fits%s", cluster.describeReplicas());
+        }
+        cluster.coverage.addCount(Coverage.Event.AMBIGUOUS_HISTORY, 1);
+        cluster.hosts.forEach(Host::trustDiskIfCurrent);
+        cluster.hosts.forEach(Host::startProcess);
+    }
+
     /** The replicas outside the quorum either stay down or continue to fail. */
-    private void checkQuorumProgress() {
+    private void checkQuorumProgress(int candidateMask, boolean hasOperator) {
         SeededRandom random = context.random();
         int quorumSize = context.scenario().thresholds().getQuorumSize();
         int size = random.drawBoolean(0.7) ? quorumSize : (int) random.drawUniform(quorumSize, cluster.hosts.size());
-        int quorumMask = random.chooseBits(allMask & ~cluster.diskLosses.getLostMask(), size);
-        faults.healReplicas(quorumMask);
+        int quorumMask = random.chooseBits(candidateMask, size);
+        faults.healReplicas(quorumMask, hasOperator);
         if (random.drawBoolean(0.5)) {
             faults.stopUnhealedReplicas();
         }

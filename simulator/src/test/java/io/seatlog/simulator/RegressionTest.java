@@ -12,6 +12,7 @@ import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
 import java.util.List;
@@ -78,9 +79,12 @@ class RegressionTest {
     void rollbackIsDetectedAfterASecondRestart() {
         var script = new ScriptedCluster(3);
         Host host = script.getHost(0);
-        script.cluster.diskLosses.rollBackDisk(host);
+        DiskLosses.Image image = script.cluster.diskLosses.captureImage(host);
+        LogPosition marker = host.readPosition();
         script.scheduler.advanceTime(600 * MILLISECOND);
-        assertThat(script.cluster.diskLosses.rollBackDisk(host)).isTrue();
+        assertThat(script.cluster.diskLosses.rollBackDisk(host, image)).isTrue();
+        // The machine is restored with its memory, so only a peer can expose the rollback.
+        host.writePosition(marker);
 
         // The replica logs its peers' proposals while its probes are lost, and so passes the position that they saw.
         script.dropMessages(0b001, 0b110, Message.class, 5 * SECOND);

@@ -11,6 +11,7 @@ import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.TimestampVector;
@@ -20,26 +21,28 @@ import org.junit.jupiter.api.Test;
 class RejoinCheckerTest {
     private static final long REJOIN_THROUGH = 100;
     private static final TimestampVector ONES = TimestampVector.create(3, _ -> 1);
-    private static final Message REJOIN = new MembershipState(0, false, REJOIN_THROUGH, ONES, ONES, ONES, ONES);
+    private static final Message REJOIN =
+            new MembershipState(0, DiskState.CURRENT, REJOIN_THROUGH, ONES, ONES, ONES, ONES);
+    private static final Message LOSS = new MembershipState(0, DiskState.LOST, 0, ONES, ONES, ONES, ONES);
 
     @Test
     void rejectsEachReplyAtTheRejoinPoint() {
         for (Message reply : listReplies(REJOIN_THROUGH)) {
-            assertThatThrownBy(() -> checkMessages(REJOIN, reply)).hasMessageContaining("has rejoined above 100");
+            assertThatThrownBy(() -> checkMessages(LOSS, REJOIN, reply)).hasMessageContaining("has rejoined above 100");
         }
     }
 
     @Test
     void rejectsRejoinPointBelowAnEarlierReply() {
         for (Message reply : listReplies(REJOIN_THROUGH + 1)) {
-            assertThatThrownBy(() -> checkMessages(reply, REJOIN)).hasMessageContaining("promised through 101");
+            assertThatThrownBy(() -> checkMessages(reply, LOSS, REJOIN)).hasMessageContaining("promised through 101");
         }
     }
 
     @Test
     void allowsRepliesAboveTheRejoinPointAndEmptyAcceptances() {
         for (Message reply : listReplies(REJOIN_THROUGH + 1)) {
-            assertThatCode(() -> checkMessages(REJOIN, reply, new AcceptNopOk(1, 4, List.of())))
+            assertThatCode(() -> checkMessages(LOSS, REJOIN, reply, new AcceptNopOk(1, 4, List.of())))
                     .doesNotThrowAnyException();
         }
     }
@@ -49,12 +52,12 @@ class RejoinCheckerTest {
         return List.of(
                 new Vote(id, ONES),
                 new AcceptOk(id, 4, ONES),
-                new ValidateOk(id, 4, false, List.of()),
+                new ValidateOk(id, 4, false, List.of(), false),
                 new AcceptNopOk(1, 4, List.of(Interval.createSingleton(timestamp))),
                 new Abstain(1, Interval.createSingleton(timestamp)));
     }
 
     private static void checkMessages(Message... messages) {
-        new RejoinChecker(0).checkEnvelope(new Envelope(1, 1, List.of(messages)));
+        new RejoinChecker(0).checkRecord(new Envelope(1, 1, List.of(messages)));
     }
 }

@@ -36,6 +36,7 @@ import io.seatlog.core.message.Message.Validate;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.message.Message.Waiting;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
@@ -97,7 +98,7 @@ public final class EnvelopeDecoder {
             }
             case 6 -> new Payload(readProposal());
             case 7 -> new Abstain(readReplica(), readInterval());
-            case 8 -> new Recover(readReplica(), readValue(), readIntervals());
+            case 8 -> new Recover(readReplica(), readValue(), readIntervals(), readFlag() ? readVector(0) : null);
             case 9 ->
                 new RecoverOk(
                         readReplica(),
@@ -105,10 +106,12 @@ public final class EnvelopeDecoder {
                         readValue(),
                         readList(this::readReport),
                         readIntervals(),
-                        readList(() -> new AcceptedNop(readInterval(), readValue())));
+                        readList(() -> new AcceptedNop(readInterval(), readValue())),
+                        readFlag() ? readVector(0) : null,
+                        readDiskState());
             case 10 -> new Promise(readReplica(), readValue(), readValue());
             case 11 -> new Validate(readProposal(), readValue());
-            case 12 -> new ValidateOk(readId(), readValue(), readFlag(), readList(this::readId));
+            case 12 -> new ValidateOk(readId(), readValue(), readFlag(), readList(this::readId), readFlag());
             case 13 -> new Waiting(readId(), readInt(replicaCount));
             case 14 -> new AcceptNop(readReplica(), readValue(), readIntervals());
             case 15 -> new AcceptNopOk(readReplica(), readValue(), readIntervals());
@@ -126,11 +129,18 @@ public final class EnvelopeDecoder {
             case 22 -> readHeartbeat();
             case 23 -> new Probe(input.readVarint());
             case 24 ->
-                new ProbeReply(input.readVarint(), readFlag(), readFlag(), readValue(), readValue(), readVector(0));
+                new ProbeReply(
+                        input.readVarint(),
+                        readDiskState(),
+                        readFlag(),
+                        readFlag(),
+                        readValue(),
+                        readValue(),
+                        readVector(0));
             case 25 ->
                 new MembershipState(
                         input.readVarint(),
-                        readFlag(),
+                        readDiskState(),
                         readValue(),
                         readVector(0),
                         readVector(0),
@@ -154,7 +164,8 @@ public final class EnvelopeDecoder {
                 readVector(clock.wallMicros()),
                 readValue(),
                 readValue(),
-                readVector(0));
+                readVector(0),
+                readDiskState());
     }
 
     private InstanceReport readReport() {
@@ -206,6 +217,11 @@ public final class EnvelopeDecoder {
 
     private boolean readFlag() {
         return readInt(1) == 1;
+    }
+
+    private DiskState readDiskState() {
+        DiskState[] states = DiskState.values();
+        return states[readInt(states.length - 1)];
     }
 
     private int readReplica() {

@@ -66,14 +66,18 @@ public final class EnvelopeEncoder {
             case Payload(Proposal proposal) -> writeValues(6).writeProposal(proposal);
             case Abstain abstain -> writeValues(7, abstain.coordinator()).writeInterval(abstain.interval());
             case Recover recover ->
-                writeValues(8, recover.coordinator(), recover.ballot()).writeIntervals(recover.intervals());
+                writeValues(8, recover.coordinator(), recover.ballot())
+                        .writeIntervals(recover.intervals())
+                        .writeIncarnations(recover.incarnations());
             case RecoverOk ok ->
                 writeValues(9, ok.coordinator(), ok.ballot(), ok.through())
                         .writeList(ok.instances(), this::writeReport)
                         .writeIntervals(ok.committedNops())
                         .writeList(
                                 ok.acceptedNops(),
-                                nop -> writeInterval(nop.interval()).writeValues(nop.ballot()));
+                                nop -> writeInterval(nop.interval()).writeValues(nop.ballot()))
+                        .writeIncarnations(ok.incarnations())
+                        .writeValues(ok.diskState().ordinal());
             case Promise promise -> writeValues(10, promise.coordinator(), promise.ballot(), promise.through());
             case Validate validate ->
                 writeValues(11).writeProposal(validate.proposal()).writeValues(validate.ballot());
@@ -82,7 +86,8 @@ public final class EnvelopeEncoder {
                         .writeId(ok.id())
                         .writeValues(ok.ballot())
                         .writeFlag(ok.hasCommittedSuspect())
-                        .writeList(ok.suspects(), this::writeId);
+                        .writeList(ok.suspects(), this::writeId)
+                        .writeFlag(ok.excludesForgottenMatch());
             case Waiting waiting -> writeValues(13).writeId(waiting.id()).writeValues(waiting.matchCount());
             case AcceptNop accept ->
                 writeValues(14, accept.coordinator(), accept.ballot()).writeIntervals(accept.intervals());
@@ -102,15 +107,13 @@ public final class EnvelopeEncoder {
             case Heartbeat heartbeat -> writeValues(22).writeHeartbeat(heartbeat);
             case Probe(long nonce) -> writeValues(23, nonce);
             case ProbeReply reply ->
-                writeValues(24, reply.nonce())
-                        .writeFlag(reply.hasLostState())
+                writeValues(24, reply.nonce(), reply.diskState().ordinal())
+                        .writeFlag(reply.hasIncarnation())
                         .writeFlag(reply.isVerified())
                         .writeValues(reply.position(), reply.highestLimit())
                         .writeVector(reply.incarnations(), 0);
             case MembershipState state ->
-                writeValues(25, state.identity())
-                        .writeFlag(state.hasLostState())
-                        .writeValues(state.rejoinThrough())
+                writeValues(25, state.identity(), state.diskState().ordinal(), state.rejoinThrough())
                         .writeVector(state.incarnations(), 0)
                         .writeVector(state.limits(), 0)
                         .writeVector(state.positions(), 0)
@@ -132,7 +135,8 @@ public final class EnvelopeEncoder {
                 .writeVector(heartbeat.knownThrough(), clock.wallMicros())
                 .writeVector(heartbeat.decidedThrough(), clock.wallMicros())
                 .writeValues(heartbeat.requestedLimit(), heartbeat.storedLimit())
-                .writeVector(heartbeat.incarnations(), 0);
+                .writeVector(heartbeat.incarnations(), 0)
+                .writeValues(heartbeat.diskState().ordinal());
     }
 
     private void writeAnnouncement(Announcement announcement) {
@@ -162,6 +166,10 @@ public final class EnvelopeEncoder {
 
     private EnvelopeEncoder writeIdAndDeps(InstanceId id, TimestampVector deps) {
         return writeId(id).writeVector(deps, id.timestamp());
+    }
+
+    private EnvelopeEncoder writeIncarnations(@Nullable TimestampVector incarnations) {
+        return writeOptional(incarnations, vector -> writeVector(vector, 0));
     }
 
     private EnvelopeEncoder writeVector(TimestampVector vector, long base) {

@@ -1,5 +1,6 @@
 package io.seatlog.core.message;
 
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
@@ -40,16 +41,30 @@ public sealed interface Message {
     /** The sender has no vote or accepted value in {@code interval}, and has promised the Nop ballot through its end. */
     record Abstain(int coordinator, Interval interval) implements Message {}
 
-    record Recover(int coordinator, long ballot, List<Interval> intervals) implements Message {}
+    /**
+     * @param incarnations null in an ordinary ballot. In a unanimous one, which needs the reply of every replica whether
+     *     it votes or not, the incarnations at its start.
+     */
+    record Recover(
+            int coordinator,
+            long ballot,
+            List<Interval> intervals,
+            @Nullable TimestampVector incarnations) implements Message {}
 
-    /** Describes the requested intervals completely up to {@code through}, which may be below their end. */
+    /**
+     * Describes the requested intervals completely up to {@code through}, which may be below their end.
+     *
+     * @param incarnations as in the request
+     */
     record RecoverOk(
             int coordinator,
             long ballot,
             long through,
             List<InstanceReport> instances,
             List<Interval> committedNops,
-            List<AcceptedNop> acceptedNops)
+            List<AcceptedNop> acceptedNops,
+            @Nullable TimestampVector incarnations,
+            DiskState diskState)
             implements Message {}
 
     /** {@code acceptedBallot} belongs to {@code acceptedDeps}. */
@@ -67,7 +82,13 @@ public sealed interface Message {
 
     record Validate(Proposal proposal, long ballot) implements Message {}
 
-    record ValidateOk(InstanceId id, long ballot, boolean hasCommittedSuspect, List<InstanceId> suspects)
+    /** @param excludesForgottenMatch whether the sender's log shows that it cannot have lost a matching vote */
+    record ValidateOk(
+            InstanceId id,
+            long ballot,
+            boolean hasCommittedSuspect,
+            List<InstanceId> suspects,
+            boolean excludesForgottenMatch)
             implements Message {}
 
     record Waiting(InstanceId id, int matchCount) implements Message {}
@@ -114,7 +135,8 @@ public sealed interface Message {
             TimestampVector decidedThrough,
             long requestedLimit,
             long storedLimit,
-            TimestampVector incarnations)
+            TimestampVector incarnations,
+            DiskState diskState)
             implements Message {}
 
     /**
@@ -133,12 +155,14 @@ public sealed interface Message {
     record Probe(long nonce) implements Message {}
 
     /**
-     * @param isVerified whether the sender's own disk has passed the rollback check
+     * @param hasIncarnation false while the sender has yet to choose the incarnation of a rejoin
+     * @param isVerified whether the sender holds every limit and incarnation that it has ever confirmed
      * @param position the highest log position that the sender has seen from the receiver's latest incarnation
      */
     record ProbeReply(
             long nonce,
-            boolean hasLostState,
+            DiskState diskState,
+            boolean hasIncarnation,
             boolean isVerified,
             long position,
             long highestLimit,
@@ -154,7 +178,7 @@ public sealed interface Message {
      */
     record MembershipState(
             long identity,
-            boolean hasLostState,
+            DiskState diskState,
             long rejoinThrough,
             TimestampVector incarnations,
             TimestampVector limits,

@@ -34,6 +34,11 @@ public record Thresholds(int replicaCount, int maxFailures, int maxFastPathFailu
         return new Thresholds(replicaCount, maxFailures, Math.min(maxFailures, (replicaCount - maxFailures + 1) / 2));
     }
 
+    /** Returns the set of all replicas. */
+    public int getAllMask() {
+        return (1 << replicaCount) - 1;
+    }
+
     public int getQuorumSize() {
         return replicaCount - maxFailures;
     }

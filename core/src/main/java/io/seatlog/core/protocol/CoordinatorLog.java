@@ -37,6 +37,9 @@ final class CoordinatorLog {
     /** The end of the last announcement of unused timestamps that was logged. */
     long unusedLoggedThrough;
 
+    /** Timestamps that were announced as unused, and that no log record decides. */
+    final IntervalSet unlogged = new IntervalSet();
+
     /** Returns the timestamp through which this replica takes no part in ballot 0. */
     long getClosedThrough() {
         return Math.max(promisedThrough, abstainedThrough);

@@ -76,7 +76,8 @@ final class Heartbeats {
                             decidedThrough,
                             records.getLimit(config.self()),
                             records.getLimit(peer.index),
-                            incarnations));
+                            incarnations,
+                            membership.getDiskState()));
         }
     }
 

@@ -121,8 +121,19 @@ final class Ledger {
         if (interval.through() - Math.max(interval.after(), log.unusedLoggedThrough) >= UNUSED_LOGGING_STEP_MICROS) {
             log.unusedLoggedThrough = interval.through();
             write(new CommitNop(coordinator, List.of(interval)));
-        } else {
+        } else if (!log.decided.encloses(interval)) {
             applyNop(log, interval);
+            log.unlogged.add(interval);
+        }
+    }
+
+    /** Logs the announcements that {@link #markUnused} has not, so that a replay decides all that is decided now. */
+    void logAnnouncements() {
+        for (int coordinator = 0; coordinator < logs.size(); coordinator++) {
+            List<Interval> intervals = getLog(coordinator).unlogged.listIntervals();
+            if (!intervals.isEmpty()) {
+                write(new CommitNop(coordinator, intervals));
+            }
         }
     }
 
@@ -276,6 +287,7 @@ final class Ledger {
         }
         log.decided.add(interval);
         log.known.add(interval);
+        log.unlogged.remove(interval);
     }
 
     private long applyPromise(Promise promise) {

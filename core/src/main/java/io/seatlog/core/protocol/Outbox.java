@@ -5,6 +5,7 @@ import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.model.LogPosition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +94,7 @@ final class Outbox {
     }
 
     /** A peer for which {@code isPeerOpen} is false gets only probes, which do not reveal the log position. */
-    Output takeOutput(long incarnation, IntPredicate isPeerOpen) {
+    Output takeOutput(long incarnation, boolean canMarkPosition, IntPredicate isPeerOpen) {
         List<Output.LogRecord> logRecords = new ArrayList<>(1);
         for (List<Message> group : MessageSizes.splitMessages(records)) {
             var envelope = new Envelope(incarnation, ++position, group);
@@ -115,7 +116,12 @@ final class Outbox {
             }
         }
         var output = new Output(
-                logRecords, transmissions, executorInputs, snapshots, isTruncationPending ? logTruncatedThrough : 0);
+                logRecords,
+                canMarkPosition && !logRecords.isEmpty() ? new LogPosition(incarnation, position) : null,
+                transmissions,
+                executorInputs,
+                snapshots,
+                isTruncationPending ? logTruncatedThrough : 0);
         records.clear();
         executorInputs = new ArrayList<>();
         snapshots = new ArrayList<>();

@@ -3,7 +3,9 @@ package io.seatlog.core.protocol;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.message.Message.ProbeReply;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.TimestampVector;
 import java.util.Arrays;
 
@@ -36,10 +38,10 @@ final class PeerRecords {
         Arrays.setAll(probedPositions, state.probedPositions()::get);
     }
 
-    MembershipState createState(boolean hasLostState, long rejoinThrough) {
+    MembershipState createState(DiskState diskState, long rejoinThrough) {
         return new MembershipState(
                 config.identity(),
-                hasLostState,
+                diskState,
                 rejoinThrough,
                 getIncarnations(),
                 copy(limits),
@@ -59,9 +61,11 @@ final class PeerRecords {
         return positions[replica];
     }
 
-    /** Returns the highest own position that the peer can have seen, unless this disk was rolled back. */
-    long getProbedPosition(int peer) {
-        return probedPositions[peer];
+    /** Whether a peer that is still being probed has seen an own position that this log never had. */
+    boolean exposesRollback(int peer, ProbeReply reply) {
+        return probedPositions[peer] != 0
+                && reply.incarnations().get(config.self()) == incarnations[config.self()]
+                && reply.position() > probedPositions[peer];
     }
 
     /** Keeps the position of an earlier start for a peer that never answered: the records since would hide a rollback. */

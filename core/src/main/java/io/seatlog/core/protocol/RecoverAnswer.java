@@ -5,6 +5,7 @@ import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Interval;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +40,16 @@ final class RecoverAnswer {
         request.intervals().forEach(this::addInterval);
     }
 
-    RecoverOk createReply() {
-        return new RecoverOk(request.coordinator(), request.ballot(), through, reports, committedNops, acceptedNops);
+    RecoverOk createReply(DiskState diskState) {
+        return new RecoverOk(
+                request.coordinator(),
+                request.ballot(),
+                through,
+                reports,
+                committedNops,
+                acceptedNops,
+                request.incarnations(),
+                diskState);
     }
 
     long getByteCount() {

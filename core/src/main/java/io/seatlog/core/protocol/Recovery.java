@@ -8,8 +8,10 @@ import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +53,7 @@ final class Recovery {
     private final Counters counters;
     private final RandomGenerator random;
     private final List<Slot> slots = new ArrayList<>();
+    private final Set<InstanceId> waitingInstances = new HashSet<>();
     private final Set<InstanceId> wellWitnessed = new HashSet<>();
 
     Recovery(
@@ -76,10 +79,10 @@ final class Recovery {
     }
 
     /** Starts a ballot over the coordinator's undecided timestamps up to {@code through}, replacing any current one. */
-    void startBallot(int coordinator, long through) {
+    void startBallot(int coordinator, long through, boolean isUnanimous) {
         CoordinatorLog log = ledger.getLog(coordinator);
         List<Interval> gaps = log.listOpenIntervals(new Interval(0, Math.min(through, membership.getLimit())));
-        if (gaps.isEmpty() || !membership.isVoting()) {
+        if (gaps.isEmpty() || !(isUnanimous || membership.isVoting())) {
             return;
         }
         Slot slot = slots.get(coordinator);
@@ -89,7 +92,8 @@ final class Recovery {
         var request = new Recover(
                 coordinator,
                 slot.highestBallot,
-                List.copyOf(gaps.subList(0, Math.min(gaps.size(), MessageSizes.MAX_INTERVAL_COUNT))));
+                List.copyOf(gaps.subList(0, Math.min(gaps.size(), MessageSizes.MAX_INTERVAL_COUNT))),
+                isUnanimous ? membership.getRecords().getIncarnations() : null);
         var ballot = new RecoveryBallot(request, config.thresholds(), ledger, outbox, counters);
         slot.ballot = ballot;
         slot.progressAt = clock.getMonotonicMicros();
@@ -131,7 +135,10 @@ final class Recovery {
      */
     void onRejection(Promise promise) {
         Slot slot = slots.get(promise.coordinator());
-        if (promise.through() > ledger.getDecidedThrough(promise.coordinator())) {
+        if (slot.ballot != null && promise.ballot() == slot.ballot.getBallot()) {
+            // An earlier incarnation has used the number.
+            slot.ballot = null;
+        } else if (promise.through() > ledger.getDecidedThrough(promise.coordinator())) {
             onBallotSeen(promise.coordinator(), promise.ballot());
         } else if (promise.ballot() > Math.max(slot.highestBallot, Ballots.NOP_ONLY)) {
             slot.highestBallot = promise.ballot();
@@ -164,23 +171,35 @@ final class Recovery {
         }
     }
 
+    /** Returns the coordinators of the instances whose validation waits for another instance. */
+    int getWaitingCoordinatorMask() {
+        return waitingInstances.stream().mapToInt(id -> 1 << id.coordinator()).reduce(0, (a, b) -> a | b);
+    }
+
     void onWaiting(Waiting waiting) {
+        waitingInstances.add(waiting.id());
         if (waiting.matchCount() > config.thresholds().getMinimumWitnessCount()) {
             wellWitnessed.add(waiting.id());
         }
     }
 
     void runChecks(RecoveryTrigger trigger) {
+        waitingInstances.removeIf(ledger::isDecided);
         wellWitnessed.removeIf(ledger::isDecided);
+        boolean isUnanimous = needsUnanimousBallots();
         for (int coordinator = 0; coordinator < slots.size(); coordinator++) {
             Slot slot = slots.get(coordinator);
+            if (!isUnanimous && slot.ballot != null && slot.ballot.getIncarnations() != null) {
+                slot.ballot = null;
+            }
             continueBallot(slot);
-            long through = trigger.findRecoveryEnd(coordinator);
+            long through =
+                    isUnanimous ? trigger.findUnanimousRecoveryEnd(coordinator) : trigger.findRecoveryEnd(coordinator);
             if (through > 0
                     && slot.ballot == null
                     && !isRivalActive(slot, trigger.getLaggingMask())
                     && clock.getMonotonicMicros() >= slot.pausedUntil) {
-                startBallot(coordinator, through);
+                startBallot(coordinator, through, isUnanimous);
             }
         }
     }
@@ -219,6 +238,25 @@ final class Recovery {
         return false;
     }
 
+    /** Whether more than f replicas rejoin, and all are in contact. A peer shows its position once it has probed. */
+    private boolean needsUnanimousBallots() {
+        long now = clock.getMonotonicMicros();
+        int rejoiningMask =
+                detector.getPeerMask(peer -> peer.heartbeat != null && peer.heartbeat.diskState() != DiskState.CURRENT)
+                        | (membership.getDiskState() == DiskState.CURRENT ? 0 : 1 << config.self());
+        return membership.isVerified()
+                && Integer.bitCount(rejoiningMask) > config.thresholds().maxFailures()
+                && detector.getPeerMask(peer -> !peer.isInContact(now)
+                                || membership.getRecords().getPosition(peer.index) == 0)
+                        == 0;
+    }
+
+    /** After a further disk loss, more than f replies to a unanimous ballot could lack records. */
+    private boolean isSuperseded(RecoveryBallot ballot) {
+        TimestampVector incarnations = ballot.getIncarnations();
+        return incarnations == null ? !membership.isVoting() : !membership.hasIncarnations(incarnations);
+    }
+
     private void continueBallot(Slot slot) {
         RecoveryBallot ballot = slot.ballot;
         if (ballot == null) {
@@ -229,13 +267,15 @@ final class Recovery {
                 detector.getRetransmissionTimeout() + ballot.getInstanceCount() * Timeouts.RECOVERY_PER_INSTANCE;
         ballot.resolveWaiting(wellWitnessed);
         if (ballot.isFinished()
-                || !membership.isVoting()
-                || (ballot.getRequiredMask() & detector.getSuspectedMask()) != 0) {
+                || isSuperseded(ballot)
+                || (ballot.getIncarnations() == null
+                        && (ballot.getRequiredMask() & detector.getSuspectedMask()) != 0)) {
             slot.ballot = null;
         } else if (now - slot.progressAt > Math.max(Timeouts.RECOVERY_BALLOT, 3 * retransmissionTimeout)) {
             slot.ballot = null;
             // If the requests arrive and only the replies are lost, each new ballot would preempt the other recoverers.
-            slot.pausedUntil = ballot.hasQuorum() ? 0 : now + Timeouts.RECOVERY_PAUSE;
+            slot.pausedUntil =
+                    ballot.hasQuorum() || ballot.getIncarnations() != null ? 0 : now + Timeouts.RECOVERY_PAUSE;
         } else if (now - Math.max(slot.sentAt, slot.progressAt) > retransmissionTimeout) {
             slot.sentAt = now;
             ballot.sendRequests();
@@ -254,7 +294,7 @@ final class Recovery {
 
     private @Nullable RecoveryBallot findBallot(int coordinator, long number) {
         Slot slot = slots.get(coordinator);
-        if (slot.ballot == null || slot.ballot.getBallot() != number) {
+        if (slot.ballot == null || slot.ballot.getBallot() != number || isSuperseded(slot.ballot)) {
             return null;
         }
         slot.progressAt = clock.getMonotonicMicros();

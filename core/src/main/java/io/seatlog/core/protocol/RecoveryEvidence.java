@@ -3,10 +3,12 @@ package io.seatlog.core.protocol;
 import io.seatlog.core.message.Message.AcceptedNop;
 import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.IntervalMap;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.SortedLongMap;
+import io.seatlog.core.model.Thresholds;
 import io.seatlog.core.model.TimestampVector;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,9 @@ final class RecoveryEvidence {
         /** The repliers that have the proposal. */
         int holderMask;
 
-        int matchCount;
+        /** The repliers with a matching vote, without the coordinator. */
+        int matchMask;
+
         long acceptedBallot = -1;
 
         @Nullable
@@ -33,10 +37,14 @@ final class RecoveryEvidence {
     private final SortedLongMap<Candidate> candidates = new SortedLongMap<>();
     private final IntervalMap<Long> nopBallots = new IntervalMap<>();
     private int replierMask;
+    private int lostMask;
+    private int unverifiedMask;
     private long through = Long.MAX_VALUE;
 
     void addReply(int sender, RecoverOk reply) {
         replierMask |= 1 << sender;
+        lostMask |= reply.diskState() == DiskState.LOST ? 1 << sender : 0;
+        unverifiedMask |= reply.diskState() == DiskState.UNVERIFIED ? 1 << sender : 0;
         through = Math.min(through, reply.through());
         reply.instances().forEach(report -> addReport(sender, report));
         for (AcceptedNop nop : reply.acceptedNops()) {
@@ -46,6 +54,10 @@ final class RecoveryEvidence {
 
     int getReplierMask() {
         return replierMask;
+    }
+
+    ForgottenVotes getForgottenVotes(Thresholds thresholds) {
+        return new ForgottenVotes(thresholds, lostMask, unverifiedMask);
     }
 
     /** Returns the timestamp through which every reply is complete. */
@@ -77,7 +89,8 @@ final class RecoveryEvidence {
             candidates.put(timestamp, candidate);
         }
         candidate.holderMask |= 1 << sender;
-        candidate.matchCount += report.hasMatchingVote() ? 1 : 0;
+        candidate.matchMask |=
+                report.hasMatchingVote() && sender != report.proposal().id().coordinator() ? 1 << sender : 0;
         if (report.acceptedDeps() != null && report.acceptedBallot() > candidate.acceptedBallot) {
             candidate.acceptedBallot = report.acceptedBallot();
             candidate.acceptedDeps = report.acceptedDeps();

@@ -95,6 +95,14 @@ final class RecoveryTrigger {
         return now - neededSince[coordinator] >= getRank(coordinator) * stagger ? through : 0;
     }
 
+    /** Like {@link #findRecoveryEnd}. All replicas are up, so the first one that does not trail needs no substitute. */
+    long findUnanimousRecoveryEnd(int coordinator) {
+        int recoverer = Integer.numberOfTrailingZeros(
+                ~findTrailingMask(coordinator, config.thresholds().getAllMask()));
+        long now = clock.getClusterMicros();
+        return recoverer == config.self() && decidedThrough[coordinator] < now ? now + Timeouts.MIN_ABSTENTION_LEAD : 0;
+    }
+
     /**
      * A peer that has truncated the start of the range does not answer a Recover. A ballot for which
      * no quorum remains could only preempt those that can succeed.

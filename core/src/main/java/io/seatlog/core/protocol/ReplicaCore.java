@@ -14,6 +14,7 @@ import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.ProposerState;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The protocol of one replica: inputs go in, and an {@link Output} comes out. Deterministic, and owned by one thread.
  *
- * <p>A driver constructs it, calls {@link #replayRecord} for the whole log, then {@link #setTime} and {@link #start}.
+ * <p>A driver constructs it, calls {@link #replayRecord} for the whole log, then {@link #checkMarker},
+ * {@link #setTime} and {@link #start}.
  * Each turn afterwards is {@link #setTime}, any inputs, {@link #runTimers} and {@link #takeOutput}.
  * Inputs that waited for the turn may come first, each with the time of its arrival.
  */
@@ -50,6 +52,7 @@ public final class ReplicaCore {
     private final Abstentions abstentions;
     private final RecoveryTrigger trigger;
     private final Recovery recovery;
+    private final RejoinNotices rejoinNotices;
     private final SnapshotFetcher snapshotFetcher;
     private final SnapshotSender snapshotSender;
     private final CatchUp catchUp;
@@ -91,6 +94,7 @@ public final class ReplicaCore {
         abstentions = new Abstentions(config, acceptor, detector, clock, counters);
         trigger = new RecoveryTrigger(config, ledger, detector, abstentions, clock);
         recovery = new Recovery(config, ledger, membership, detector, clock, outbox, counters, random);
+        rejoinNotices = new RejoinNotices(config.thresholds(), membership, detector, recovery);
         snapshotFetcher = new SnapshotFetcher(detector, clock, outbox);
         snapshotSender = new SnapshotSender(detector, clock, outbox, random);
         catchUp = new CatchUp(ledger, detector, snapshotFetcher, clock, outbox);
@@ -148,6 +152,19 @@ public final class ReplicaCore {
     /** Whether the snapshot is as recent as the replayed log requires. Otherwise state has been lost. */
     public boolean isLogComplete() {
         return requiredWatermark <= (pendingSnapshot == null ? 0 : pendingSnapshot.watermark());
+    }
+
+    /** Compares the replayed log with the last {@link Output#marker} since the machine booted, or null if there is none. */
+    public void checkMarker(@Nullable LogPosition marker) {
+        membership.checkMarker(marker);
+    }
+
+    /**
+     * Takes the operator's word that the log is complete, before {@link #start}. Returns false, and changes nothing, if it
+     * is known to be incomplete.
+     */
+    public boolean trustDisk() {
+        return membership.trustDisk();
     }
 
     /** @param monotonicMicros positive, and never decreasing */
@@ -223,6 +240,7 @@ public final class ReplicaCore {
     public void onSnapshotSaved(Snapshot snapshot) {
         counters.add(Metric.SNAPSHOTS_SAVED_TOTAL, 1);
         compaction.onSnapshotSaved(snapshot);
+        ledger.logAnnouncements();
         membership.appendState();
         outbox.appendRecord(stamper.getState(), 0);
         if (snapshot != pendingSnapshot) {
@@ -274,12 +292,13 @@ public final class ReplicaCore {
     public Output takeOutput() {
         inbox.finishTurn();
         feed.feedProposals();
-        return outbox.takeOutput(membership.getRecords().getIncarnation(self), membership::isPeerOpen);
+        return outbox.takeOutput(
+                membership.getRecords().getIncarnation(self), membership.canMarkPosition(), membership::isPeerOpen);
     }
 
     /** Starts a recovery ballot now, as the failure detector would. It is safe at any time. */
     public void startRecovery(int coordinator, long through) {
-        recovery.startBallot(coordinator, through);
+        recovery.startBallot(coordinator, through, false);
         dispatcher.finishStep();
     }
 
@@ -305,7 +324,7 @@ public final class ReplicaCore {
                 .filter(peer -> peer.isSuspected)
                 .map(peer -> peer.index)
                 .toList();
-        List<String> notices = new ArrayList<>();
+        List<String> notices = new ArrayList<>(rejoinNotices.listNotices());
         return new LogStatus(admission.getState(), suspected, metrics, notices);
     }
 

@@ -14,15 +14,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Validation {
     final Proposal proposal;
-    final int matchCount;
+    private final int matchMask;
     private final int quorumMask;
     private final Set<InstanceId> suspects = new LinkedHashSet<>();
     private int replierMask;
+
+    /** The replicas that cannot have forgotten a matching vote. */
+    private int mismatchMask;
+
     private boolean hasCommittedSuspect;
 
-    Validation(Proposal proposal, int matchCount, int quorumMask) {
+    Validation(Proposal proposal, int matchMask, int quorumMask) {
         this.proposal = proposal;
-        this.matchCount = matchCount;
+        this.matchMask = matchMask;
         this.quorumMask = quorumMask;
     }
 
@@ -34,6 +38,10 @@ final class Validation {
     /** Returns the members of the recovery quorum that have not answered. */
     int getMissingMask() {
         return quorumMask & ~replierMask;
+    }
+
+    int getMatchCount() {
+        return Integer.bitCount(matchMask);
     }
 
     Set<InstanceId> getSuspects() {
@@ -48,10 +56,12 @@ final class Validation {
         replierMask |= 1 << sender;
         hasCommittedSuspect |= reply.hasCommittedSuspect();
         suspects.addAll(reply.suspects());
+        mismatchMask |= reply.excludesForgottenMatch() ? 1 << sender : 0;
+        reply.suspects().forEach(suspect -> mismatchMask |= 1 << suspect.coordinator());
         return getMissingMask() == 0;
     }
 
-    RecoveryBranch evaluateReplies(Thresholds thresholds) {
+    RecoveryBranch evaluateReplies(Thresholds thresholds, ForgottenVotes forgottenVotes) {
         if (hasCommittedSuspect) {
             return RecoveryBranch.COMMITTED_SUSPECT;
         }
@@ -60,9 +70,15 @@ final class Validation {
         }
         // With so few witnesses, a fast quorum would have to include every replica outside the recovery quorum. The
         // coordinator of a suspect cannot have been part of it.
-        if (matchCount == thresholds.getMinimumWitnessCount()
+        if (getMatchCount() == thresholds.getMinimumWitnessCount()
                 && suspects.stream().anyMatch(suspect -> (quorumMask >> suspect.coordinator() & 1) == 0)) {
             return RecoveryBranch.SUSPECT_COORDINATOR_OUTSIDE_QUORUM;
+        }
+        // Only a unanimous ballot validates although the coordinator has replied.
+        int coordinator = proposal.id().coordinator();
+        if ((quorumMask >> coordinator & 1) != 0
+                && !forgottenVotes.allowsFastQuorum(coordinator, matchMask, mismatchMask)) {
+            return RecoveryBranch.TOO_FEW_FORGOTTEN_MATCHES;
         }
         return RecoveryBranch.WAITING;
     }

@@ -40,6 +40,7 @@ import io.seatlog.core.message.Message.Validate;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.message.Message.Waiting;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
@@ -79,7 +80,8 @@ class EnvelopeCodecTest {
             new Commit(ID, DEPS),
             new Payload(PROPOSAL),
             new Abstain(1, INTERVAL),
-            new Recover(1, 7, INTERVALS),
+            new Recover(1, 7, INTERVALS, null),
+            new Recover(1, 7, INTERVALS, createVector(1, 2, 3)),
             new RecoverOk(
                     1,
                     7,
@@ -88,10 +90,13 @@ class EnvelopeCodecTest {
                             new InstanceReport(PROPOSAL, true, 4, DEPS, OTHER_DEPS),
                             new InstanceReport(PROPOSAL, false, 0, null, null)),
                     INTERVALS,
-                    List.of(new AcceptedNop(INTERVAL, 5))),
+                    List.of(new AcceptedNop(INTERVAL, 5)),
+                    null,
+                    DiskState.CURRENT),
+            new RecoverOk(1, 7, TIME, List.of(), List.of(), List.of(), createVector(1, 2, 3), DiskState.UNVERIFIED),
             new Promise(1, 7, TIME),
             new Validate(PROPOSAL, 7),
-            new ValidateOk(ID, 7, true, List.of(new InstanceId(0, TIME + 1))),
+            new ValidateOk(ID, 7, true, List.of(new InstanceId(0, TIME + 1)), false),
             new Waiting(ID, 3),
             new AcceptNop(1, 7, INTERVALS),
             new AcceptNopOk(1, 7, INTERVALS),
@@ -111,12 +116,19 @@ class EnvelopeCodecTest {
                     OTHER_DEPS,
                     16,
                     17,
-                    createVector(1, 2, 3)),
-            new Heartbeat(CLOCK, null, false, 0, 15, DEPS, OTHER_DEPS, 16, 17, createVector(1, 2, 3)),
+                    createVector(1, 2, 3),
+                    DiskState.CURRENT),
+            new Heartbeat(CLOCK, null, false, 0, 15, DEPS, OTHER_DEPS, 16, 17, createVector(1, 2, 3), DiskState.LOST),
             new Probe(Long.MIN_VALUE),
-            new ProbeReply(-1, true, false, 18, TIME, createVector(1, 2, 3)),
+            new ProbeReply(-1, DiskState.UNVERIFIED, true, false, 18, TIME, createVector(1, 2, 3)),
             new MembershipState(
-                    -2, true, TIME, createVector(1, 2, 3), DEPS, createVector(4, 5, 6), createVector(7, 8, 9)),
+                    -2,
+                    DiskState.LOST,
+                    TIME,
+                    createVector(1, 2, 3),
+                    DEPS,
+                    createVector(4, 5, 6),
+                    createVector(7, 8, 9)),
             new ProposerState(TIME, DEPS, 19),
             new SnapshotSaved(TIME));
 
@@ -139,7 +151,7 @@ class EnvelopeCodecTest {
                 .isEqualTo(Lists.transform(MESSAGES, Object::getClass));
     }
 
-    /** Logs and peers of earlier releases hold these bytes. A change to them needs a new format version. */
+    /** A change to these bytes needs a new wire version, or a new format version if the log holds the type. */
     @Test
     void keepsBytesOfVersionOne() throws IOException {
         List<String> expected =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.Settings;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,17 @@ class PeerRecordsTest {
     }
 
     private static Heartbeat createAcknowledgement(long storedLimit, TimestampVector incarnations) {
-        return new Heartbeat(new ClockSample(0, 0, 0, 0), null, true, 0, 0, ZERO, ZERO, 0, storedLimit, incarnations);
+        return new Heartbeat(
+                new ClockSample(0, 0, 0, 0),
+                null,
+                true,
+                0,
+                0,
+                ZERO,
+                ZERO,
+                0,
+                storedLimit,
+                incarnations,
+                DiskState.CURRENT);
     }
 }

@@ -13,6 +13,8 @@ import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.RecoveryBranch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ballot 0: the fast path, the slow path, and what they keep on disk. */
 class CommitTest extends Scenario {
@@ -205,14 +207,19 @@ class CommitTest extends Scenario {
         settleCluster();
     }
 
-    @Test
-    void keepsAcknowledgedCommandWhenAllReplicasLosePower() {
+    @ParameterizedTest(name = "power loss: {0}")
+    @ValueSource(booleans = {false, true})
+    void keepsAcknowledgedCommandWhenAllReplicasCrash(boolean isPowerLoss) {
         Proposed x = propose(R0, "x", KEY);
         commitFast(x, R1, R2);
         Proposed y = propose(R0, "y", KEY);
         assertThat(x.attempt().outcome).isEqualTo(Outcome.EXECUTED);
 
+        cluster.replicas.forEach(isPowerLoss ? ScriptedReplica::cutPower : ScriptedReplica::killProcess);
         cluster.replicas.forEach(ScriptedReplica::startProcess);
+        if (isPowerLoss) {
+            runUntilServing(R0, R1, R2, R3, R4);
+        }
         settleCluster();
         assertThat(getReplica(R4).stateMachine.listNames(KEY)).startsWith("x");
         assertNop(y);

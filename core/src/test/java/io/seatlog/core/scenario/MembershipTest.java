@@ -12,13 +12,12 @@ import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Proposal;
-import io.seatlog.core.protocol.Output;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -107,7 +106,9 @@ class MembershipTest extends Scenario {
 
         // R3 and R4 may both have missed R0's last limit.
         runFor(SECOND);
-        assertThat(getReplica(R0).listRecords(MembershipState.class)).allMatch(MembershipState::hasLostState);
+        assertThat(getReplica(R0).listRecords(MembershipState.class))
+                .allMatch(state ->
+                        state.incarnations().get(R0) == 0 && state.limits().get(R0) == 0);
         cluster.clearDropRules();
         runUntilServing(R0, R1);
         settleCluster();
@@ -160,12 +161,14 @@ class MembershipTest extends Scenario {
     @Test
     void rejoinsWhenPeerHasSeenLaterLogPosition() {
         startCluster();
-        List<Output.LogRecord> backup = List.copyOf(getReplica(R2).log);
+        ScriptedReplica.DiskImage image = getReplica(R2).captureDisk();
+        LogPosition marker = getReplica(R2).marker;
         Proposed x = propose(R0, "x", KEY);
         commitFast(x, R1, R2);
         dropHeldMessages();
-        getReplica(R2).eraseDisk();
-        getReplica(R2).log.addAll(backup);
+        getReplica(R2).restoreDisk(image);
+        // The machine is restored with its memory, so only a peer can expose the rollback.
+        getReplica(R2).marker = marker;
 
         restartReplicas(R2);
         assertThat(getReplica(R2).getState()).isEqualTo(LogStatus.State.REJOINING);
@@ -208,12 +211,5 @@ class MembershipTest extends Scenario {
 
     private long findRequestedLimit(int replica) {
         return listSent(Heartbeat.class, replica).getLast().requestedLimit();
-    }
-
-    /** A rejoin lasts until the limit, 3 s ahead, and the staleness bound have passed. */
-    private void runUntilServing(int... replicas) {
-        runFor(3 * SECOND);
-        runUntil(() ->
-                Arrays.stream(replicas).allMatch(replica -> getReplica(replica).getState() == LogStatus.State.SERVING));
     }
 }

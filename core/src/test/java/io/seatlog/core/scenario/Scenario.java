@@ -283,6 +283,13 @@ abstract class Scenario {
                 .isTrue();
     }
 
+    /** A rejoin lasts until the limit, 3 s ahead, and the staleness bound have passed. */
+    void runUntilServing(int... replicas) {
+        runFor(3 * SECOND);
+        runUntil(() ->
+                Arrays.stream(replicas).allMatch(replica -> getReplica(replica).getState() == LogStatus.State.SERVING));
+    }
+
     /**
      * Loses the held messages, heals the network and requires progress of all running replicas. Then delivers every
      * earlier message again, late, in reverse and in the original order, and requires progress once more.

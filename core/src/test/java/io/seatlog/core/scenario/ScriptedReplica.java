@@ -13,6 +13,7 @@ import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.protocol.Output;
 import io.seatlog.core.protocol.RecoveryBranch;
 import io.seatlog.core.protocol.ReplicaCore;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A real core and executor on an in-memory disk. Each step is synced before its effects are released. */
 final class ScriptedReplica {
+    record DiskImage(List<Output.LogRecord> log, @Nullable Snapshot snapshot) {}
+
     private final ScriptedCluster cluster;
     private final SafetyChecker checker;
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
@@ -35,6 +38,9 @@ final class ScriptedReplica {
 
     @Nullable
     Snapshot savedSnapshot;
+
+    @Nullable
+    LogPosition marker = new LogPosition(0, 1);
 
     long clockOffsetMicros;
     HistoryStateMachine stateMachine = new HistoryStateMachine();
@@ -58,6 +64,19 @@ final class ScriptedReplica {
 
     /** Discards all volatile state, and starts from the log and the saved snapshot. */
     void startProcess() {
+        replayDisk();
+        runStep(ReplicaCore::start);
+    }
+
+    /** Returns whether the replica accepts the confirmation. */
+    boolean startWithTrustedDisk() {
+        replayDisk();
+        boolean isTrusted = core.trustDisk();
+        runStep(ReplicaCore::start);
+        return isTrusted;
+    }
+
+    private void replayDisk() {
         checker.recordHistories(stateMachine);
         stateMachine = new HistoryStateMachine();
         Snapshot snapshot = savedSnapshot == null ? null : Snapshot.decodeParts(savedSnapshot.encodeParts());
@@ -66,8 +85,8 @@ final class ScriptedReplica {
         executor = new Executor(config, stateMachine, listener, core::onExecutorOutput);
         log.forEach(record -> core.replayRecord(record.envelope()));
         assertThat(core.isLogComplete()).isTrue();
+        core.checkMarker(marker);
         isRunning = true;
-        runStep(ReplicaCore::start);
     }
 
     void killProcess() {
@@ -81,6 +100,21 @@ final class ScriptedReplica {
 
     void resumeProcess() {
         isRunning = true;
+    }
+
+    void cutPower() {
+        killProcess();
+        marker = null;
+    }
+
+    DiskImage captureDisk() {
+        return new DiskImage(List.copyOf(log), savedSnapshot);
+    }
+
+    void restoreDisk(DiskImage image) {
+        log.clear();
+        log.addAll(image.log);
+        savedSnapshot = image.snapshot;
     }
 
     void eraseDisk() {
@@ -97,6 +131,7 @@ final class ScriptedReplica {
         input.accept(core);
         for (Output output = core.takeOutput(); !output.isEmpty(); output = core.takeOutput()) {
             appendRecords(output);
+            marker = output.marker() == null ? marker : output.marker();
             output.transmissions().forEach(this::sendMessages);
             executeInputs(output.executorInputs());
             for (Snapshot snapshot : output.snapshots()) {
@@ -108,6 +143,10 @@ final class ScriptedReplica {
 
     LogStatus.State getState() {
         return core.getStatus().state();
+    }
+
+    List<String> getNotices() {
+        return core.getStatus().notices();
     }
 
     long getMetric(Metric metric) {

@@ -1,0 +1,42 @@
+package io.seatlog.core.protocol;
+
+import static io.seatlog.command.LogStatus.describeReplicas;
+
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.Thresholds;
+import java.util.List;
+
+/** Tells the operator why this replica does not vote, and what it waits for. */
+record RejoinNotices(Thresholds thresholds, Membership membership, FailureDetector detector, Recovery recovery) {
+    List<String> listNotices() {
+        if (!membership.isRejoining()) {
+            return List.of();
+        }
+        String cause = membership.getDiskState() == DiskState.LOST
+                ? "Not voting: the disk was empty, damaged or rolled back. "
+                : "Not voting: no position marker shows that the disk is current, as after a reboot. ";
+        return List.of(cause + describeWait());
+    }
+
+    private String describeWait() {
+        if (thresholds.isQuorum(detector.getContactMask())) {
+            return "Catching up from the voting replicas.";
+        }
+        if (!membership.isVerified() && Integer.bitCount(membership.getLostMask()) > thresholds.maxFailures()) {
+            return "More than %d replicas have lost state (%s). Start one on its current disk, or restore a backup."
+                    .formatted(thresholds.maxFailures(), describeReplicas(membership.getLostMask()));
+        }
+        String advice = membership.getDiskState() == DiskState.LOST
+                ? ""
+                : " If this disk was certainly not rolled back, restart once with --trust-disk.";
+        if (membership.getSilentMask() != 0) {
+            return "Waiting for %d voting peers or for all replicas; no answer from %s.%s"
+                    .formatted(thresholds.getQuorumSize(), describeReplicas(membership.getSilentMask()), advice);
+        }
+        int waitingMask = recovery.getWaitingCoordinatorMask();
+        return Integer.bitCount(waitingMask) < 2
+                ? "Deciding the open commands with all replicas."
+                : "Waiting for the operator: commands of %s conflict, and each may have been acknowledged.%s"
+                        .formatted(describeReplicas(waitingMask), advice);
+    }
+}
