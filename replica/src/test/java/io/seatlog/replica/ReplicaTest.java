@@ -23,7 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -142,7 +144,15 @@ class ReplicaTest {
         Path segment = directory.resolve("replica-0").resolve("wal-segment-1");
         byte[] shorterLog = Files.readAllBytes(segment);
         addToCounter(0, 2);
+        // Only a clean stop records the end of the log in the manifest.
+        Map<Path, byte[]> manifests = new HashMap<>();
+        for (String name : List.of("wal-manifest-0", "wal-manifest-1")) {
+            manifests.put(segment.resolveSibling(name), Files.readAllBytes(segment.resolveSibling(name)));
+        }
         stopCluster();
+        for (var manifest : manifests.entrySet()) {
+            Files.write(manifest.getKey(), manifest.getValue());
+        }
         byte[] log = Files.readAllBytes(segment);
         Arrays.fill(log, Arrays.mismatch(shorterLog, log), log.length, (byte) 0);
         Files.write(segment, log);
