@@ -1,0 +1,138 @@
+package io.seatlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks with strace that a durable operation has synced each file and directory that it changed when it returns. */
+@Timeout(120)
+class SystemCallTest {
+    private static final Pattern FILE_CHANGE = Pattern.compile("(?:pwrite64|ftruncate)\\(\\d+<([^>]+)>");
+    private static final Pattern CREATION =
+            Pattern.compile("(?:mkdir|mkdirat|openat(?=.*O_CREAT))\\([^\"]*\"([^\"]+)\"");
+    private static final Pattern SYNC = Pattern.compile("f(?:data)?sync\\(\\d+<([^>]+)>");
+    private static final Pattern RETURN = Pattern.compile("write\\(1<.*\"returned from ([a-z ]+)");
+
+    @TempDir
+    Path directory;
+
+    /** The traced program. Its standard output marks the end of each operation in the trace. */
+    static final class Workload {
+        private Workload() {}
+
+        public static void main(String[] arguments) {
+            try (var disk = new FileDisk(Path.of(arguments[0]));
+                    var log = WriteAheadLog.open(disk, 16_384, _ -> {})) {
+                reportReturn("open");
+                log.append(new byte[100], 1);
+                log.sync();
+                reportReturn("sync");
+                log.append(new byte[20_000], 2);
+                log.sync();
+                reportReturn("sync to new segment");
+                log.truncateThrough(1);
+                reportReturn("truncate");
+                var store = new SnapshotStore(disk);
+                store.save(List.of(new byte[100_000]));
+                reportReturn("save");
+                store.saveUrgently(List.of(new byte[100]));
+                reportReturn("urgent save");
+            }
+            reportReturn("close");
+        }
+
+        private static void reportReturn(String operation) {
+            System.out.println("returned from " + operation);
+        }
+    }
+
+    @Test
+    void syncsEveryChangeBeforeReturning() throws Exception {
+        Path root = Files.createDirectory(directory.resolve("root")).toRealPath();
+        Set<Path> createdPaths = new HashSet<>();
+        Set<Path> unsyncedPaths = new HashSet<>();
+        Set<Path> syncedPaths = new HashSet<>();
+        List<String> operations = new ArrayList<>();
+        for (String line : traceWorkload(root.resolve("parent/data"))) {
+            unsyncedPaths.addAll(findPaths(FILE_CHANGE, line, root));
+            for (Path path : findPaths(CREATION, line, root)) {
+                if (createdPaths.add(path)) {
+                    unsyncedPaths.add(path.getParent());
+                }
+            }
+            for (Path path : findPaths(SYNC, line, root)) {
+                if (unsyncedPaths.remove(path)) {
+                    syncedPaths.add(path);
+                }
+            }
+            Matcher marker = RETURN.matcher(line);
+            if (marker.find()) {
+                operations.add(marker.group(1));
+                assertThat(unsyncedPaths)
+                        .as("unsynced after %s", marker.group(1))
+                        .isEmpty();
+            }
+        }
+        assertThat(operations)
+                .containsExactly("open", "sync", "sync to new segment", "truncate", "save", "urgent save", "close");
+        assertThat(syncedPaths)
+                .map(path -> path.getFileName().toString())
+                .contains("root", "parent", "data")
+                .contains("wal-segment-0", "wal-segment-1", "wal-manifest-0", "wal-manifest-1")
+                .contains("snapshot-data", "snapshot-manifest-0", "snapshot-manifest-1");
+    }
+
+    private static List<Path> findPaths(Pattern systemCall, String line, Path root) {
+        return systemCall
+                .matcher(line)
+                .results()
+                .map(match -> Path.of(match.group(1)))
+                .filter(path -> path.startsWith(root))
+                .toList();
+    }
+
+    private List<String> traceWorkload(Path dataDirectory) throws Exception {
+        assumeTrue(
+                Boolean.getBoolean("seatlog.requireTools")
+                        || Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+                                .anyMatch(entry -> Files.isExecutable(Path.of(entry, "strace"))),
+                "install strace");
+        Path traceFile = directory.resolve("trace");
+        Path outputFile = directory.resolve("output");
+        Process process = new ProcessBuilder(
+                        "strace",
+                        "--follow-forks",
+                        "--successful-only",
+                        "--decode-fds=path",
+                        "--string-limit=64",
+                        "--trace=/^(mkdir|mkdirat|openat|write|pwrite64|ftruncate|fsync|fdatasync)$",
+                        "--output=" + traceFile,
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Workload.class.getName(),
+                        dataDirectory.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(outputFile.toFile())
+                .start();
+        try {
+            assertThat(process.waitFor()).as(Files.readString(outputFile)).isZero();
+        } finally {
+            process.destroy();
+        }
+        return Files.readAllLines(traceFile);
+    }
+}
