@@ -135,6 +135,43 @@ class BallotTest extends Scenario {
     }
 
     @Test
+    void countsAcceptsOfDifferentBallotsSeparately() {
+        startCluster();
+        Proposed x = propose(R0, "x", KEY);
+        deliverPreAccept(x, R1);
+        collectPromises(R1, x, R2, R3);
+        collectValidations(R1, R2, R3);
+        collectAccepts(R1, R2);
+        dropHeldMessages();
+
+        // Three replicas have accepted, but only two in each ballot.
+        collectPromises(R1, x, R3, R4);
+        collectAccepts(R1, R3);
+        assertUndecided(x);
+
+        collectAccepts(R1, R4);
+        assertCommittedUnchanged(x);
+        settleCluster();
+    }
+
+    @Test
+    void countsNopAcceptsOfDifferentBallotsSeparately() {
+        startCluster();
+        Proposed x = propose(R0, "x", KEY);
+        collectPromises(R1, x, R2, R3);
+        collectNopAccepts(R1, R2);
+        dropHeldMessages();
+
+        collectPromises(R1, x, R3, R4);
+        collectNopAccepts(R1, R3);
+        assertUndecided(x);
+
+        collectNopAccepts(R1, R4);
+        assertNop(x);
+        settleCluster();
+    }
+
+    @Test
     void answersHigherAcceptWithDecision() {
         startCluster();
         Proposed x = propose(R0, "x", KEY);
