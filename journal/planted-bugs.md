@@ -73,6 +73,32 @@ The last mutation survived at first. The property compared only the state machin
 table turned each repeated command into a `DUPLICATE` without effect. The property now also requires that the listener
 sees each command once.
 
+## Three mutations that survived
+
+| Mutation | Why tests missed it | The test that now fails |
+|---|---|---|
+| `FileDisk.sync` does nothing | Crash tests use `SimulatedDisk`, and a killed process loses no unsynced write. | `SystemCallTest` |
+| A tally adds the votes of a lower ballot to a higher one | No script gave one learner a minority in each of two ballots. | `BallotTest.countsAcceptsOfDifferentBallotsSeparately`, and the same for Nop |
+| A restart forgets the reserved timestamps | See below. | `ReservationTest` |
+
+`SystemCallTest` runs the log and the snapshot store under `strace`. It expects no fixed sequence of calls: whenever an
+operation returns, each changed file and each directory with a new entry must have been synced. A counter in `FileDisk`
+was rejected, because it would keep counting without the system call.
+
+The forgotten reservation has an effect only if the restarted replica's cluster time is below its last announcement.
+Even then, the simulator reported only a *commit* of an announced timestamp, and peers that have the announcement treat
+the proposal as Nop. The first guess, that the simulator could not see the bug at all, was wrong: it needed more than
+the 60 seeds of `SweepTest`. `AnnouncementChecker` now reports the proposal itself.
+
+| `bin/simulate` with the mutation, on the core of 0.3.0 | Failing seeds of 1 to 918 | First |
+|---|---|---|
+| Decisions only | 6 | 341 |
+| With `AnnouncementChecker` | 22 | 35 |
+
+Without the mutation, seeds 1 to 3,000 pass. At one seed in 42, a change of the schedules can move the first failure
+beyond 60 again, so the scripted test is the dependable one. Its first version passed with the mutation: it held the
+replica's messages for 150 ms, in which the replica recovered its own range and so logged the announced timestamp.
+
 ## Real bugs that the tests found
 
 | Bug | Evidence | Fix |

@@ -55,6 +55,7 @@ final class ConsensusChecker {
     private final List<NavigableSet<Long>> committedTimestamps = new ArrayList<>();
     private final List<IntervalSet> nops = new ArrayList<>();
     private final List<LeaseChecker> leaseCheckers = new ArrayList<>();
+    private final AnnouncementChecker announcements = new AnnouncementChecker();
     private final BatchReader reader = new BatchReader();
 
     ConsensusChecker(Thresholds thresholds) {
@@ -114,6 +115,7 @@ final class ConsensusChecker {
     private void checkAnnouncement(int replica, @Nullable Announcement announcement) {
         if (announcement != null) {
             checkNop(replica, replica, announcement.unused());
+            announcements.recordAnnouncement(replica, announcement.unused());
             leaseCheckers.get(replica).checkLease(announcement.leaseFrom(), announcement.leaseThrough());
         }
     }
@@ -122,6 +124,7 @@ final class ConsensusChecker {
         InstanceId id = proposal.id();
         Proposal first = proposals.putIfAbsent(id, proposal);
         if (first == null) {
+            announcements.checkProposal(id);
             leaseCheckers.get(id.coordinator()).checkProposal(proposal);
             checkNop(replica, id.coordinator(), new Interval(proposal.previousTimestamp(), id.timestamp() - 1));
         } else if (!first.equals(proposal)) {
