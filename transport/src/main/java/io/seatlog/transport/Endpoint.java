@@ -4,4 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What all connections of one started transport share. {@code tls} is null for plaintext. */
 record Endpoint(
-        TransportOptions options, Carrier carrier, @Nullable PeerTls tls, EventLoops loops, FailureLog failureLog) {}
+        TransportOptions options,
+        Carrier carrier,
+        @Nullable PeerTls tls,
+        EventLoops loops,
+        FailureLog failureLog,
+        PeerAddresses peerAddresses) {}

@@ -37,7 +37,7 @@ final class NettyTransport implements Transport {
         }
         loops = new EventLoops("transport-" + options.self());
         delivery = deliveryFactory.apply(receiver);
-        Endpoint endpoint = new Endpoint(options, carrier, tls, loops, new FailureLog());
+        Endpoint endpoint = new Endpoint(options, carrier, tls, loops, new FailureLog(), new PeerAddresses(options));
         // The receiver may send as soon as the listener is bound, so the links must exist before that.
         for (int peer = 0; peer < options.addresses().size(); peer++) {
             for (Lane lane : Lane.values()) {

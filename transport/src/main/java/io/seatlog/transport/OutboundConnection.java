@@ -42,6 +42,13 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return !isEstablished && silentChecks <= MAX_SILENT_CHECKS;
     }
 
+    String describeClose() {
+        if (silentChecks > MAX_SILENT_CHECKS) {
+            return "no answer for " + MAX_SILENT_CHECKS * InboundConnection.KEEPALIVE_MILLIS + " ms";
+        }
+        return isEstablished ? "the connection was closed" : "the handshake failed; see the logs of both replicas";
+    }
+
     @Override
     public void channelActive(ChannelHandlerContext context) {
         Channel channel = context.channel();

@@ -33,6 +33,9 @@ final class OutboundLink {
     private @Nullable Channel established;
     private long reconnectMillis = MIN_RECONNECT_MILLIS;
 
+    /** Replaced for each connection, so that every outage logs its causes. */
+    private FailureLog outageLog = new FailureLog();
+
     OutboundLink(Endpoint endpoint, LinkKey key) {
         this.endpoint = endpoint;
         this.key = key;
@@ -52,30 +55,16 @@ final class OutboundLink {
         }
     }
 
-    /** Starts a connection attempt. A name lookup blocks, so it runs on a thread of its own. */
+    /** Connects to the peer's last known address. If that fails, a later attempt uses the result of this lookup. */
     void connectPeer() {
-        InetSocketAddress configured = endpoint.options().addresses().get(key.peer());
-        if (!configured.isUnresolved()) {
-            runOnEventLoop(() -> connectAddress(configured));
-            return;
-        }
-        Thread.startVirtualThread(() -> {
-            try {
-                InetSocketAddress address = endpoint.options().resolveAddress(key.peer());
-                if (!address.isUnresolved()) {
-                    runOnEventLoop(() -> connectAddress(address));
-                    return;
-                }
-                endpoint.failureLog().logOnce("Cannot resolve the peer host " + address.getHostString());
-            } catch (IllegalArgumentException e) {
-                endpoint.failureLog().logOnce("Refusing to connect: " + e.getMessage());
-            }
-            runOnEventLoop(() -> scheduleConnect(MAX_RECONNECT_MILLIS));
-        });
+        endpoint.peerAddresses().startLookup(key.peer());
+        InetSocketAddress address = endpoint.peerAddresses().findAddress(key.peer());
+        runOnEventLoop(address == null ? () -> onClosed(System.nanoTime(), false) : () -> connectAddress(address));
     }
 
     void onEstablished(Channel channel) {
         established = channel;
+        outageLog = new FailureLog();
         drainQueue();
     }
 
@@ -89,11 +78,22 @@ final class OutboundLink {
                 .connect(address)
                 .addListener((ChannelFutureListener) attempt -> {
                     if (attempt.isSuccess()) {
-                        attempt.channel().closeFuture().addListener(_ -> onClosed(startNanos, connection.isRejected()));
+                        attempt.channel().closeFuture().addListener(_ -> {
+                            logUnreachable(address, connection.describeClose());
+                            onClosed(startNanos, connection.isRejected());
+                        });
                     } else {
+                        logUnreachable(address, attempt.cause().toString());
                         onClosed(startNanos, false);
                     }
                 });
+    }
+
+    private void logUnreachable(InetSocketAddress address, String reason) {
+        // The other lane would repeat each line.
+        if (key.lane() == Lane.CONSENSUS && !eventLoop.isShuttingDown()) {
+            outageLog.logOnce("Cannot reach replica " + key.peer() + " at " + address + ": " + reason);
+        }
     }
 
     private void onClosed(long startNanos, boolean isRejected) {

@@ -9,25 +9,22 @@ import io.netty.channel.EventLoop;
 import io.seatlog.transport.datagram.DatagramListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
+import java.net.UnknownHostException;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
 /** Accepts connections, and keeps the newest one of each peer and lane. */
 final class PeerListener {
-    /** Beyond this many unfinished handshakes, the oldest is closed. */
-    private static final int MAX_HANDSHAKES = 256;
-
-    private static final long HANDSHAKE_TIMEOUT_MILLIS = 10_000;
+    private record UdpSocket(DatagramListener listener, ChannelFuture binding) {}
 
     private final Endpoint endpoint;
     private final Delivery delivery;
-    private final DatagramListener datagrams = new DatagramListener();
-    private final SequencedSet<Channel> handshakes = new LinkedHashSet<>();
+    private final Map<InetSocketAddress, UdpSocket> udpSockets = new ConcurrentHashMap<>();
+    private final HandshakeLimiter handshakes = new HandshakeLimiter();
     private final Map<LinkKey, Channel> connections = new ConcurrentHashMap<>();
+    private boolean isWildcard;
 
     PeerListener(Endpoint endpoint, Delivery delivery) {
         this.endpoint = endpoint;
@@ -38,8 +35,20 @@ final class PeerListener {
         EventLoops loops = endpoint.loops();
         InetSocketAddress address =
                 endpoint.options().resolveAddress(endpoint.options().self());
+        if (address.isUnresolved()) {
+            throw new UncheckedIOException(
+                    "cannot listen for peers: the host " + address.getHostString() + " does not resolve",
+                    new UnknownHostException(address.getHostString()));
+        }
         if (endpoint.carrier() == Carrier.UDP || !TransportOptions.isLoopback(address)) {
-            requireBound("UDP", address, datagrams.bind(loops.createUdpSocket(loops.getDatagramLoop()), address));
+            ChannelFuture udpBinding = bindUdpSocket(address).binding();
+            requireBound("UDP", address, udpBinding);
+            if (address.getAddress().isAnyLocalAddress()) {
+                // The port is free. This socket would reply from an address that the kernel chooses, which senders
+                // and firewalls drop, so each address that peers connect to gets its own.
+                isWildcard = true;
+                udpBinding.channel().close().awaitUninterruptibly();
+            }
         }
         ChannelFuture binding = loops.createTcpServer()
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(16384, 65536, 262144))
@@ -51,6 +60,17 @@ final class PeerListener {
                 })
                 .bind(address);
         requireBound("TCP", address, binding);
+    }
+
+    private UdpSocket bindUdpSocket(InetSocketAddress address) {
+        UdpSocket socket = udpSockets.get(address);
+        if (socket == null || socket.binding().cause() != null) {
+            EventLoops loops = endpoint.loops();
+            var listener = new DatagramListener();
+            socket = new UdpSocket(listener, listener.bind(loops.createUdpSocket(loops.getDatagramLoop()), address));
+            udpSockets.put(address, socket);
+        }
+        return socket;
     }
 
     private static void requireBound(String protocol, InetSocketAddress address, ChannelFuture binding) {
@@ -67,21 +87,13 @@ final class PeerListener {
             channel.pipeline().addLast(tls.createServerHandler(channel));
         }
         channel.pipeline().addLast(new InboundConnection(endpoint, this, delivery));
-        handshakes.add(channel);
-        if (handshakes.size() > MAX_HANDSHAKES) {
-            var _ = handshakes.removeFirst().close();
-        }
-        Runnable closeIfUnfinished = () -> {
-            if (handshakes.remove(channel)) {
-                var _ = channel.close();
-            }
-        };
-        var _ = channel.eventLoop().schedule(closeIfUnfinished, HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        InetAddress host = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+        handshakes.addHandshake(channel, host, endpoint.peerAddresses().isPeerHost(host));
     }
 
     /** Moves {@code channel} to the thread that will read it, and runs {@code onReady} there. */
     void finishHandshake(Channel channel, Hello hello, Runnable onReady) {
-        handshakes.remove(channel);
+        handshakes.removeHandshake(channel);
         Channel abandoned = connections.put(new LinkKey(hello.sender(), hello.lane()), channel);
         if (abandoned != null) {
             var _ = abandoned.close();
@@ -91,14 +103,28 @@ final class PeerListener {
         EventLoop loop = usesDatagrams && hello.lane() == Transport.Lane.CONSENSUS
                 ? endpoint.loops().getDatagramLoop()
                 : endpoint.loops().getLaneLoop(hello.lane());
+        var localAddress = (InetSocketAddress) channel.localAddress();
+        UdpSocket socket = usesDatagrams && isWildcard ? bindUdpSocket(localAddress) : udpSockets.get(localAddress);
         channel.deregister()
                 .addListener(_ -> loop.register(channel).addListener(registration -> {
-                    if (registration.isSuccess()) {
-                        if (usesDatagrams) {
-                            datagrams.addStream(hello.streamId(), channel);
-                        }
+                    if (registration.isSuccess() && usesDatagrams && socket != null) {
+                        addStream(socket, hello.streamId(), channel, onReady);
+                    } else if (registration.isSuccess()) {
                         onReady.run();
                     }
                 }));
+    }
+
+    private void addStream(UdpSocket socket, long streamId, Channel channel, Runnable onReady) {
+        socket.binding().addListener(binding -> {
+            if (binding.isSuccess()) {
+                socket.listener().addStream(streamId, channel);
+                channel.eventLoop().execute(onReady);
+            } else {
+                endpoint.failureLog()
+                        .logOnce("Cannot listen for peers on UDP " + channel.localAddress() + ": " + binding.cause());
+                var _ = channel.close();
+            }
+        });
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * @param configurationFingerprint a hash of the settings that must be equal on all replicas
  * @param self this replica's index in {@code addresses}
- * @param addresses the peer address of every replica, by index; an unresolved one is looked up for each connection
+ * @param addresses the peer address of every replica, by index; a host name is looked up for each connection
  * @param credentials null for plaintext, which requires that all {@code addresses} are loopback addresses
  */
 public record TransportOptions(
@@ -37,14 +37,24 @@ public record TransportOptions(
     /** Looks up the address of {@code replica}, which may block, and refuses plaintext beyond loopback. */
     InetSocketAddress resolveAddress(int replica) {
         InetSocketAddress configured = addresses.get(replica);
-        InetSocketAddress address = configured.isUnresolved()
-                ? new InetSocketAddress(configured.getHostString(), configured.getPort())
-                : configured;
-        if (credentials == null && !isLoopback(address)) {
+        requireSecureAddress(replica, configured);
+        if (!configured.isUnresolved() && (replica == self || isLiteral(configured))) {
+            return configured;
+        }
+        var address = new InetSocketAddress(configured.getHostString(), configured.getPort());
+        requireSecureAddress(replica, address);
+        return address;
+    }
+
+    private void requireSecureAddress(int replica, InetSocketAddress address) {
+        if (credentials == null && !address.isUnresolved() && !isLoopback(address)) {
             throw new IllegalArgumentException("addresses[" + replica + "] is " + address.getHostString() + ":"
                     + address.getPort() + ", expected a loopback address because no TLS credentials are configured");
         }
-        return address;
+    }
+
+    private static boolean isLiteral(InetSocketAddress address) {
+        return address.getHostString().equals(address.getAddress().getHostAddress());
     }
 
     static boolean isLoopback(InetSocketAddress address) {

@@ -1,0 +1,62 @@
+package io.seatlog.transport;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** The latest address of each peer. Lookups run in the background, so a slow or failed one delays no connection. */
+final class PeerAddresses {
+    /** A lookup blocks in native code, where it would pin a virtual thread's carrier. */
+    private static final Executor LOOKUP_EXECUTOR = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("peer-lookup").factory());
+
+    private final TransportOptions options;
+    private final FailureLog failureLog = new FailureLog();
+    private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
+    private final Set<Integer> pendingLookups = ConcurrentHashMap.newKeySet();
+
+    PeerAddresses(TransportOptions options) {
+        this.options = options;
+        for (int peer = 0; peer < options.addresses().size(); peer++) {
+            if (options.isPeer(peer) && !options.addresses().get(peer).isUnresolved()) {
+                addresses.put(peer, options.addresses().get(peer));
+            }
+        }
+    }
+
+    /** Returns null until the name of {@code peer} has resolved once. */
+    @Nullable
+    InetSocketAddress findAddress(int peer) {
+        return addresses.get(peer);
+    }
+
+    boolean isPeerHost(InetAddress host) {
+        return addresses.values().stream().map(InetSocketAddress::getAddress).anyMatch(host::equals);
+    }
+
+    void startLookup(int peer) {
+        if (pendingLookups.add(peer)) {
+            LOOKUP_EXECUTOR.execute(() -> updateAddress(peer));
+        }
+    }
+
+    private void updateAddress(int peer) {
+        try {
+            InetSocketAddress address = options.resolveAddress(peer);
+            if (address.isUnresolved()) {
+                failureLog.logOnce("Cannot resolve " + address.getHostString() + ", the host of replica " + peer);
+            } else {
+                addresses.put(peer, address);
+            }
+        } catch (IllegalArgumentException e) {
+            failureLog.logOnce("Refusing to connect: " + e.getMessage());
+        } finally {
+            pendingLookups.remove(peer);
+        }
+    }
+}
