@@ -1,6 +1,7 @@
 package io.seatlog.client;
 
 import io.grpc.ManagedChannel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -11,6 +12,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 /** Creates every gRPC channel of the library, and the thread that runs them. */
 final class ChannelFactory {
     private static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
+
+    /** A replica's old address may drop packets, and Netty would wait 30 s before the next lookup. */
+    private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
     private ChannelFactory() {}
 
@@ -25,6 +29,7 @@ final class ChannelFactory {
                 .createChannelBuilder(endpoint.host(), endpoint.port())
                 .eventLoopGroup(loop)
                 .channelType(NioSocketChannel.class)
+                .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .executor(loop)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .maxInboundMessageSize(FLOW_CONTROL_WINDOW_BYTES)

@@ -3,6 +3,7 @@ package io.seatlog.client;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -182,8 +183,10 @@ final class ReplicaConnection {
 
     private void sendProbe() {
         probing = true;
-        // The backoff of gRPC grows to two minutes, which would delay the return to a restarted replica.
-        channel.resetConnectBackoff();
+        // Discards gRPC's backoff, which grows to two minutes, and its cached address, which may have moved.
+        if (channel.getState(/* requestConnection= */ false) == ConnectivityState.TRANSIENT_FAILURE) {
+            channel.enterIdle();
+        }
         long startNanos = System.nanoTime();
         callUnary(
                 SeatLogGrpc.getGetStatusMethod(),
