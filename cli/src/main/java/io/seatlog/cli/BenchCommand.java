@@ -15,12 +15,15 @@ import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
 import io.seatlog.bench.workload.GeneratedWorkload;
 import io.seatlog.bench.workload.WorkloadProfile;
+import io.seatlog.cluster.ClusterOrigin;
 import io.seatlog.cluster.FaultSchedule;
+import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.Setting;
 import io.seatlog.server.heap.SoftHeapLimit;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +56,11 @@ final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--config", paramLabel = "F", description = "The cluster.toml of a running cluster.")
     private @Nullable Path configFile;
+
+    @Option(
+            names = "--allow-inventory-changes",
+            description = "Hold and buy seats on a cluster that 'cluster', 'demo' or 'bench' did not create.")
+    private boolean allowsInventoryChanges;
 
     @Option(
             names = "--histories",
@@ -161,6 +169,9 @@ final class BenchCommand implements Callable<Integer> {
         // The requirements describe the scenario's own faults.
         List<Requirement> requirements = faultFile == null ? scenario.loadRequirements() : List.of();
         BenchOptions options = createOptions(scenario);
+        if (!allowsInventoryChanges) {
+            requireTestCluster();
+        }
         SoftHeapLimit.startAdjusting(
                 options.load() instanceof LoadSource.Generated load
                         ? HeapReservation.computeGarbageBytes(load.rate())
@@ -176,6 +187,19 @@ final class BenchCommand implements Callable<Integer> {
                         ? report.formatJson(results)
                         : (TextReport.formatReport(report) + TextReport.formatRequirements(results)).stripTrailing());
         return report.isClean() && results.stream().allMatch(Requirement.Result::passed) ? ExitCode.OK : ExitCode.ERROR;
+    }
+
+    private void requireTestCluster() throws IOException {
+        Path file = configFile;
+        if (dataDirectory != null && Files.exists(dataDirectory.resolve(LocalCluster.CONFIG_FILE_NAME))) {
+            file = dataDirectory.resolve(LocalCluster.CONFIG_FILE_NAME);
+        }
+        if (file != null && !ClusterOrigin.isLocalTestCluster(file)) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    file + " was not created by 'seatlog cluster', so its inventory may be real. The benchmark buys"
+                            + " seats and does not refund them: pass --allow-inventory-changes to accept that");
+        }
     }
 
     private BenchOptions createOptions(Scenario scenario) throws IOException {

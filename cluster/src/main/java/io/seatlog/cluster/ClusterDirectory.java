@@ -32,6 +32,10 @@ record ClusterDirectory(Path path) {
         return path.resolve(LocalCluster.CONFIG_FILE_NAME + ".creating");
     }
 
+    Path getLockFile() {
+        return path.resolve("cluster.lock");
+    }
+
     Path getReplicaDirectory(String name) {
         return path.resolve(name);
     }
@@ -44,7 +48,7 @@ record ClusterDirectory(Path path) {
     /** Creates the directory if necessary, and excludes other owners until the result is closed. */
     Closeable acquireLock() throws IOException {
         Files.createDirectories(path);
-        FileChannel channel = FileChannel.open(path.resolve("cluster.lock"), CREATE, WRITE);
+        FileChannel channel = FileChannel.open(getLockFile(), CREATE, WRITE);
         try {
             if (channel.tryLock() != null) {
                 return channel;
