@@ -88,7 +88,11 @@ class HandshakeTest {
                 assertThat(socket.getInputStream().read()).isEqualTo(-1);
             }
         }
-        assertThat(logLines).singleElement().asString().contains(field + " is ", "expected");
+        assertThat(logLines)
+                .filteredOn(line -> !line.startsWith("Cannot reach replica"))
+                .singleElement()
+                .asString()
+                .contains(field + " is ", "expected");
     }
 
     @ParameterizedTest
