@@ -63,8 +63,13 @@ final class PeerRecords {
 
     /** Whether a peer that is still being probed has seen an own position that this log never had. */
     boolean exposesRollback(int peer, ProbeReply reply) {
+        long incarnation = reply.incarnations().get(config.self());
+        if (incarnation > incarnations[config.self()]) {
+            // An incarnation that has only probed has shown no position, and has cast no vote.
+            return reply.position() > 0;
+        }
         return probedPositions[peer] != 0
-                && reply.incarnations().get(config.self()) == incarnations[config.self()]
+                && incarnation == incarnations[config.self()]
                 && reply.position() > probedPositions[peer];
     }
 
