@@ -46,7 +46,23 @@ final class RejoinChecker {
     /** Takes each synced record, which includes the votes that a replica sends to itself. */
     void checkRecord(Envelope record) {
         rejoinPosition = isRejoining ? record.position() : Math.min(rejoinPosition, record.position() - 1);
-        checkMessages(record.messages());
+        for (Message message : record.messages()) {
+            if (isRejoining && isVoterRecord(message)) {
+                throw new Violation(Property.REJOIN, "R%d is rejoining, but logs %s", replica, message);
+            }
+            checkMessages(List.of(message));
+        }
+    }
+
+    /** Ballots 0 and 1 are never unanimous. */
+    private static boolean isVoterRecord(Message message) {
+        return switch (message) {
+            case Vote _ -> true;
+            case AcceptOk ok -> ok.ballot() <= 1;
+            case AcceptNopOk ok -> ok.ballot() <= 1;
+            case Promise promise -> promise.ballot() <= 1;
+            default -> false;
+        };
     }
 
     /** A group commit releases the last replies of a rejoin after the record that ends it. */
