@@ -25,7 +25,7 @@ No message can help: those three replicas have exactly the disks that three inta
 
 - A rebooted replica votes about 4 s after its start instead of at once: the limit is 3 s ahead, and the staleness bound is 1 s.
 - Until then it counts as failed. A reboot while two others are down stops the cluster until three replicas vote or all five run.
-- After three or more reboots the cluster needs all five, or `--trust-disk`.
+- After three or more reboots the cluster needs all five with every link between them, or `--trust-disk`.
 - With all five it can still wait for the operator. That happened in 14 of 64,000 simulator seeds, about a fifth of which end
   with an unaided restart. It needs two conflicting instances that do not cover each other, so never with lookahead on.
 

@@ -19,6 +19,7 @@ import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.Output;
 import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.storage.CorruptedStorageException;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.StorageException;
 import io.seatlog.transport.PeerCredentials;
@@ -144,6 +145,9 @@ public final class Replica implements CommandLog, AutoCloseable {
                     ReplicaStorage.trustDisk(disk, marker, options.createCoreConfig(), SEGMENT_BYTES),
                     "cannot trust the data directory %s: it is empty or has lost records, so it must rejoin from its peers",
                     options.dataDirectory());
+        } catch (CorruptedStorageException exception) {
+            throw new IllegalArgumentException(
+                    "cannot trust a damaged data directory: " + exception.getMessage(), exception);
         }
     }
 

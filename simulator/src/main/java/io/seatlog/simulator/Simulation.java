@@ -112,6 +112,7 @@ final class Simulation {
         faults.healReplicas(allMask, false);
         BooleanSupplier isQuorumServing = () -> context.scenario().thresholds().isQuorum(cluster.getServingMask());
         if (scheduler.runUntil(isQuorumServing, UNAIDED_RESTART_TIMEOUT)) {
+            checkQuorumProgress(cluster.getServingMask(), false);
             return;
         }
         if (!AmbiguityChecker.hasTwoHistories(cluster)) {

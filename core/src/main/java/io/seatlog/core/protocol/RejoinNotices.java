@@ -33,6 +33,9 @@ record RejoinNotices(Thresholds thresholds, Membership membership, FailureDetect
             return "Waiting for %d voting peers or for all replicas; no answer from %s.%s"
                     .formatted(thresholds.getQuorumSize(), describeReplicas(membership.getSilentMask()), advice);
         }
+        if (!membership.isVerified()) {
+            return "Waiting until all replicas reach each other." + advice;
+        }
         int waitingMask = recovery.getWaitingCoordinatorMask();
         return Integer.bitCount(waitingMask) < 2
                 ? "Deciding the open commands with all replicas."
