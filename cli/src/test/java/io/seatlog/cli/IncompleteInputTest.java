@@ -3,104 +3,30 @@ package io.seatlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
-import io.grpc.ManagedChannel;
-import io.grpc.MethodDescriptor;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Flags;
-import io.netty.handler.codec.http2.Http2FrameTypes;
-import io.netty.handler.codec.http2.Http2Settings;
 import io.seatlog.api.Command;
-import io.seatlog.api.CommandBatch;
-import io.seatlog.api.GetStatusRequest;
-import io.seatlog.api.Operation;
 import io.seatlog.api.SeatLogGrpc;
-import io.seatlog.client.ClientCredentials;
-import io.seatlog.cluster.LocalCluster;
-import io.seatlog.cluster.LocalClusterOptions;
-import io.seatlog.config.ReplicaConfig;
-import io.seatlog.config.Setting;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients stall in the middle of gRPC messages. The replica has 256 MiB of direct memory, so its limit is 64 MiB. */
-@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class IncompleteInputTest {
-    private static final int FRAME_BYTES = 16 << 10;
+class IncompleteInputTest extends SmallReplicaFixture {
+    private static final int FRAME_BYTES = StallingClient.FRAME_BYTES;
     private static final int PREFIX_BYTES = 5;
     private static final int LIMIT_BUFFER_COUNT = 1024;
-    private static final int MESSAGE_BYTES = 3 << 20;
+    private static final int MESSAGE_BYTES = StallingClient.MESSAGE_BYTES;
     private static final Command LARGE_COMMAND =
             Command.newBuilder().setRequestId("0".repeat(MESSAGE_BYTES)).build();
 
-    private static LocalCluster cluster;
-    private static ReplicaConfig replica;
-    private static ManagedChannel healthyChannel;
-
-    private final List<StallingClient> clients = new ArrayList<>();
-
-    @BeforeAll
-    static void startReplica(@TempDir Path directory) throws Exception {
-        cluster = LocalCluster.open(
-                directory.resolve("data"),
-                LocalClusterOptions.DEFAULTS
-                        .withReplicaCount(1)
-                        .withSetting(Setting.SEAT_COUNT, 100)
-                        .withSetting(Setting.WARMUP_MS, 0)
-                        .withJvmOptions(List.of(
-                                "-XX:MaxDirectMemorySize=256m", "-XX:ErrorFile=" + directory.resolve("crash.log"))));
-        replica = cluster.getConfig().replicas().getFirst();
-        healthyChannel = ClientCredentials.PLAINTEXT
-                .createChannelBuilder(replica.host(), replica.grpcPort())
-                .build();
-    }
-
-    @AfterAll
-    static void stopReplica() throws Exception {
-        healthyChannel.shutdownNow();
-        cluster.close();
-    }
-
-    @AfterEach
-    void closeClients() throws IOException {
-        for (StallingClient client : clients) {
-            client.socket.close();
-        }
-        assertThat(SeatLogGrpc.newBlockingStub(healthyChannel)
-                        .getStatus(GetStatusRequest.getDefaultInstance())
-                        .getName())
-                .isEqualTo(replica.name());
-    }
-
     @Test
-    void closesTheConnectionThatHoldsTheMost() throws IOException {
+    void closesTheConnectionThatHoldsTheMost() throws Exception {
+        // The replica logs one such warning per second, and the previous test may have caused one.
+        Thread.sleep(1000);
         StallingClient smallClient = connectClient();
         smallClient.sendIncompleteMessage(1, FRAME_BYTES);
         StallingClient largeClient = connectClient();
@@ -115,7 +41,7 @@ class IncompleteInputTest {
         smallClient.awaitPingResponse();
         assertThat(cluster.getLogFile(replica.name()))
                 .content()
-                .contains("exceed the limit of 64 MiB", ":" + largeClient.socket.getLocalPort());
+                .contains("exceed the limit of 64 MiB", ":" + largeClient.getLocalPort());
     }
 
     @Test
@@ -210,7 +136,7 @@ class IncompleteInputTest {
     }
 
     @Test
-    void framesOfABlockedStreamDoNotCount() throws IOException {
+    void framesOfABlockedStreamDoNotCountAsReceiveBuffers() throws IOException {
         StallingClient client = connectClient();
         client.setStreamWindow(0);
         client.startBlockedStream();
@@ -226,7 +152,7 @@ class IncompleteInputTest {
     void countsIncompleteMessagesOnceTheirStreamsAreUnblocked() throws IOException {
         StallingClient client = connectClient();
         client.setStreamWindow(0);
-        for (int index = 0; index < 24; index++) {
+        for (int index = 0; index < 16; index++) {
             client.startBlockedStream();
             client.writePrefix(MESSAGE_BYTES, false);
             client.writeData(new byte[MESSAGE_BYTES - 1]);
@@ -256,18 +182,15 @@ class IncompleteInputTest {
 
     @Test
     void countsACompressedRequestWithItsUncompressedSize() throws IOException {
-        var compressedBytes = new ByteArrayOutputStream();
-        try (var output = new GZIPOutputStream(compressedBytes)) {
-            HealthCheckRequest.newBuilder()
-                    .setService("0".repeat(MESSAGE_BYTES))
-                    .build()
-                    .writeTo(output);
-        }
+        byte[] request = StallingClient.compressMessage(HealthCheckRequest.newBuilder()
+                .setService("0".repeat(MESSAGE_BYTES))
+                .build()
+                .toByteArray());
         StallingClient client = connectClient();
 
         for (int index = 0; index < 22; index++) {
             client.startCall(HealthGrpc.getWatchMethod());
-            client.writeMessage(compressedBytes.toByteArray(), true);
+            client.writeMessage(request, true);
             client.halfCloseCall();
         }
 
@@ -303,179 +226,6 @@ class IncompleteInputTest {
         for (int index = 0; index < 32; index++) {
             assertThatThrownBy(() -> SeatLogGrpc.newBlockingStub(healthyChannel).submit(LARGE_COMMAND))
                     .hasMessageStartingWith("INVALID_ARGUMENT");
-        }
-    }
-
-    private StallingClient connectClient() throws IOException {
-        var client = new StallingClient();
-        clients.add(client);
-        return client;
-    }
-
-    /** Writes HTTP/2 frames, since a gRPC client cannot send a part of a message. */
-    private static final class StallingClient {
-        private final Socket socket = new Socket(replica.host(), replica.grpcPort());
-        private final DefaultHttp2FrameWriter writer = new DefaultHttp2FrameWriter();
-        private final EmbeddedChannel frames = new EmbeddedChannel(new ChannelInboundHandlerAdapter());
-        private final ChannelHandlerContext context = frames.pipeline().firstContext();
-        private int streamId = 1;
-
-        StallingClient() throws IOException {
-            socket.setTcpNoDelay(true);
-            var _ = context.write(Http2CodecUtil.connectionPrefaceBuf());
-            var _ = writer.writeSettings(context, new Http2Settings(), context.newPromise());
-            var _ = writer.writeWindowUpdate(context, 0, 1 << 30, context.newPromise());
-            awaitPingResponse();
-            var _ = writer.writeSettingsAck(context, context.newPromise());
-        }
-
-        /** Starts a call, and returns once the replica has read the fragments. They must fit the flow control window. */
-        void sendIncompleteMessage(int fragmentCount, int fragmentBytes) throws IOException {
-            startCall(SeatLogGrpc.getSubmitMethod());
-            writePrefix(MESSAGE_BYTES, false);
-            for (int index = 0; index < fragmentCount; index++) {
-                writeData(new byte[fragmentBytes]);
-            }
-            awaitPingResponse();
-        }
-
-        void sendCompleteMessage(byte[] message) throws IOException {
-            startCall(SeatLogGrpc.getSubmitMethod());
-            writeMessage(message, false);
-            awaitPingResponse();
-        }
-
-        /** With a stream window of 0, the errors of these commands stay unsent, and the replica stops reading. */
-        void startBlockedStream() {
-            startCall(SeatLogGrpc.getSubmitStreamMethod());
-            writeMessage(createInvalidBatch(2048), false);
-        }
-
-        /** Leaves more responses unread than the sockets can buffer. */
-        void fillSendBuffer() throws IOException {
-            setStreamWindow(Http2CodecUtil.MAX_INITIAL_WINDOW_SIZE);
-            for (int index = 0; index < 8; index++) {
-                startCall(SeatLogGrpc.getSubmitStreamMethod());
-                writeMessage(createInvalidBatch(32_768), false);
-            }
-            sendFrames();
-        }
-
-        private static byte[] createInvalidBatch(int commandCount) {
-            var batch = CommandBatch.newBuilder().setRequestIds(ByteString.copyFrom(new byte[16 * commandCount]));
-            for (int index = 0; index < commandCount; index++) {
-                batch.addOperations(Operation.OPERATION_UNSPECIFIED)
-                        .addSeatCounts(0)
-                        .addOwners(0)
-                        .addTtlsMs(0);
-            }
-            return batch.build().toByteArray();
-        }
-
-        void setStreamWindow(int windowBytes) throws IOException {
-            var _ = writer.writeSettings(
-                    context, new Http2Settings().initialWindowSize(windowBytes), context.newPromise());
-            sendFrames();
-        }
-
-        /** Sends frames of an unknown type, which the replica ignores. */
-        void fillReceiveBuffer() throws IOException {
-            for (int index = 0; index < 3; index++) {
-                var _ = writer.writeFrame(
-                        context,
-                        (byte) 0x7f,
-                        streamId,
-                        new Http2Flags(),
-                        Unpooled.wrappedBuffer(new byte[FRAME_BYTES]),
-                        context.newPromise());
-            }
-            sendFrames();
-        }
-
-        void startCall(MethodDescriptor<?, ?> method) {
-            startCall(method.getFullMethodName());
-        }
-
-        void startCall(String methodName) {
-            streamId += 2;
-            var headers = new DefaultHttp2Headers()
-                    .method("POST")
-                    .scheme("http")
-                    .authority(replica.host())
-                    .path("/" + methodName)
-                    .add("content-type", "application/grpc")
-                    .add("grpc-encoding", "gzip")
-                    .add("te", "trailers");
-            var _ = writer.writeHeaders(context, streamId, headers, 0, false, context.newPromise());
-        }
-
-        void writeMessage(byte[] message, boolean isCompressed) {
-            writePrefix(message.length, isCompressed);
-            writeData(message);
-        }
-
-        void writePrefix(int messageBytes, boolean isCompressed) {
-            writeData(ByteBufUtil.getBytes(
-                    Unpooled.buffer().writeBoolean(isCompressed).writeInt(messageBytes)));
-        }
-
-        /** Sends nothing. Returns false if the connection stays open and silent for 20 s. */
-        boolean awaitDisconnection() {
-            try {
-                socket.setSoTimeout(20_000);
-                socket.getInputStream().transferTo(OutputStream.nullOutputStream());
-                return true;
-            } catch (IOException exception) {
-                return !(exception instanceof SocketTimeoutException);
-            }
-        }
-
-        void halfCloseCall() {
-            var _ = writer.writeData(context, streamId, Unpooled.EMPTY_BUFFER, 0, true, context.newPromise());
-        }
-
-        void cancelCall() {
-            var _ = writer.writeRstStream(context, streamId, Http2Error.CANCEL.code(), context.newPromise());
-        }
-
-        boolean isConnected() {
-            try {
-                awaitPingResponse();
-                return true;
-            } catch (IOException _) {
-                return false;
-            }
-        }
-
-        /** The second round trip follows the replica's check of the read that contained the first ping. */
-        void awaitPingResponse() throws IOException {
-            for (int roundTrip = 0; roundTrip < 2; roundTrip++) {
-                var _ = writer.writePing(context, false, roundTrip, context.newPromise());
-                sendFrames();
-                skipThroughPingFrame();
-            }
-        }
-
-        void writeData(byte[] data) {
-            var _ = writer.writeData(context, streamId, Unpooled.wrappedBuffer(data), 0, false, context.newPromise());
-        }
-
-        void sendFrames() throws IOException {
-            frames.flushOutbound();
-            for (ByteBuf buffer = frames.readOutbound(); buffer != null; buffer = frames.readOutbound()) {
-                byte[] bytes = ByteBufUtil.getBytes(buffer);
-                buffer.release();
-                socket.getOutputStream().write(bytes);
-            }
-        }
-
-        private void skipThroughPingFrame() throws IOException {
-            var input = new DataInputStream(socket.getInputStream());
-            int lengthAndType;
-            do {
-                lengthAndType = input.readInt();
-                input.skipNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH - Integer.BYTES + (lengthAndType >>> 8));
-            } while ((byte) lengthAndType != Http2FrameTypes.PING);
         }
     }
 }

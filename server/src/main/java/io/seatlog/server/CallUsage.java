@@ -2,10 +2,13 @@ package io.seatlog.server;
 
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledHeapByteBuf;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 
 /**
- * Estimates the memory that the input of one gRPC call retains, for {@link IncompleteInputLimiter}. Confined to the
+ * Estimates the memory that the input of one gRPC call retains, for {@link GrpcConnectionUsage}. Confined to the
  * connection's event loop.
  */
 final class CallUsage extends ServerStreamTracer {
@@ -14,42 +17,79 @@ final class CallUsage extends ServerStreamTracer {
     // Every valid command is smaller.
     private static final long MAX_UNCOUNTED_REQUEST_BYTES = 1 << 10;
     private static final int PREFIX_BYTES = 5;
+    private static final int COPY_OVERHEAD_BYTES = 128;
 
-    private final LongConsumer deltaConsumer;
+    private final MemoryBudget.Account requestMemory;
+    private final LongConsumer onResponseBytes;
     private boolean clientSendsOneMessage = true;
     private boolean hasReadMessage;
     private boolean isClosed;
     // The input after the last complete message.
     private long pendingWireBytes;
+    // The input that gRPC has not yet assigned to a message.
+    private long unreadBytes;
+    private long copiedBytes;
     // The next two fields describe the input that gRPC has not parsed.
     private long pendingFrameCount;
     private long bodyFragmentBytes;
     private long parsedRequestBytes;
     private long reportedBytes;
 
-    /** @param deltaConsumer receives each change of the estimate, in bytes */
-    CallUsage(LongConsumer deltaConsumer) {
-        this.deltaConsumer = deltaConsumer;
+    /** @param onResponseBytes receives the size of each response, on the thread that sends it */
+    CallUsage(String methodName, MemoryBudget.Account requestMemory, LongConsumer onResponseBytes) {
+        this.requestMemory = requestMemory;
+        this.onResponseBytes = onResponseBytes;
+        parsedRequestBytes = methodName.length();
     }
 
-    /** gRPC reports to a tracer neither a message's prefix nor input that the call has not requested. */
-    void addFrame(int frameBytes) {
+    /**
+     * Returns the buffer to pass to gRPC, which reports to a tracer neither a part of a prefix nor input that the call
+     * has not requested. The latter can wait for long, so it is copied out of its receive buffer.
+     */
+    ByteBuf retainFrame(ByteBuf frame) {
+        boolean isBlocked = unreadBytes >= PREFIX_BYTES;
+        int frameBytes = frame.readableBytes();
         pendingWireBytes += frameBytes;
-        // A blocked stream may fill its flow control window, since ClientConnections limits the slow readers.
-        boolean mayBeBlocked = hasReadMessage && !clientSendsOneMessage;
-        if (!mayBeBlocked || pendingFrameCount < PREFIX_BYTES) {
+        unreadBytes += frameBytes;
+        if (!isBlocked) {
             pendingFrameCount++;
             reportUsage();
+            return frame.retain();
         }
+        copiedBytes += COPY_OVERHEAD_BYTES + frameBytes;
+        reportUsage();
+        var copy = new UnpooledHeapByteBuf(frame.alloc(), frameBytes, frameBytes) {
+            @Override
+            protected void deallocate() {
+                super.deallocate();
+                copiedBytes -= COPY_OVERHEAD_BYTES + frameBytes;
+                reportUsage();
+            }
+        };
+        return copy.writeBytes(frame, frame.readerIndex(), frameBytes);
     }
 
     @Override
     public void serverCallStarted(ServerCallInfo<?, ?> call) {
         clientSendsOneMessage = call.getMethodDescriptor().getType().clientSendsOneMessage();
+        parsedRequestBytes +=
+                Objects.requireNonNullElse(call.getAuthority(), "").length();
+        reportUsage();
+    }
+
+    @Override
+    public void outboundWireSize(long byteCount) {
+        onResponseBytes.accept(byteCount);
+    }
+
+    @Override
+    public void inboundMessage(int sequence) {
+        unreadBytes -= PREFIX_BYTES;
     }
 
     @Override
     public void inboundWireSize(long fragmentBytes) {
+        unreadBytes -= fragmentBytes;
         bodyFragmentBytes += Math.max(fragmentBytes, MIN_FRAGMENT_BYTES);
         reportUsage();
     }
@@ -96,11 +136,11 @@ final class CallUsage extends ServerStreamTracer {
     private void reportUsage() {
         long directBytes = Math.max(bodyFragmentBytes, pendingFrameCount * MIN_FRAGMENT_BYTES);
         long heapBytes = parsedRequestBytes > MAX_UNCOUNTED_REQUEST_BYTES ? parsedRequestBytes : 0;
-        long usedBytes = isClosed ? 0 : Math.max(directBytes, heapBytes);
+        long usedBytes = isClosed ? 0 : copiedBytes + Math.max(directBytes, heapBytes);
         long deltaBytes = usedBytes - reportedBytes;
         if (deltaBytes != 0) {
             reportedBytes = usedBytes;
-            deltaConsumer.accept(deltaBytes);
+            requestMemory.addBytes(deltaBytes);
         }
     }
 }

@@ -18,11 +18,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections of one listening socket. It bounds their number, and the number of slow readers: streams or
- * connections whose responses wait for the client to read. Thread-safe.
+ * The connections of one listening socket. It applies the {@link ConnectionLimiter}, and bounds
+ * the number of slow readers: streams or connections whose responses wait for the client to read. Thread-safe.
  */
 final class ClientConnections {
-    static final int MAX_CONNECTIONS = 16_384;
     static final int MAX_SLOW_READERS = 32;
     // A healthy client drains a burst of results well within this time.
     private static final long SLOW_READER_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -38,7 +37,7 @@ final class ClientConnections {
     }
 
     /** @param initializer runs for each accepted connection, before the server adds its handlers */
-    ServerChannel createServerChannel(Consumer<Channel> initializer) {
+    ServerChannel createServerChannel(Consumer<ClientConnection> initializer) {
         ServerChannel serverChannel =
                 Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
         serverChannel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
@@ -46,13 +45,31 @@ final class ClientConnections {
             public void channelRead(ChannelHandlerContext context, Object accepted) {
                 var channel = (Channel) accepted;
                 SocketAddress address = channel.remoteAddress();
-                if (address == null || channels.size() >= MAX_CONNECTIONS) {
+                if (address == null) {
                     channel.unsafe().closeForcibly();
                     return;
                 }
-                initializer.accept(channel);
+                ClientConnection connection = ClientConnection.installHandler(channel);
+                ClientConnection excess = ConnectionLimiter.INSTANCE.addConnection(connection);
+                if (connection.equals(excess)) {
+                    channel.unsafe().closeForcibly();
+                    return;
+                }
+                if (excess != null) {
+                    // The descriptor stays open until its event loop, which may be busy, has closed it.
+                    serverChannel.config().setAutoRead(false);
+                    excess.channel
+                            .closeFuture()
+                            .addListener(_ -> context.executor()
+                                    .execute(() -> serverChannel.config().setAutoRead(true)));
+                    excess.evictConnection();
+                }
+                initializer.accept(connection);
                 channels.put(address, channel);
-                channel.closeFuture().addListener(_ -> channels.remove(address, channel));
+                channel.closeFuture().addListener(_ -> {
+                    channels.remove(address, channel);
+                    ConnectionLimiter.INSTANCE.removeConnection(connection);
+                });
                 context.fireChannelRead(channel);
             }
         });
@@ -91,14 +108,7 @@ final class ClientConnections {
                 .filter(reader -> nowNanos - reader.sinceNanos() > SLOW_READER_GRACE_NANOS)
                 .sorted(Comparator.comparingLong(reader -> nowNanos - reader.sinceNanos()))
                 .skip(MAX_SLOW_READERS)
-                .forEach(reader -> abortConnection(reader.channel()));
-    }
-
-    /** Bypasses the pipeline's handlers, because HTTP/2 would wait for the blocked streams to finish. */
-    static void abortConnection(Channel channel) {
-        ChannelHandlerContext firstContext = channel.pipeline().firstContext();
-        if (firstContext != null) {
-            var _ = firstContext.close();
-        }
+                .forEach(reader ->
+                        ClientConnection.getConnection(reader.channel()).evictConnection());
     }
 }

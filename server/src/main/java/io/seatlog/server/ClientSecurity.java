@@ -31,7 +31,6 @@ public final class ClientSecurity {
             "authorization is missing or wrong; expected \"Bearer TOKEN\" with a token from the client-token file";
     static final List<String> HTTP_CHALLENGES = List.of("Basic realm=\"seatlog\"", "Bearer realm=\"seatlog\"");
 
-    private static final String READY_PATH = "/health/ready";
     static final String BEARER_PREFIX = "Bearer ";
     private static final String BASIC_PREFIX = "Basic ";
     static final Metadata.Key<String> AUTHORIZATION =
@@ -87,10 +86,10 @@ public final class ClientSecurity {
         boolean isRead =
                 request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
         return hasBearerToken(authorization)
-                || (isRead && (request.uri().equals(READY_PATH) || hasBasicToken(authorization)));
+                || (isRead && (request.uri().equals(HttpApi.READY_PATH) || hasBasicToken(authorization)));
     }
 
-    private boolean hasBearerToken(@Nullable String authorization) {
+    boolean hasBearerToken(@Nullable String authorization) {
         return isAcceptedToken(removeScheme(authorization, BEARER_PREFIX));
     }
 

@@ -3,6 +3,7 @@ package io.seatlog.server;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.netty.channel.Channel;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.ResultBatch;
@@ -17,10 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One SubmitStream call, confined to its event loop. It reads no commands while unsent results are queued. */
 final class CommandStream extends ServerCall.Listener<InputStream> {
+    // The index of a command in its message, and its result until the event loop has encoded it.
+    private static final long PENDING_COMMAND_BYTES = 24;
+
     private final ServerCall<InputStream, InputStream> call;
     private final Dispatcher dispatcher;
     private final ClientConnections connections;
-    private final Channel channel;
+    private final ClientConnection connection;
     private final Set<CommandStream> openStreams;
     private final CommandEncoder encoder;
     private final StreamCodec codec;
@@ -40,7 +44,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
         this.call = call;
         this.dispatcher = dispatcher;
         this.connections = connections;
-        this.channel = channel;
+        connection = ClientConnection.getConnection(channel);
         this.openStreams = openStreams;
         encoder = dispatcher.streamEncoder;
         codec = dispatcher.streamCodec;
@@ -61,7 +65,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
 
     @Override
     public void onMessage(InputStream message) {
-        if (finalStatus != null) {
+        if (finalStatus != null || connection.isEvicted()) {
             return;
         }
         try {
@@ -75,6 +79,9 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
         } catch (IOException exception) {
             finishStream(Status.INVALID_ARGUMENT.withDescription(
                     "a message is not a CommandBatch: " + exception.getMessage()));
+        } catch (StatusRuntimeException exception) {
+            // The uncompressed message exceeds the size limit.
+            finishStream(exception.getStatus());
         }
         readingPaused = finalStatus == null;
         if (call.isReady()) {
@@ -105,7 +112,9 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
         }
         int commandCount = batch.getOperationsCount();
         int seatOffset = 0;
-        for (int start = 0; start < commandCount; start += Dispatcher.MAX_SUBMISSION_COMMANDS) {
+        for (int start = 0;
+                start < commandCount && !connection.isEvicted();
+                start += Dispatcher.MAX_SUBMISSION_COMMANDS) {
             int end = Math.min(commandCount, start + Dispatcher.MAX_SUBMISSION_COMMANDS);
             seatOffset = submitCommands(batch, start, end, seatOffset);
         }
@@ -165,6 +174,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
         }
         if (encoder.getCommandCount() > 0) {
             pendingCommandCount += encoder.getCommandCount();
+            connection.requestMemory.addBytes(PENDING_COMMAND_BYTES * encoder.getCommandCount());
             dispatcher.submitBatch(
                     encoder.buildBatch(), results -> sendResults(results, firstSequence, messageIndexes));
         }
@@ -175,6 +185,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
     }
 
     private void sendResults(Results results, long firstSequence, int[] messageIndexes) {
+        connection.requestMemory.addBytes(-PENDING_COMMAND_BYTES * results.getCount());
         if (closed || results.getCount() == 0) {
             return;
         }
@@ -193,7 +204,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
     private void sendMessage(InputStream message) {
         call.sendMessage(message);
         if (!call.isReady()) {
-            connections.addSlowReader(this, channel);
+            connections.addSlowReader(this, connection.channel);
         }
     }
 

@@ -17,8 +17,6 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.seatlog.api.SeatLogGrpc;
@@ -33,7 +31,6 @@ import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the seat API of any {@link CommandLog} over gRPC and HTTP. Both run on the same few event loops. */
@@ -44,17 +41,13 @@ public final class FrontEnd implements AutoCloseable {
     private static final int STREAM_WINDOW_BYTES = 8 << 20;
     private static final int MAX_MESSAGE_BYTES = 4 << 20;
     private static final int MAX_CALLS_PER_CONNECTION = 32_768;
+    private static final int RESET_WINDOW_SECONDS = 30;
     private static final int KEEP_ALIVE_SECONDS = 60;
     private static final int MAINTENANCE_PERIOD_MILLIS = 100;
     private static final int DRAIN_TIMEOUT_MILLIS = 1000;
 
-    // A field, because java.util.logging references its loggers weakly.
-    private static final Logger GRPC_LOGGER = Logger.getLogger("io.grpc.netty.NettyServerHandler");
-
     static {
-        // When a client disconnects, gRPC logs a stack trace for each unsent frame, on the event loop.
-        GRPC_LOGGER.setFilter(entry -> !(entry.getThrown() instanceof Http2Exception.StreamException exception
-                && exception.error() == Http2Error.STREAM_CLOSED));
+        GrpcLogFilter.installFilters();
     }
 
     private final CommandLog log;
@@ -121,16 +114,17 @@ public final class FrontEnd implements AutoCloseable {
     }
 
     private void startGrpcServer(FrontEndOptions options) throws IOException {
-        var inputLimiter = new IncompleteInputLimiter();
         NettyServerBuilder builder = NettyServerBuilder.forAddress(options.grpcAddress())
-                .channelFactory(() -> grpcConnections.createServerChannel(inputLimiter::installHandler))
-                .addStreamTracerFactory(inputLimiter)
+                .channelFactory(() -> grpcConnections.createServerChannel(GrpcConnectionUsage::installHandler))
+                .addStreamTracerFactory(GrpcConnectionUsage.createTracerFactory(options.security()))
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
                 .directExecutor()
                 .flowControlWindow(STREAM_WINDOW_BYTES)
                 .maxInboundMessageSize(MAX_MESSAGE_BYTES)
                 .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+                // A client can cancel all its calls once per window, as it does when their deadlines expire.
+                .maxRstFramesPerWindow(MAX_CALLS_PER_CONNECTION, RESET_WINDOW_SECONDS)
                 .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(0, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)

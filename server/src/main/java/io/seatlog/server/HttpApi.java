@@ -28,7 +28,7 @@ import java.util.function.Consumer;
 final class HttpApi {
     private static final String COMMANDS_PATH = "/v1/commands";
     private static final String SEATS_PATH = "/v1/seats/";
-    private static final String READY_PATH = "/health/ready";
+    static final String READY_PATH = "/health/ready";
     private static final String METRICS_PATH = "/metrics";
     private static final List<String> PATHS =
             List.of("/", COMMANDS_PATH, SEATS_PATH + "N", SeatMapResource.PATH, READY_PATH, METRICS_PATH);

@@ -46,6 +46,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int MAX_PIPELINED_COMMANDS = 8192;
     // Other requests can have much larger responses, so each counts as several commands.
     private static final int OTHER_REQUEST_WEIGHT = 8;
+    // The heap objects of a pending request, and of a response without its body.
+    private static final long MESSAGE_OVERHEAD_BYTES = 512;
     private static final int MAX_WRITES_PER_FLUSH = 1024;
     private static final int IDLE_TIMEOUT_SECONDS = 300;
     private static final int LINGER_SECONDS = 2;
@@ -56,6 +58,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private final SocketChannel channel;
+    private final ClientConnection connection;
     private final HttpApi api;
     private final ClientConnections connections;
     private final @Nullable ClientSecurity security;
@@ -70,6 +73,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private HttpConnection(
             SocketChannel channel, HttpApi api, ClientConnections connections, @Nullable ClientSecurity security) {
         this.channel = channel;
+        connection = ClientConnection.getConnection(channel);
         this.api = api;
         this.connections = connections;
         this.security = security;
@@ -92,7 +96,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
-        if (!acceptingRequests) {
+        if (!acceptingRequests || connection.isEvicted()) {
             return;
         }
         if (message.decoderResult().isFailure()) {
@@ -111,9 +115,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void startRequest(HttpRequest head) {
+        try {
+            OriginPolicy.checkRequest(head, security != null);
+        } catch (InvalidInputException exception) {
+            rejectRequest(HttpResponseStatus.FORBIDDEN, exception.getJsonMessage());
+            return;
+        }
         if (security != null && !security.isAuthorized(head)) {
             rejectRequest(HttpResponseStatus.UNAUTHORIZED, ClientSecurity.REJECTION_MESSAGE);
             return;
+        }
+        if (!head.uri().equals(HttpApi.READY_PATH)) {
+            connection.markAuthenticated();
         }
         long contentLength = HttpUtil.getContentLength(head, 0L);
         if (contentLength > MAX_BODY_BYTES) {
@@ -179,12 +192,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private PendingResponse reserveResponse() {
         var pending = new PendingResponse();
         pendingResponses.add(pending);
+        connection.requestMemory.addBytes(MESSAGE_OVERHEAD_BYTES);
         return pending;
     }
 
     private void completeResponse(PendingResponse pending, FullHttpResponse response) {
         pending.response = response;
+        connection.requestMemory.addBytes(-MESSAGE_OVERHEAD_BYTES);
+        connection.responseMemory.addBytes(estimateBytes(response));
         writeResponses();
+    }
+
+    private static long estimateBytes(FullHttpResponse response) {
+        return MESSAGE_OVERHEAD_BYTES + response.content().readableBytes();
     }
 
     private void writeResponses() {
@@ -195,6 +215,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             }
             pendingResponses.remove();
             pendingWeight -= next.weight;
+            connection.responseMemory.addBytes(-estimateBytes(next.response));
             var _ = channel.writeAndFlush(next.response);
         }
         if (!acceptingRequests && pendingResponses.isEmpty() && !closing) {

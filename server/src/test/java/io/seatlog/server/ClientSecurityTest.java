@@ -36,6 +36,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,23 @@ class ClientSecurityTest {
                 .isEqualTo(401);
         assertThat(sendRequest("POST", "/v1/commands", formatBasic(token)).statusCode())
                 .isEqualTo(401);
+    }
+
+    @Test
+    void acceptsAnyHostButNoOtherOrigin() throws IOException {
+        for (var entry : Map.of("seats.example", "200", "other.example", "403").entrySet()) {
+            try (var socket = httpClient
+                    .sslContext()
+                    .getSocketFactory()
+                    .createSocket(ANY_PORT.getAddress(), frontEnd.getHttpPort())) {
+                String request = "GET /metrics HTTP/1.1\r\nHost: seats.example\r\nOrigin: https://" + entry.getKey()
+                        + "\r\nAuthorization: " + formatBasic(token) + "\r\n\r\n";
+                socket.getOutputStream().write(request.getBytes(UTF_8));
+                assertThat(socket.getInputStream().readNBytes(12))
+                        .asString(UTF_8)
+                        .endsWith(entry.getValue());
+            }
+        }
     }
 
     @Test

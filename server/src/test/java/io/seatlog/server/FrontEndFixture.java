@@ -62,6 +62,10 @@ abstract class FrontEndFixture {
         }
     }
 
+    static void waitUntilNoMemoryIsCounted() throws InterruptedException {
+        waitUntil(() -> MemoryBudget.REQUESTS.getUsedBytes() == 0 && MemoryBudget.RESPONSES.getUsedBytes() == 0);
+    }
+
     /** Returns the number of submitted commands once it is positive and has not changed for half a second. */
     long waitForStableSubmittedCount() throws InterruptedException {
         long count = 0;

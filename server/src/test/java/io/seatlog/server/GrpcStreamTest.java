@@ -134,6 +134,28 @@ class GrpcStreamTest extends FrontEndFixture {
     }
 
     @Test
+    void limitsTheUncompressedSizeOfABatch() throws Exception {
+        var call =
+                SeatLogGrpc.newBlockingV2Stub(channel).withCompression("gzip").submitStream();
+        call.write(CommandBatch.newBuilder()
+                .setRequestIds(ByteString.copyFrom(new byte[5 << 20]))
+                .build());
+        assertThatThrownBy(call::read).hasMessageContainingAll("RESOURCE_EXHAUSTED", "4194304");
+    }
+
+    @Test
+    void countsTheCommandsWhoseResultsArePending() throws Exception {
+        log.deferResults();
+        var call = openStream();
+        call.write(createHolds(0, 4096).build());
+        waitUntil(() -> log.getSubmittedCount() > 0);
+        assertThat(MemoryBudget.REQUESTS.getUsedBytes()).isGreaterThanOrEqualTo(24 * 4096);
+        log.releaseResults();
+        assertThat(readResults(call, 4096)).hasSize(4096);
+        waitUntilNoMemoryIsCounted();
+    }
+
+    @Test
     void keepsSeatColumnAlignedAfterInvalidSeatCounts() throws Exception {
         CommandBatch.Builder batch = createHolds(0, 5).clearSeats();
         batch.setSeatCounts(1, -1).setSeatCounts(2, 0).setSeatCounts(3, 65).addSeats(9);
@@ -225,6 +247,7 @@ class GrpcStreamTest extends FrontEndFixture {
         reader.call.request(Integer.MAX_VALUE);
         assertThat(reader.finalStatus.get().isOk()).isTrue();
         assertThat(reader.refusedCount).hasValue(commandCount);
+        waitUntilNoMemoryIsCounted();
     }
 
     @Test

@@ -197,4 +197,12 @@ class GrpcUnaryTest extends FrontEndFixture {
                 .isThrownBy(() -> FrontEnd.start(log, createOptions(ANY_PORT, usedAddress)))
                 .withMessageContainingAll("HTTP", ":" + usedAddress.getPort());
     }
+
+    @Test
+    void finishedCallsNoLongerCount() throws InterruptedException {
+        for (int index = 0; index < 256; index++) {
+            stub.submit(createCommand(Operation.RELEASE, 1, 1));
+        }
+        waitUntilNoMemoryIsCounted();
+    }
 }

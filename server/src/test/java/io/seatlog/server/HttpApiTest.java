@@ -202,6 +202,7 @@ class HttpApiTest extends FrontEndFixture {
             assertThat(client.readResponse().status()).isEqualTo(429);
         }
         sender.get();
+        waitUntilNoMemoryIsCounted();
     }
 
     @Test
@@ -220,6 +221,7 @@ class HttpApiTest extends FrontEndFixture {
             assertThat(client.readResponse().status()).isEqualTo(200);
         }
         sender.get();
+        waitUntilNoMemoryIsCounted();
     }
 
     @Test
