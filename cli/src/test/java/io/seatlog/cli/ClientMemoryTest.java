@@ -37,6 +37,24 @@ class ClientMemoryTest extends SmallReplicaFixture {
         assertThat(client.isConnected()).isFalse();
     }
 
+    /** An event loop finds many of these readable at once, before it has released the buffers of the evicted ones. */
+    @Test
+    void survivesCompressedBatchesOnManyConnections() throws IOException {
+        byte[] batch = StallingClient.compressMessage(StallingClient.createInvalidBatch(MAX_BATCH_COMMANDS / 2));
+        for (int index = 0; index < 48; index++) {
+            StallingClient client = connectClient();
+            client.setStreamWindow(0);
+            client.startCall(SeatLogGrpc.getSubmitStreamMethod());
+            client.writeMessage(batch, true);
+        }
+
+        for (StallingClient client : clients) {
+            client.sendFrames();
+        }
+
+        assertThat(clients).filteredOn(StallingClient::isConnected).hasSizeLessThan(clients.size());
+    }
+
     /** Each stream has under 32 KiB unsent, so none is a slow reader. */
     @Test
     void countsTheResponsesOfStreamsThatAreNotBlocked() throws IOException {

@@ -6,8 +6,8 @@ import io.grpc.health.v1.HealthGrpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufHolder;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.Http2Connection;
@@ -16,15 +16,19 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the streams, the input and the unsent output of a gRPC connection to its {@link MemoryBudget} accounts. Flow
  * control bounds none of them in total. See journal/incomplete-input.md. Confined to the connection's event loop.
  */
-final class GrpcConnectionUsage extends ChannelInboundHandlerAdapter {
+final class GrpcConnectionUsage extends ChannelDuplexHandler {
     // The heap objects of a stream with its call, and of a queued write.
     private static final long STREAM_BYTES = 2 << 10;
     private static final long WRITE_BYTES = 256;
@@ -34,6 +38,7 @@ final class GrpcConnectionUsage extends ChannelInboundHandlerAdapter {
 
     private final ClientConnection connection;
     private final Channel channel;
+    private final Queue<Object> pendingReads = new ArrayDeque<>(1);
     private @Nullable DataFrameListener frameListener;
     // Responses that gRPC passes to the pipeline only after the pending reads.
     private long queuedResponseBytes;
@@ -69,14 +74,43 @@ final class GrpcConnectionUsage extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-        READING_CONNECTION.set(this);
-        context.fireChannelRead(bytes);
-        READING_CONNECTION.set(null);
-        installListeners();
-        if (MemoryBudget.REQUESTS.isExceeded() || MemoryBudget.RESPONSES.isExceeded()) {
-            // Closed connections release their buffers in a task, which runs only after all pending reads.
-            channel.config().setAutoRead(false);
-            channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
+        pendingReads.add(bytes);
+        if (pendingReads.size() == 1) {
+            decodePendingReads(context);
+        }
+    }
+
+    /** Evicted connections release their buffers in tasks, which run only after all reads. Decoding waits for that. */
+    private void decodePendingReads(ChannelHandlerContext context) {
+        while (!pendingReads.isEmpty()) {
+            if (connection.isEvicted() || !channel.isActive()) {
+                ReferenceCountUtil.release(pendingReads.remove());
+            } else if (MemoryBudget.REQUESTS.isExceeded() || MemoryBudget.RESPONSES.isExceeded()) {
+                channel.config().setAutoRead(false);
+                var _ = channel.eventLoop().schedule(() -> resumeReading(context), 1, TimeUnit.MILLISECONDS);
+                return;
+            } else {
+                READING_CONNECTION.set(this);
+                context.fireChannelRead(pendingReads.remove());
+                READING_CONNECTION.set(null);
+                installListeners();
+            }
+        }
+    }
+
+    private void resumeReading(ChannelHandlerContext context) {
+        decodePendingReads(context);
+        if (pendingReads.isEmpty() && channel.isActive()) {
+            channel.config().setAutoRead(true);
+            context.fireChannelReadComplete();
+        }
+    }
+
+    /** Netty's decoders request a read themselves while autoRead is off. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+        if (pendingReads.isEmpty()) {
+            context.read();
         }
     }
 
