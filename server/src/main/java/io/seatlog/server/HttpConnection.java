@@ -13,7 +13,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -86,7 +85,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 .addLast(
                         new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
                         new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-                        new HttpRequestDecoder(),
+                        new BoundedRequestDecoder(),
                         new HttpResponseEncoder(),
                         new HttpConnection(channel, api, connections, security));
         if (security != null) {

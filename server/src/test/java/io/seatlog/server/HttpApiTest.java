@@ -174,6 +174,15 @@ class HttpApiTest extends FrontEndFixture {
     }
 
     @Test
+    void limitsTheHeaderCountOfEachRequest() throws IOException {
+        String request = formatGet("/health/ready").replace("Host", "a:\r\n".repeat(127) + "Host");
+        assertThat(client.sendRequest(request).status()).isEqualTo(200);
+        assertThat(client.sendRequest(request).status()).isEqualTo(200);
+        assertThat(client.sendRequest(request.replace("Host", "a:\r\nHost")).body())
+                .contains("more than 128 headers");
+    }
+
+    @Test
     void honorsExpectAndConnectionHeaders() throws IOException {
         String head = formatPost(holdJson).replace(holdJson, "").replace("Host", "Expect: 100-continue\r\nHost");
         assertThat(client.sendRequest(head).status()).isEqualTo(100);
