@@ -37,8 +37,8 @@ the uncompressed one. And an increase was checked only after a read, although an
 
 ## Cost
 
-A call costs two small objects and a stream property, and a frame one lookup of its stream. A message that arrives within one
-read takes no lock. `FrontEndBenchmark` with unary calls from `h2load -c 8 -m 256`, on four saturated event loops, beside other
+A call costs two small objects and a stream property, and a frame one lookup of its stream.
+`FrontEndBenchmark` with unary calls from `h2load -c 8 -m 256`, on four saturated event loops, beside other
 jobs (load average over 20); the difference is within the noise:
 
 | Version | Commands/s in three runs | Bytes allocated per command |
@@ -49,7 +49,5 @@ jobs (load average over 20); the difference is within the noise:
 ## Not counted
 
 - An incomplete HTTP/2 frame or TLS record, or an HTTP request: at most one of each per connection.
-- Input that a blocked stream has not requested, beyond five frames: see [slow clients](slow-clients.md). Counting each
-  frame would evict a slow reader long before it fills its window. Small frames there can retain more than the window, and
-  once unblocked they count with their payload only. Such a stream needs a token, if the cluster has tokens.
-- The heap objects of an open call, which only the limits on calls and connections bound.
+
+The input of blocked streams and the heap objects of open calls were added later: see [client limits](client-limits.md).

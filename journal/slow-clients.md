@@ -13,7 +13,7 @@ stream still fills its flow control window. The window must be large, since 800,
   the pipeline starts a graceful HTTP/2 shutdown, which also waits for them. Not built.
 - **Limiting the number of slow readers** (chosen). Readers that have been blocked for over a second are counted per
   port, and those beyond 32 lose their socket, longest-blocked first. Blocked streams then hold 256 MiB of windows in
-  the steady state. During the second of grace, only the network's rate bounds what further streams can buffer.
+  the steady state. During the second of grace, the [memory budgets](client-limits.md) bound what further streams can buffer.
 
 ## Measurements
 
