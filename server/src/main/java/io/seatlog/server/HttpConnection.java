@@ -260,7 +260,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent) {
+        if (event instanceof IdleStateEvent || channel.isShutdown()) {
             closeChannel();
         } else if (event == DRAIN_EVENT || event instanceof ChannelInputShutdownEvent) {
             acceptingRequests = false;
