@@ -37,8 +37,8 @@ The values of the limit and the budgets are in [api.md](../docs/api.md#limits).
 | Unsent responses of every service and route, and acknowledgments of pings | Response budget |
 | Stream resets | 32,768 per connection in 30 s. gRPC has no limit by default |
 | Seat map | 256 queued requests, 128 MiB/s, 64 MiB unsent on gRPC; the cache has one byte per seat |
-| Feed | 16 subscribers, which pause at 1 MiB unsent. The retention has a fixed size, and a slow subscriber's cursor expires |
-| History | 4 subscribers with 256 MiB each and one copy of the seats, whatever the heap; then events are dropped |
+| Feed | 16 subscribers, which pause at 1 MiB unsent. The retention has a fixed size, which also bounds their reordering buffers, and a slow subscriber's cursor expires |
+| History | 4 subscribers with 256 MiB each, whatever the heap; then events are dropped |
 | Backup | One download, which pins one snapshot for as long as its client stays connected |
 | Metrics, overview | One shared rendering at a time |
 | Log lines | One per second for each budget and each of three gRPC loggers, and one per 10 s for the connection limit. Before, 5,000 malformed health checks wrote 32 MB |
@@ -52,6 +52,9 @@ peak RSS in MiB, one run each, beside other jobs:
 |---|---|---|
 | On 250 streams of one connection | 826 | 362 |
 | On 250 connections | 4,231 | 901 |
+
+The stream's cost is unchanged. `FrontEndBenchmark 16 200 400` (400,000 commands/s), in the last three intervals of three alternating
+runs at a load average of about 30: 0.22 to 0.29 cores before and 0.16 to 0.30 after, with 177 and 178 bytes allocated per command.
 
 ## Wrong guesses
 
