@@ -38,7 +38,7 @@ The values of the limit and the budgets are in [api.md](../docs/api.md#limits).
 | Stream resets | 32,768 per connection in 30 s. gRPC has no limit by default |
 | Seat map | 256 queued requests, 128 MiB/s, 64 MiB unsent on gRPC; the cache has one byte per seat |
 | Feed | 16 subscribers, which pause at 1 MiB unsent. The retention has a fixed size, which also bounds their reordering buffers, and a slow subscriber's cursor expires |
-| History | 4 subscribers with 256 MiB each, whatever the heap; then events are dropped |
+| History | 4 subscribers with 256 MiB each, and a quarter of the heap in all; then events are dropped |
 | Backup | One download, which pins one snapshot for as long as its client stays connected |
 | Metrics, overview | One shared rendering at a time |
 | Log lines | One per second for each budget and each of three gRPC loggers, and one per 10 s for the connection limit. Before, 5,000 malformed health checks wrote 32 MB |

@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryRecorder implements ExecutionListener {
     static final int MAX_SUBSCRIBER_COUNT = 4;
 
-    private static final long BUFFER_BYTES = 256L << 20;
+    /** Subscribers that read nothing hold at most a quarter of the heap together. */
+    private static final long BUFFER_BYTES =
+            Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4 / MAX_SUBSCRIBER_COUNT);
+
     private static final long STARTUP_RETENTION_SECONDS = 20;
 
     /** Exceeds the lead of any timestamp over the wall clock, and so bounds the commands of a restored snapshot. */
