@@ -70,7 +70,7 @@ final class FaultInjector {
         return descriptions;
     }
 
-    /** Ends pauses, cuts and loss, so that every running replica can reach its final state. */
+    /** Ends pauses, cuts, loss and bandwidth limits, so that every running replica can reach its final state. */
     void endFaults() throws IOException, InterruptedException {
         for (String name : pausedReplicas) {
             if (cluster.isRunning(name)) {
@@ -80,7 +80,7 @@ final class FaultInjector {
         for (Fault fault : faults) {
             switch (fault.action()) {
                 case PARTITION, CUT -> cluster.applyFault(Fault.of(Fault.Action.HEAL));
-                case LOSS -> cluster.applyFault(new Fault(0, fault.action(), fault.targets(), 0));
+                case LOSS, BANDWIDTH -> cluster.applyFault(new Fault(0, fault.action(), fault.targets(), 0));
                 default -> {}
             }
         }

@@ -11,7 +11,8 @@ import java.util.Locale;
  *
  * @param offsetMs when to apply it, from the start of the run
  * @param targets replica names; empty means every replica, for the actions that allow it
- * @param value a ratio for {@code LOSS}, milliseconds for {@code DISK_DELAY} and {@code CLOCK_OFFSET}, otherwise 0
+ * @param value a ratio for {@code LOSS}, milliseconds for {@code DISK_DELAY} and {@code CLOCK_OFFSET}, bytes per
+ *     second for {@code BANDWIDTH}, otherwise 0
  */
 public record Fault(long offsetMs, Action action, List<String> targets, double value) {
     public enum Action {
@@ -35,6 +36,8 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         HEAL,
         /** Sets the ratio of packets that are lost among those that the targets receive. */
         LOSS,
+        /** Limits the bytes per second that each target receives from its peers; 0 removes the limit. */
+        BANDWIDTH,
         /** Sets the delay added to each fsync. */
         DISK_DELAY,
         /** Sets the offset of the wall clock. */
@@ -44,12 +47,12 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         boolean isProcessFault() {
             return switch (this) {
                 case KILL, RESTART, ROLLING_RESTART, WIPE, PAUSE, RESUME -> true;
-                case PARTITION, CUT, HEAL, LOSS, DISK_DELAY, CLOCK_OFFSET -> false;
+                case PARTITION, CUT, HEAL, LOSS, BANDWIDTH, DISK_DELAY, CLOCK_OFFSET -> false;
             };
         }
 
         boolean hasValue() {
-            return this == LOSS || this == DISK_DELAY || this == CLOCK_OFFSET;
+            return this == LOSS || this == BANDWIDTH || this == DISK_DELAY || this == CLOCK_OFFSET;
         }
 
         /** Describes the targets that this action needs, or returns an empty string if {@code targets} are valid. */
@@ -61,7 +64,7 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
                             : "two different replica names, as sender;receiver";
                 case KILL, RESTART, WIPE, PAUSE, RESUME, PARTITION ->
                     targets.isEmpty() ? "one or more replica names, joined by ;" : "";
-                case ROLLING_RESTART, HEAL, LOSS, DISK_DELAY, CLOCK_OFFSET -> "";
+                case ROLLING_RESTART, HEAL, LOSS, BANDWIDTH, DISK_DELAY, CLOCK_OFFSET -> "";
             };
         }
 

@@ -18,6 +18,7 @@ public final class FaultSchedule {
     private static final int VALUE = 3;
     private static final long MAX_OFFSET_MS = 365L * 24 * 3_600_000;
     private static final long MAX_DISK_DELAY_MS = 3_600_000;
+    private static final long MAX_BYTES_PER_SECOND = 1_000_000_000_000L;
     private static final int MAX_FAULT_COUNT = 100_000;
 
     private record Row(Fault fault, String location) {}
@@ -81,6 +82,7 @@ public final class FaultSchedule {
     private static double readValue(CsvRowReader reader, Action action) {
         return switch (action) {
             case LOSS -> reader.getDouble(VALUE, 0, 1);
+            case BANDWIDTH -> (double) reader.getLong(VALUE, 0, MAX_BYTES_PER_SECOND);
             case DISK_DELAY -> (double) reader.getLong(VALUE, 0, MAX_DISK_DELAY_MS);
             case CLOCK_OFFSET -> (double) reader.getLong(VALUE, -MAX_OFFSET_MS, MAX_OFFSET_MS);
             default -> {

@@ -31,6 +31,7 @@ final class FaultState {
                 case HEAL -> names.forEach(peer -> setLinkBlocked(index, names.indexOf(peer), false));
                 case CUT -> isBlocked[names.indexOf(targets.get(0))][names.indexOf(targets.get(1))] = true;
                 case LOSS -> faults.setLossRatio(fault.value());
+                case BANDWIDTH -> faults.setBandwidthBytesPerSecond((long) fault.value());
                 case DISK_DELAY -> faults.setDiskDelayMs((int) fault.value());
                 case CLOCK_OFFSET -> faults.setClockOffsetMs((long) fault.value());
                 default -> throw new IllegalArgumentException(fault.toString());

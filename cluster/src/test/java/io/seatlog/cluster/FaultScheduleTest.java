@@ -64,6 +64,7 @@ class FaultScheduleTest {
                     1,loss,,NaN           | value is "NaN"
                     1,loss,,0,05          | the row "1,loss,,0,05" has more fields
                     1,disk_delay,tokyo    | value is ""
+                    1,bandwidth,tokyo,-1  | value is "-1"
                     """)
     void namesLineFieldAndValue(String row, String expectedMessage) {
         assertThatIllegalArgumentException()

@@ -155,6 +155,8 @@ class SeatServerTest {
                 .hasMessageStartingWith("INVALID_ARGUMENT: blocked_senders has \"osaka\"");
         assertThatThrownBy(() -> setFaults(0, Faults.newBuilder().setLossRatio(Double.NaN)))
                 .hasMessageStartingWith("INVALID_ARGUMENT: loss_ratio is NaN");
+        assertThatThrownBy(() -> setFaults(0, Faults.newBuilder().setBandwidthBytesPerSecond(-1)))
+                .hasMessageStartingWith("INVALID_ARGUMENT: bandwidth_bytes_per_second is -1");
         assertThatThrownBy(() -> setFaults(0, Faults.newBuilder().setDiskDelayMs(-1)))
                 .hasMessageStartingWith("INVALID_ARGUMENT: disk_delay_ms is -1");
         assertThatThrownBy(() -> setFaults(0, Faults.newBuilder().setClockOffsetMs(Long.MIN_VALUE)))

@@ -2,7 +2,9 @@ package io.seatlog.transport;
 
 import io.seatlog.transport.Transport.Lane;
 import io.seatlog.transport.datagram.LossModel;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,12 +19,21 @@ final class EmulatedDelivery implements Delivery {
     /** Per peer and lane. Frames beyond it are dropped. */
     private static final long MAX_IN_FLIGHT_BYTES = 96 << 20;
 
+    /** How soon a change of the bandwidth applies to the frames that wait for it. */
+    private static final long BANDWIDTH_POLL_NANOS = 1_000_000;
+
     private final int self;
     private final NetworkEmulation emulation;
     private final Delivery next;
     private final Link[][] links;
     private final DelayQueue<Arrival> arrivals = new DelayQueue<>();
     private final Thread thread;
+
+    /** The frames that have arrived and wait for bandwidth. Only {@link #thread} uses these fields. */
+    private final Queue<Arrival> consensusQueue = new ArrayDeque<>();
+
+    private final Queue<Arrival> bulkQueue = new ArrayDeque<>();
+    private long busyUntilNanos = System.nanoTime();
 
     private static final class Link {
         final AtomicLong inFlightBytes = new AtomicLong();
@@ -79,14 +90,39 @@ final class EmulatedDelivery implements Delivery {
     private void deliverArrivals() {
         try {
             while (true) {
-                Arrival arrival = arrivals.take();
-                arrival.link.inFlightBytes.addAndGet(-arrival.frame.getHeapBytes());
-                if (!emulation.isBlocked(arrival.source.peer())) {
-                    next.deliver(arrival.source, arrival.frame);
+                Arrival arrival = selectQueue().isEmpty()
+                        ? arrivals.take()
+                        : arrivals.poll(BANDWIDTH_POLL_NANOS, TimeUnit.NANOSECONDS);
+                if (arrival != null) {
+                    (arrival.source.lane() == Lane.BULK ? bulkQueue : consensusQueue).add(arrival);
                 }
+                deliverQueuedFrames();
             }
         } catch (InterruptedException e) {
             arrivals.clear();
+        }
+    }
+
+    /** Catch-up gets only the bandwidth that consensus leaves, as between the UDP streams. */
+    private Queue<Arrival> selectQueue() {
+        return consensusQueue.isEmpty() ? bulkQueue : consensusQueue;
+    }
+
+    private void deliverQueuedFrames() {
+        long bytesPerSecond = emulation.getBytesPerSecond();
+        long now = System.nanoTime();
+        while (!selectQueue().isEmpty() && (bytesPerSecond == 0 || busyUntilNanos - now <= 0)) {
+            Arrival arrival = selectQueue().remove();
+            arrival.link.inFlightBytes.addAndGet(-arrival.frame.getHeapBytes());
+            boolean isExpired =
+                    bytesPerSecond > 0 && now - arrival.dueNanos > SendQueue.getMaxAgeNanos(arrival.source.lane());
+            if (!isExpired && !emulation.isBlocked(arrival.source.peer())) {
+                long byteCount = (long) arrival.frame.message().length + Frame.HEADER_BYTES;
+                busyUntilNanos = bytesPerSecond == 0
+                        ? now
+                        : Math.max(busyUntilNanos, arrival.dueNanos) + byteCount * 1_000_000_000 / bytesPerSecond;
+                next.deliver(arrival.source, arrival.frame);
+            }
         }
     }
 

@@ -7,6 +7,7 @@ public final class NetworkEmulation {
     private final int[][] roundTripMillis;
     private volatile double lossRatio;
     private volatile int jitterMillis;
+    private volatile long bytesPerSecond;
     private volatile Set<Integer> blockedSenders = Set.of();
 
     /** {@code roundTripMillis[a][b]} is twice the delay from replica a to replica b. */
@@ -40,6 +41,12 @@ public final class NetworkEmulation {
         this.jitterMillis = jitterMillis;
     }
 
+    /** Limits what this replica receives from all peers together. 0 removes the limit. */
+    public void setBytesPerSecond(long bytesPerSecond) {
+        requireNonNegative("bytesPerSecond", bytesPerSecond);
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
     /** Drops what the replicas in {@code blockedSenders} send to this one, including messages in flight. */
     public void setBlockedSenders(Set<Integer> blockedSenders) {
         for (int sender : blockedSenders) {
@@ -63,6 +70,10 @@ public final class NetworkEmulation {
         return lossRatio;
     }
 
+    long getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
     long getJitterNanos() {
         return jitterMillis * 1_000_000L;
     }
@@ -71,7 +82,7 @@ public final class NetworkEmulation {
         return blockedSenders.contains(sender);
     }
 
-    private static void requireNonNegative(String name, int value) {
+    private static void requireNonNegative(String name, long value) {
         if (value < 0) {
             throw new IllegalArgumentException(name + " is " + value + ", expected 0 or more");
         }

@@ -87,12 +87,45 @@ class EmulationTest {
     }
 
     @Test
+    void sharesBandwidthBetweenPeersAndServesConsensusFirst() throws InterruptedException {
+        NetworkEmulation emulation = createEmulation(0);
+        emulation.setBytesPerSecond(100_000);
+        try (Delivery delivery = createDelivery(emulation)) {
+            var bulkSource = new Delivery.Source(1, Lane.BULK, new EmbeddedChannel());
+            Delivery.Source consensusSource = createSource(2);
+            long startNanos = System.nanoTime();
+            delivery.deliver(bulkSource, new Frame(startNanos, new byte[40_000]));
+            assertThat(takeFrame().message()).hasSize(40_000);
+            delivery.deliver(bulkSource, new Frame(System.nanoTime(), new byte[1]));
+            delivery.deliver(consensusSource, new Frame(System.nanoTime(), new byte[2]));
+            assertThat(takeFrame().message()).hasSize(2);
+            assertThat(System.nanoTime() - startNanos).isGreaterThan(400_000_000);
+            assertThat(takeFrame().message()).hasSize(1);
+        }
+    }
+
+    @Test
+    void deliversQueuedFramesOnceBandwidthIsUnlimited() throws InterruptedException {
+        NetworkEmulation emulation = createEmulation(0);
+        emulation.setBytesPerSecond(1);
+        try (Delivery delivery = createDelivery(emulation)) {
+            delivery.deliver(createSource(1), new Frame(System.nanoTime(), new byte[1_000]));
+            assertThat(takeFrame().message()).hasSize(1_000);
+            delivery.deliver(createSource(1), new Frame(System.nanoTime(), new byte[1]));
+            assertThat(delivered.poll(50, TimeUnit.MILLISECONDS)).isNull();
+            emulation.setBytesPerSecond(0);
+            assertThat(takeFrame().message()).hasSize(1);
+        }
+    }
+
+    @Test
     void namesInvalidSettings() {
         assertThatThrownBy(() -> new NetworkEmulation(new int[][] {{0, 1}, {1}}))
                 .hasMessageContaining("roundTripMillis[1] has 1 values");
         assertThatThrownBy(() -> createEmulation(-1)).hasMessageContaining("roundTripMillis[0][1] is -1");
         NetworkEmulation emulation = createEmulation(0);
         assertThatThrownBy(() -> emulation.setLossRatio(Double.NaN)).hasMessageContaining("lossRatio is NaN");
+        assertThatThrownBy(() -> emulation.setBytesPerSecond(-1)).hasMessageContaining("bytesPerSecond is -1");
         assertThatThrownBy(() -> emulation.setJitterMillis(-1)).hasMessageContaining("jitterMillis is -1");
         assertThatThrownBy(() -> emulation.setBlockedSenders(Set.of(3))).hasMessageContaining("contains 3");
     }
