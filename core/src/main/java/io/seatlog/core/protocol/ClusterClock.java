@@ -2,54 +2,68 @@ package io.seatlog.core.protocol;
 
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.model.Thresholds;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
-/** Cluster time: the median of the replicas' wall clocks, so that one wrong clock has no effect. In microseconds. */
+/**
+ * Cluster time: the monotonic clock plus an offset, in microseconds. See journal/cluster-time.md.
+ *
+ * <p>Wall clocks set the offset only while no replica in contact has an established time. Afterwards they slew it, and
+ * choose between established times that differ, as after a machine was suspended. Every offset here is relative to the
+ * local monotonic clock.
+ */
 final class ClusterClock {
-    /** Within this distance of the median the local clock is used, since it is more precise than the estimates. */
-    private static final long TOLERANCE = 20_000;
+    /** Clocks that differ from cluster time by more are reported to the operator. */
+    static final long ALERT_THRESHOLD = 1_000_000;
 
-    /** The last sample of a silent peer may come from a late message, and nothing would ever correct it. */
-    private static final long MAX_SAMPLE_AGE = 600_000;
+    /** 1 ms per second: twice the largest frequency error that NTP corrects. */
+    private static final long SLEW_DIVISOR = 1_000;
 
-    /** Clocks whose estimates are within this distance of each other agree. */
-    private static final long MAX_AGREEMENT_SPREAD = 100_000;
+    /** How far a synchronized replica can be ahead of a majority's last reports. Two-way contact lasts no longer. */
+    private static final long MAX_UNCONFIRMED_LEAD = 3 * Timeouts.CONTACT;
 
-    private final Thresholds thresholds;
+    /** After a majority has been sampled, the time left for a distant peer to report an established time. */
+    private static final long SAMPLE_GRACE = 400_000;
 
-    /** Per peer, its wall clock minus the local monotonic clock. */
-    private final long[] peerOffsets;
+    private enum Phase {
+        /** The offset is that of the wall clock, and no timestamp is taken from it. */
+        UNSET,
+        /** The offset is a lower bound of the true time, and rises with the evidence. */
+        PROVISIONAL,
+        ESTABLISHED
+    }
 
-    /** Per peer, the round trip of the sample in use. It rises with age, so that a newer sample replaces it. */
-    private final long[] sampleRoundTrips;
+    private record Sample(long takenAt, OffsetBounds wall, OffsetBounds cluster, boolean isEstablished) {}
 
-    private final long[] sampledAt;
+    private final int replicaCount;
+    private final int majoritySize;
+    private final Map<Integer, Sample> samplesByPeer = new TreeMap<>();
+    private final long[] reportedMicrosByPeer;
 
-    /** The peers with a sample, and those whose sample is part of the median. */
-    private int sampledMask;
-
-    private int medianMask;
-
+    private Phase phase = Phase.UNSET;
     private long monotonicMicros;
-    private long ownOffset;
-    private long lowerMedianOffset;
-    private long upperMedianOffset;
-    private int sampleCount;
-    private int lastSampledPeer;
+    private long wallOffset;
+    private long offset;
     private long lastKnownMicros;
+    private long adjustedAt;
+    private long lackedMajorityAt;
+    private long leadOverMajority;
+    private long disagreementCount;
 
     ClusterClock(Thresholds thresholds) {
-        this.thresholds = thresholds;
-        peerOffsets = new long[thresholds.replicaCount()];
-        sampleRoundTrips = new long[thresholds.replicaCount()];
-        sampledAt = new long[thresholds.replicaCount()];
-        updateMedianBounds();
+        replicaCount = thresholds.replicaCount();
+        majoritySize = replicaCount / 2 + 1;
+        reportedMicrosByPeer = new long[replicaCount];
     }
 
     void setTime(long newMonotonicMicros, long wallMicros) {
         monotonicMicros = newMonotonicMicros;
-        ownOffset = wallMicros - newMonotonicMicros;
+        wallOffset = wallMicros - newMonotonicMicros;
+        offset = phase == Phase.UNSET ? wallOffset : offset;
     }
 
     /** Returns the time for timeouts. */
@@ -57,91 +71,164 @@ final class ClusterClock {
         return monotonicMicros;
     }
 
-    long getWallMicros() {
-        return monotonicMicros + ownOffset;
-    }
-
     /** Returns the time for timestamps. It can step in either direction. */
     long getClusterMicros() {
-        long median =
-                sampleCount == 1 ? chooseOffsetOfTwo() : Math.clamp(ownOffset, lowerMedianOffset, upperMedianOffset);
-        return monotonicMicros + (Math.abs(median - ownOffset) <= TOLERANCE ? ownOffset : median);
+        return monotonicMicros + offset;
     }
 
-    /** Notes a recent cluster time, as derived from durable state. */
+    /** Returns the local wall clock minus cluster time. */
+    long getWallClockLeadMicros() {
+        return wallOffset - offset;
+    }
+
+    /** Returns how far cluster time is ahead of the wall clocks of a majority; negative if it is behind them. */
+    long getLeadOverMajorityMicros() {
+        return leadOverMajority;
+    }
+
+    /** Returns how often {@link #getLeadOverMajorityMicros} has passed {@link #ALERT_THRESHOLD}, with either sign. */
+    long getDisagreementCount() {
+        return disagreementCount;
+    }
+
+    /** Notes a cluster time that a synchronized replica has had, as derived from durable state. */
     void setLastKnownMicros(long micros) {
-        lastKnownMicros = micros;
+        lastKnownMicros = Math.max(lastKnownMicros, micros);
     }
 
-    /** Whether the median includes the clocks of a quorum. */
+    /**
+     * Whether a limit may be derived from cluster time, because a majority has reported nearly as late a time. A jump of
+     * the monotonic clock looks like a pause, so only the peers can tell them apart.
+     */
     boolean isSynchronized() {
-        return sampleCount + 1 >= thresholds.getQuorumSize();
+        int confirmationCount = 1;
+        for (long reportedMicros : reportedMicrosByPeer) {
+            confirmationCount += reportedMicros >= getClusterMicros() - MAX_UNCONFIRMED_LEAD ? 1 : 0;
+        }
+        return phase != Phase.UNSET && confirmationCount >= majoritySize;
+    }
+
+    boolean isProvisional() {
+        return phase == Phase.PROVISIONAL;
+    }
+
+    ClockSample createSample(long echoedMicros, long echoDelayMicros) {
+        return new ClockSample(
+                monotonicMicros + wallOffset,
+                getClusterMicros(),
+                phase == Phase.ESTABLISHED,
+                monotonicMicros,
+                echoedMicros,
+                echoDelayMicros);
+    }
+
+    /** Takes the cluster time of any heartbeat, even one without a measured round trip. */
+    void recordReport(int peer, long clusterMicros) {
+        reportedMicrosByPeer[peer] = clusterMicros;
     }
 
     void addSample(int peer, ClockSample sample, long roundTripMicros) {
-        // Queueing makes the two directions unequal, so the shortest round trip gives the best estimate.
-        sampleRoundTrips[peer] += 200;
-        long offset = sample.wallMicros() + roundTripMicros / 2 - monotonicMicros;
-        // Each estimate is within half its round trip of the truth, so a larger difference means that the clock
-        // stepped.
-        boolean hasStepped = Math.abs(offset - peerOffsets[peer]) > (roundTripMicros + sampleRoundTrips[peer]) / 2;
-        boolean isReplaced = (sampledMask >> peer & 1) == 0 || hasStepped || roundTripMicros <= sampleRoundTrips[peer];
-        sampledMask |= 1 << peer;
-        sampledAt[peer] = monotonicMicros;
-        if (isReplaced) {
-            sampleRoundTrips[peer] = roundTripMicros;
-            peerOffsets[peer] = offset;
-            lastSampledPeer = peer;
+        long wall = sample.wallMicros() - monotonicMicros;
+        long cluster = sample.clusterMicros() - monotonicMicros;
+        samplesByPeer.put(
+                peer,
+                new Sample(
+                        monotonicMicros,
+                        new OffsetBounds(wall, wall + roundTripMicros),
+                        new OffsetBounds(cluster, cluster + roundTripMicros),
+                        sample.isEstablished()));
+    }
+
+    /** Applies the recent samples, if they cover a majority of all replicas. */
+    void adjustOffset() {
+        long elapsedMicros = Math.min(monotonicMicros - adjustedAt, Timeouts.CONTACT);
+        adjustedAt = monotonicMicros;
+        samplesByPeer.values().removeIf(sample -> monotonicMicros - sample.takenAt > Timeouts.CONTACT);
+        if (phase == Phase.ESTABLISHED && offset < getEarliestPossibleOffset()) {
+            // The monotonic clock has stood still, which also invalidates the samples.
+            phase = Phase.PROVISIONAL;
+            samplesByPeer.clear();
         }
-        int mask = selectSamples();
-        if (isReplaced || mask != medianMask) {
-            medianMask = mask;
-            updateMedianBounds();
+        List<OffsetBounds> walls = new ArrayList<>(List.of(new OffsetBounds(wallOffset, wallOffset)));
+        samplesByPeer.values().forEach(sample -> walls.add(sample.wall));
+        if (walls.size() < majoritySize) {
+            lackedMajorityAt = monotonicMicros;
+            return;
+        }
+        if (phase != Phase.ESTABLISHED
+                && walls.size() < replicaCount
+                && monotonicMicros - lackedMajorityAt < SAMPLE_GRACE) {
+            return;
+        }
+        long[] estimates = sortOffsets(walls, wall -> wall.estimateOffset(wallOffset));
+        adoptEstablishedTime(estimates);
+        if (phase != Phase.ESTABLISHED) {
+            raiseProvisionalTime(walls, estimates);
+        }
+        slewOffset(sortOffsets(walls, OffsetBounds::getMidpoint), elapsedMicros / SLEW_DIVISOR);
+        boolean hadAgreed = Math.abs(leadOverMajority) <= ALERT_THRESHOLD;
+        leadOverMajority = offset - clampToMajority(estimates);
+        disagreementCount += hadAgreed && Math.abs(leadOverMajority) > ALERT_THRESHOLD ? 1 : 0;
+    }
+
+    /**
+     * Takes a peer's established time if this replica has none, or if it is provably nearer to the median wall clock.
+     * Ignores one that is before the stored time, or after both that and a majority of the wall clocks.
+     */
+    private void adoptEstablishedTime(long[] estimates) {
+        long median = estimates[(estimates.length - 1) / 2];
+        long latestPossible =
+                Math.max(lastKnownMicros - monotonicMicros, estimates[majoritySize - 1]) + MAX_UNCONFIRMED_LEAD;
+        for (Sample sample : samplesByPeer.values()) {
+            OffsetBounds peer = sample.cluster;
+            if (!sample.isEstablished || peer.upper() < getEarliestPossibleOffset() || peer.lower() > latestPossible) {
+                continue;
+            }
+            // With estimates instead of bounds, replicas could adopt each other's measurement errors without end.
+            long nearest = Math.clamp(offset, peer.lower(), peer.upper());
+            if (phase != Phase.ESTABLISHED) {
+                phase = Phase.ESTABLISHED;
+                offset = peer.estimateOffset(wallOffset);
+            } else if (Math.abs(nearest - median) < Math.abs(offset - median) && !peer.agreesWith(offset)) {
+                offset = peer.agreesWith(median) ? median : nearest;
+            }
         }
     }
 
     /**
-     * Leaves out the silent peers, unless the remaining clocks would not tolerate one wrong clock, or a majority of all
-     * replicas agrees. Without that majority's silent members, two wrong clocks could move the median.
+     * Takes the latest time that is not ahead of every correct clock, if a minority is wrong. Clocks before the stored
+     * time are known to belong to that minority. The time is established once no majority can be ahead of it.
      */
-    private int selectSamples() {
-        int recentMask = 0;
-        for (int peer = 0; peer < sampledAt.length; peer++) {
-            recentMask |= monotonicMicros - sampledAt[peer] <= MAX_SAMPLE_AGE ? sampledMask & 1 << peer : 0;
+    private void raiseProvisionalTime(List<OffsetBounds> walls, long[] estimates) {
+        long[] lowerBounds = sortOffsets(walls, wall -> wall.agreesWith(wallOffset) ? wallOffset : wall.lower());
+        int wrongCount = (int) Arrays.stream(estimates)
+                .filter(estimate -> estimate < getEarliestPossibleOffset())
+                .count();
+        long proven = lastKnownMicros - monotonicMicros;
+        if (wrongCount < majoritySize) {
+            proven = Math.max(proven, lowerBounds[Math.max(lowerBounds.length - majoritySize, wrongCount)]);
         }
-        boolean hasEnoughRecent = Integer.bitCount(recentMask) >= Math.max(2, thresholds.getQuorumSize() - 1);
-        return recentMask != sampledMask && hasEnoughRecent && !hasAgreeingMajority() ? recentMask : sampledMask;
+        offset = isSynchronized() ? Math.max(offset, proven) : proven;
+        phase = estimates[majoritySize - 1] <= offset + OffsetBounds.TOLERANCE ? Phase.ESTABLISHED : Phase.PROVISIONAL;
     }
 
-    private boolean hasAgreeingMajority() {
-        long[] sorted = LongStream.concat(streamOffsets(sampledMask), LongStream.of(ownOffset))
-                .sorted()
-                .toArray();
-        int span = thresholds.replicaCount() / 2;
-        return IntStream.range(span, sorted.length)
-                .anyMatch(index -> sorted[index] - sorted[index - span] <= MAX_AGREEMENT_SPREAD);
+    private void slewOffset(long[] midpoints, long maxChange) {
+        long majorityOffset = clampToMajority(midpoints);
+        long target = Math.abs(majorityOffset - wallOffset) <= OffsetBounds.TOLERANCE ? wallOffset : majorityOffset;
+        offset = Math.clamp(target, offset - maxChange, offset + maxChange);
     }
 
-    private LongStream streamOffsets(int peerMask) {
-        return IntStream.range(0, peerOffsets.length)
-                .filter(peer -> (peerMask >> peer & 1) != 0)
-                .mapToLong(peer -> peerOffsets[peer]);
+    /** Returns the offset nearest to the current one that has no majority of all wall clocks on one side. */
+    private long clampToMajority(long[] sortedOffsets) {
+        return Math.clamp(offset, sortedOffsets[sortedOffsets.length - majoritySize], sortedOffsets[majoritySize - 1]);
     }
 
-    /** Two clocks have no median. The one nearer to the last known time is right, or else it is the earlier one. */
-    private long chooseOffsetOfTwo() {
-        long knownOffset = lastKnownMicros - monotonicMicros;
-        long peerOffset = peerOffsets[lastSampledPeer];
-        return Math.abs(peerOffset - knownOffset) < Math.abs(ownOffset - knownOffset) ? peerOffset : ownOffset;
+    /** A majority has reported this time, so any clock before it is wrong or has stood still. */
+    private long getEarliestPossibleOffset() {
+        return lastKnownMicros - MAX_UNCONFIRMED_LEAD - monotonicMicros;
     }
 
-    /** The median of the peers' offsets and the own one is the own one, clamped to the middle of the peers'. */
-    private void updateMedianBounds() {
-        long[] sorted = streamOffsets(medianMask).sorted().toArray();
-        sampleCount = sorted.length;
-        int lowerIndex = sampleCount / 2 - 1;
-        int upperIndex = (sampleCount + 1) / 2;
-        lowerMedianOffset = lowerIndex < 0 ? Long.MIN_VALUE : sorted[lowerIndex];
-        upperMedianOffset = upperIndex >= sampleCount ? Long.MAX_VALUE : sorted[upperIndex];
+    private static long[] sortOffsets(List<OffsetBounds> bounds, ToLongFunction<OffsetBounds> getOffset) {
+        return bounds.stream().mapToLong(getOffset).sorted().toArray();
     }
 }

@@ -58,6 +58,7 @@ final class FailureDetector {
         peer.heartbeatReceivedAt = now;
         peer.truncatedThrough = heartbeat.truncatedThrough();
         ClockSample sample = heartbeat.clock();
+        clock.recordReport(sender, sample.clusterMicros());
         long roundTrip = now - sample.echoedMicros() - sample.echoDelayMicros();
         if (sample.echoedMicros() >= Math.max(startedAt, peer.echoSentAt) && roundTrip >= 0) {
             long bounded = Math.min(roundTrip, 2 * Timeouts.CONTACT);

@@ -2,16 +2,240 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timestamps that commands execute with, while wall clocks are wrong. */
 class ClockTest extends Scenario {
+    private static final long HOUR = 3600 * SECOND;
+    private static final long DAY = 24 * HOUR;
+    private static final int[] ALL = {R0, R1, R2, R3, R4};
+
+    /** The longest one-way delay, which bounds the error of a clock sample. */
+    private static final long MAX_ERROR = 125 * MILLISECOND;
+
+    @ParameterizedTest(name = "R{0} and R{1} are off by {3} h, and R{2} restarts")
+    @CsvSource({"2, 4, 3, 1", "2, 3, 3, 1", "1, 3, 0, 1", "0, 1, 0, 1", "3, 4, 4, 1", "2, 4, 3, -1"})
+    void twoWrongClocksMoveNoLimitDuringRestart(int firstWrong, int secondWrong, int restarted, long offsetHours) {
+        startWideAreaCluster();
+        setClockOffsets(offsetHours * HOUR, firstWrong, secondWrong);
+        runFor(SECOND);
+        startProcesses(restarted);
+        runFor(2 * SECOND);
+        setClockOffsets(0, ALL);
+        assertNoLimitAhead();
+
+        restartWithEmptyDisk(R1);
+        runFor(6 * SECOND);
+        requireProgressAtTrueTime(ALL);
+    }
+
+    @ParameterizedTest(name = "offset {0} h")
+    @ValueSource(longs = {1, -1})
+    void restartedReplicasTakeTimeOfOnlyRunningOne(long offsetHours) {
+        startWideAreaCluster();
+        setClockOffsets(offsetHours * HOUR, R0, R1);
+        crashReplicas(R1, R2, R3, R4);
+        runFor(20 * SECOND);
+        startProcesses(R1, R2);
+
+        requireProgressAtTrueTime(R0, R1, R2);
+    }
+
+    @ParameterizedTest(name = "{0} clocks step by {1} days")
+    @CsvSource({"3, 1", "3, -1", "5, 365", "5, -365"})
+    void stepOfMajorityMovesNoTimestamp(int wrongCount, long offsetDays) {
+        startWideAreaCluster();
+        setClockOffsets(offsetDays * DAY, IntStream.range(0, wrongCount).toArray());
+        runFor(SECOND);
+        requireProgressAtTrueTime(ALL);
+        startProcesses(R1);
+        requireProgressAtTrueTime(ALL);
+
+        setClockOffsets(0, ALL);
+        requireProgressAtTrueTime(ALL);
+        restartAfterDowntime(SECOND, ALL);
+        requireProgressAtTrueTime(ALL);
+    }
+
+    @Test
+    void restartedMajorityWithWrongClocksWaitsForDistantRunningReplicas() {
+        startWideAreaCluster();
+        setClockOffsets(DAY, ALL);
+        crashReplicas(R2, R3, R4);
+        runFor(3 * SECOND);
+        startProcesses(R2, R3, R4);
+
+        requireProgressAtTrueTime(ALL);
+    }
+
+    @ParameterizedTest(name = "offsets {0} h and {1} h")
+    @CsvSource({"0, 0", "1, 0", "-1, 0", "1, 1", "-1, -1", "1, -1"})
+    void threeReplicasServeAfterAllCrashedDespiteWrongMinority(long firstOffsetHours, long secondOffsetHours) {
+        startWideAreaCluster();
+        setClockOffsets(firstOffsetHours * HOUR, R0);
+        setClockOffsets(secondOffsetHours * HOUR, R1);
+        restartAfterDowntime(60 * SECOND, R0, R1, R2);
+        requireProgressAtTrueTime(R0, R1, R2);
+
+        startProcesses(R3, R4);
+        requireProgressAtTrueTime(ALL);
+    }
+
+    @ParameterizedTest(name = "a fourth replica starts: {0}")
+    @ValueSource(booleans = {true, false})
+    void slowClockHoldsBackStartAfterLongerDowntimeUntilMajorityAgrees(boolean startsFourthReplica) {
+        startWideAreaCluster();
+        setClockOffsets(-HOUR, R0);
+        restartAfterDowntime(2 * HOUR, R0, R1, R2);
+        runFor(3 * SECOND);
+        assertThat(getTimeError(R1)).isBetween(-HOUR - MAX_ERROR, -HOUR + MAX_ERROR);
+        assertThat(getNotices(R1)).contains("provisional");
+
+        if (startsFourthReplica) {
+            startProcesses(R3);
+        } else {
+            setClockOffsets(0, R0);
+        }
+        runFor(2 * SECOND);
+        requireProgressAtTrueTime(R0, R1, R2);
+        assertThat(getNotices(R1)).isEmpty();
+    }
+
+    @ParameterizedTest(name = "{0} machines are suspended, and the wall clocks of {1} stand still too")
+    @CsvSource({"1, 0", "1, 1", "2, 2", "3, 0", "4, 2"})
+    void resumedMachinesTakeTimeOfRunningReplicas(int suspendedCount, int wrongCount) {
+        startWideAreaCluster();
+        suspendMachines(20 * SECOND, IntStream.range(0, suspendedCount).toArray());
+        setClockOffsets(-20 * SECOND, IntStream.range(0, wrongCount).toArray());
+        runFor(SECOND);
+
+        requireProgressAtTrueTime(ALL);
+    }
+
+    @Test
+    void resumedMachineMovesNoTimeBackWhileMajorityIsBehind() {
+        startWideAreaCluster();
+        setClockOffsets(-DAY, ALL);
+        suspendMachines(20 * SECOND, R0);
+        runFor(SECOND);
+
+        requireProgressAtTrueTime(ALL);
+    }
+
+    @Test
+    void pauseOfAllProcessesLosesNoTimeWhileMajorityIsAhead() {
+        startWideAreaCluster();
+        cluster.replicas.forEach(ScriptedReplica::pauseProcess);
+        setClockOffsets(DAY, ALL);
+        runFor(60 * SECOND);
+        cluster.replicas.forEach(ScriptedReplica::resumeProcess);
+
+        requireProgressAtTrueTime(ALL);
+    }
+
+    @ParameterizedTest(name = "{0} other replicas restart")
+    @ValueSource(ints = {0, 4})
+    void jumpOfOneMonotonicClockMovesNoLimit(int restartCount) {
+        startWideAreaCluster();
+        getReplica(R4).monotonicOffsetMicros = HOUR;
+        setClockOffsets(HOUR, R4);
+        startProcesses(IntStream.range(0, restartCount).toArray());
+        runFor(3 * SECOND);
+
+        requireProgressAtTrueTime(ALL);
+    }
+
+    /** A time daemon that corrects a large error changes the rate of both clocks. */
+    @Test
+    void twoFastClocksMoveNoOtherReplica() {
+        startWideAreaCluster();
+        for (int step = 0; step < 400; step++) {
+            for (int replica : new int[] {R0, R1}) {
+                getReplica(replica).monotonicOffsetMicros += 4 * MILLISECOND;
+                getReplica(replica).clockOffsetMicros += 4 * MILLISECOND;
+            }
+            runFor(50 * MILLISECOND);
+        }
+        assertThat(getTimeError(R0)).isBetween(-2 * MAX_ERROR, 2 * MAX_ERROR);
+        assertThat(getTimeError(R3)).isBetween(-MILLISECOND, MILLISECOND);
+    }
+
+    @Test
+    void correctClocksAgreeWithinMillisecondAfterRestartAndSuspension() {
+        startWideAreaCluster();
+        startProcesses(R0);
+        suspendMachines(SECOND, R1);
+        requireProgress(ALL);
+
+        assertThat(Arrays.stream(ALL).mapToLong(this::getTimeError))
+                .allSatisfy(error -> assertThat(error).isBetween(-MILLISECOND / 2, MILLISECOND / 2));
+    }
+
+    @Test
+    void reportsWrongClockAndBriefStepOfMajority() {
+        startWideAreaCluster();
+        setClockOffsets(DAY, R0, R1);
+        runFor(500 * MILLISECOND);
+        assertThat(getReplica(R0).getMetric(Metric.CLOCK_OFFSET_MICROS))
+                .isBetween(DAY - MILLISECOND, DAY + MILLISECOND);
+        assertThat(getNotices(R0)).contains("This machine's clock is more than 1 s ahead of cluster time");
+        assertThat(getNotices(R4)).isEmpty();
+
+        setClockOffsets(DAY, R2);
+        runFor(500 * MILLISECOND);
+        assertThat(getReplica(R4).getMetric(Metric.CLUSTER_TIME_OFFSET_MICROS))
+                .isBetween(-DAY - MAX_ERROR, -DAY + MAX_ERROR);
+        assertThat(getNotices(R4)).contains("behind a majority");
+
+        setClockOffsets(0, ALL);
+        runFor(500 * MILLISECOND);
+        assertThat(getNotices(R4)).isEmpty();
+        assertThat(getReplica(R4).getMetric(Metric.CLUSTER_TIME_DISAGREEMENTS_TOTAL))
+                .isOne();
+    }
+
+    @Test
+    void restartOfAllReplicasCorrectsTimeThatIsBehind() {
+        startWideAreaCluster();
+        suspendMachines(60 * SECOND, ALL);
+        runFor(SECOND);
+        assertThat(getNotices(R0)).contains("behind a majority");
+
+        restartAfterDowntime(SECOND, ALL);
+        requireProgressAtTrueTime(ALL);
+        assertThat(getNotices(R0)).isEmpty();
+    }
+
+    @Test
+    void continuesFromStoredTimeThatIsAheadAndSlewsBack() {
+        startCluster(new Settings(), 30 * SECOND, 30 * SECOND, 30 * SECOND);
+        setClockOffsets(0, ALL);
+        restartAfterDowntime(SECOND, ALL);
+        requireProgress(ALL);
+        assertThat(getNotices(R0)).contains("stored cluster time is more than 1 s ahead");
+
+        long error = getTimeError(R0);
+        runFor(5 * SECOND);
+        assertThat(getTimeError(R0)).isEqualTo(error - 5 * MILLISECOND);
+
+        restartAfterDowntime(30 * SECOND, ALL);
+        requireProgressAtTrueTime(ALL);
+        assertThat(getNotices(R0)).isEmpty();
+    }
+
     @ParameterizedTest(name = "offset {0} s, {1} crashed replicas")
     @CsvSource({"3600, 1", "3600, 2", "-3600, 1", "-3600, 2", "30, 2"})
     void keepsTimeOfMajorityWithTwoWrongClocksAfterCrashes(long offsetSeconds, int crashCount) {
@@ -52,5 +276,70 @@ class ClockTest extends Scenario {
         for (ScriptedReplica replica : cluster.replicas) {
             assertThat(replica.stateMachine.getHistories().get(KEY)).startsWith(executions.getFirst());
         }
+    }
+
+    private void startWideAreaCluster() {
+        startCluster(new Settings().setLookahead(Lookahead.AUTO));
+        cluster.enableLatency();
+        runFor(2 * SECOND);
+    }
+
+    private void setClockOffsets(long offsetMicros, int... replicas) {
+        Arrays.stream(replicas).forEach(replica -> getReplica(replica).clockOffsetMicros = offsetMicros);
+    }
+
+    private void startProcesses(int... replicas) {
+        Arrays.stream(replicas).forEach(replica -> getReplica(replica).startProcess());
+    }
+
+    private void suspendMachines(long durationMicros, int... replicas) {
+        Arrays.stream(replicas).forEach(replica -> getReplica(replica).pauseProcess());
+        runFor(durationMicros);
+        for (int replica : replicas) {
+            getReplica(replica).monotonicOffsetMicros -= durationMicros;
+            getReplica(replica).resumeProcess();
+        }
+    }
+
+    /** Returns the replica's cluster time minus the true time. */
+    private long getTimeError(int replica) {
+        return getReplica(replica).clockOffsetMicros - getReplica(replica).getMetric(Metric.CLOCK_OFFSET_MICROS);
+    }
+
+    private String getNotices(int replica) {
+        List<String> notices = new ArrayList<>();
+        getReplica(replica).runStep(core -> notices.addAll(core.getStatus().notices()));
+        return String.join("\n", notices);
+    }
+
+    /** Crashes all replicas, and starts {@code replicas} after {@code downtimeMicros}. */
+    private void restartAfterDowntime(long downtimeMicros, int... replicas) {
+        crashReplicas(ALL);
+        runFor(SECOND);
+        cluster.advanceTime(downtimeMicros - SECOND);
+        startProcesses(replicas);
+    }
+
+    /** No command executes before its timestamp, so a timestamp that is not in the future expires no hold early. */
+    private void requireProgressAtTrueTime(int... replicas) {
+        long startedAt = cluster.getTime();
+        requireProgress(replicas);
+        var executions = getReplica(replicas[0]).stateMachine.getHistories().get(KEY);
+        assertThat(executions.subList(executions.size() - replicas.length, executions.size()))
+                .allSatisfy(execution -> assertThat(execution.timestamp())
+                        .isBetween(startedAt - MAX_ERROR, cluster.getTime() + MAX_ERROR));
+        assertNoLimitAhead();
+    }
+
+    private void assertNoLimitAhead() {
+        long highestLimit = Arrays.stream(ALL)
+                .mapToObj(replica -> listSent(Heartbeat.class, replica))
+                .flatMap(List::stream)
+                .mapToLong(Heartbeat::requestedLimit)
+                .max()
+                .orElseThrow();
+        assertThat(highestLimit - cluster.getTime())
+                .as("lead of the highest limit")
+                .isLessThan(3 * SECOND + MAX_ERROR);
     }
 }
