@@ -12,12 +12,17 @@ public enum Metric {
     RECOVERED_INSTANCES_TOTAL("Instances learned here to be decided by a recovery ballot"),
     RECOVERED_COMMANDS_TOTAL("Commands in the instances learned here to be decided by a recovery ballot"),
     SUSPICIONS_TOTAL("Times that this replica began to suspect a peer"),
+    CLUSTER_TIME_DISAGREEMENTS_TOTAL(
+            "Times that a majority of the clocks began to differ from cluster time by over 1 s"),
     SNAPSHOTS_SAVED_TOTAL("Snapshots written to disk"),
     SNAPSHOTS_INSTALLED_TOTAL("Snapshots received from a peer and installed"),
     IN_FLIGHT_COMMANDS("Commands admitted here and not yet answered"),
     EXECUTION_LAG_MICROS("Cluster time minus the executed watermark"),
     EXECUTED_WATERMARK_MICROS("Timestamp through which every instance has executed here"),
     DECIDED_WATERMARK_MICROS("Timestamp through which every instance is known here to be decided"),
+    CLOCK_OFFSET_MICROS("This machine's clock minus cluster time"),
+    CLUSTER_TIME_OFFSET_MICROS(
+            "How far cluster time is ahead of a majority of the replicas' clocks; negative if behind"),
     LOOKAHEAD_ON("1 while lookahead is on"),
     WARMING_UP("1 while the process compiles its code on synthetic load; a peak would still be served slowly"),
     GRAPH_INSTANCES("Instances in the dependency graph"),

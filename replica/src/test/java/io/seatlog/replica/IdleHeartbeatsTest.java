@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class IdleHeartbeatsTest {
     private static final TimestampVector ZERO = TimestampVector.createZero(3);
-    private static final Heartbeat HEARTBEAT =
-            new Heartbeat(new ClockSample(1, 1, 0, 0), null, true, 0, 0, ZERO, ZERO, 0, 0, ZERO, DiskState.CURRENT);
+    private static final Heartbeat HEARTBEAT = new Heartbeat(
+            new ClockSample(1, 1, true, 1, 0, 0), null, true, 0, 0, ZERO, ZERO, 0, 0, ZERO, DiskState.CURRENT);
 
     private final IdleHeartbeats heartbeats = new IdleHeartbeats();
 

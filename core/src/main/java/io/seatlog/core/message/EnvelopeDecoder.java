@@ -153,7 +153,7 @@ public final class EnvelopeDecoder {
     }
 
     private Heartbeat readHeartbeat() {
-        var clock = new ClockSample(readValue(), readValue(), readValue(), readValue());
+        var clock = new ClockSample(readValue(), readValue(), readFlag(), readValue(), readValue(), readValue());
         return new Heartbeat(
                 clock,
                 readFlag() ? new Announcement(readInterval(), readValue(), readValue()) : null,

@@ -128,7 +128,9 @@ public final class EnvelopeEncoder {
 
     private void writeHeartbeat(Heartbeat heartbeat) {
         ClockSample clock = heartbeat.clock();
-        writeValues(clock.wallMicros(), clock.monotonicMicros(), clock.echoedMicros(), clock.echoDelayMicros())
+        writeValues(clock.wallMicros(), clock.clusterMicros())
+                .writeFlag(clock.isEstablished())
+                .writeValues(clock.monotonicMicros(), clock.echoedMicros(), clock.echoDelayMicros())
                 .writeOptional(heartbeat.announcement(), this::writeAnnouncement)
                 .writeFlag(heartbeat.hasQuorum())
                 .writeValues(heartbeat.stuckMask(), heartbeat.truncatedThrough())

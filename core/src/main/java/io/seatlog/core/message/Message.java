@@ -140,10 +140,17 @@ public sealed interface Message {
             implements Message {}
 
     /**
+     * @param isEstablished whether other replicas may adopt {@code clusterMicros}
      * @param echoedMicros {@code monotonicMicros} of the receiver's last heartbeat, or 0
      * @param echoDelayMicros the time since the sender received that heartbeat
      */
-    record ClockSample(long wallMicros, long monotonicMicros, long echoedMicros, long echoDelayMicros) {}
+    record ClockSample(
+            long wallMicros,
+            long clusterMicros,
+            boolean isEstablished,
+            long monotonicMicros,
+            long echoedMicros,
+            long echoDelayMicros) {}
 
     /**
      * The sender has no instance in {@code unused}, and will create none. Its lookahead lease says that each of its

@@ -1,7 +1,6 @@
 package io.seatlog.core.protocol;
 
 import io.seatlog.core.message.Message.Announcement;
-import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Interval;
@@ -67,7 +66,7 @@ final class Heartbeats {
             outbox.send(
                     peer.index,
                     new Heartbeat(
-                            new ClockSample(clock.getWallMicros(), now, echoedMicros, now - peer.heartbeatReceivedAt),
+                            clock.createSample(echoedMicros, now - peer.heartbeatReceivedAt),
                             announcement,
                             hasQuorum,
                             stuckMask,

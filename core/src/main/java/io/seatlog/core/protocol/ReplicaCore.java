@@ -124,6 +124,7 @@ public final class ReplicaCore {
         pendingSnapshot = snapshot;
         if (snapshot != null) {
             ledger.adoptSnapshot(snapshot.watermark());
+            clock.setLastKnownMicros(snapshot.watermark());
         }
     }
 
@@ -315,6 +316,9 @@ public final class ReplicaCore {
         metrics.put(Metric.EXECUTION_LAG_MICROS, progress.watermark() == 0 ? 0 : admission.getExecutionLagMicros());
         metrics.put(Metric.EXECUTED_WATERMARK_MICROS, progress.watermark());
         metrics.put(Metric.DECIDED_WATERMARK_MICROS, ledger.getDecidedWatermark());
+        metrics.put(Metric.CLOCK_OFFSET_MICROS, clock.getWallClockLeadMicros());
+        metrics.put(Metric.CLUSTER_TIME_OFFSET_MICROS, clock.getLeadOverMajorityMicros());
+        metrics.put(Metric.CLUSTER_TIME_DISAGREEMENTS_TOTAL, clock.getDisagreementCount());
         metrics.put(Metric.GRAPH_INSTANCES, (long) progress.graphInstanceCount());
         metrics.put(Metric.LARGEST_COMPONENT_INSTANCES, (long) progress.largestComponentSize());
         metrics.put(Metric.LOOKAHEAD_ON, policy.isOn() ? 1L : 0L);
@@ -325,6 +329,7 @@ public final class ReplicaCore {
                 .map(peer -> peer.index)
                 .toList();
         List<String> notices = new ArrayList<>(rejoinNotices.listNotices());
+        notices.addAll(ClockNotices.listNotices(clock));
         return new LogStatus(admission.getState(), suspected, metrics, notices);
     }
 
@@ -334,6 +339,7 @@ public final class ReplicaCore {
 
     private void runChecks() {
         membership.runChecks();
+        clock.adjustOffset();
         detector.updateSuspicions(inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * logStallMicros);
         abstentions.abstainFromSuspects();
         dispatcher.finishStep();

@@ -43,6 +43,7 @@ final class ScriptedReplica {
     LogPosition marker = new LogPosition(0, 1);
 
     long clockOffsetMicros;
+    long monotonicOffsetMicros;
     HistoryStateMachine stateMachine = new HistoryStateMachine();
 
     private ReplicaCore core;
@@ -127,7 +128,7 @@ final class ScriptedReplica {
         if (!isRunning) {
             return;
         }
-        core.setTime(cluster.getTime(), cluster.getTime() + clockOffsetMicros);
+        core.setTime(cluster.getTime() + monotonicOffsetMicros, cluster.getTime() + clockOffsetMicros);
         input.accept(core);
         for (Output output = core.takeOutput(); !output.isEmpty(); output = core.takeOutput()) {
             appendRecords(output);
