@@ -34,7 +34,7 @@ final class ReadSide implements AutoCloseable {
     private final Overview overview;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("overview-sampler").factory());
-    /** How far the cluster's time is ahead of this machine's clock, so that a slow clock hides no staleness. */
+    /** How far the cluster's time is ahead of this machine's clock, so that a wrong clock does not affect staleness. */
     private volatile long clusterTimeLeadMicros;
 
     ReadSide(ClusterConfig config, String name, SeatInventory inventory) {
@@ -95,10 +95,7 @@ final class ReadSide implements AutoCloseable {
                         .toList(),
                 frontEnd.collectExecutedLatencies());
         overview.addReading(reading);
-        Map<Metric, Long> metrics = reading.status().metrics();
-        long clusterTimeMicros = metrics.getOrDefault(Metric.EXECUTED_WATERMARK_MICROS, 0L)
-                + metrics.getOrDefault(Metric.EXECUTION_LAG_MICROS, 0L);
-        clusterTimeLeadMicros = Math.max(0, clusterTimeMicros - System.currentTimeMillis() * 1000);
+        clusterTimeLeadMicros = -reading.status().metrics().getOrDefault(Metric.CLOCK_OFFSET_MICROS, 0L);
     }
 
     @Override
