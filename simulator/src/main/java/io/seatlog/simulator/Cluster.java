@@ -6,6 +6,7 @@ import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Envelope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /** The hosts and the network. It shows the checkers everything that a replica makes durable or reveals. */
@@ -17,6 +18,7 @@ final class Cluster {
     final History history;
     final ConsensusChecker consensus;
     final ExecutionChecker executions;
+    final ClusterTimeChecker times;
     final DiskLosses diskLosses;
     final BugInjector bugInjector;
     private final List<RejoinChecker> rejoinCheckers = new ArrayList<>();
@@ -24,6 +26,7 @@ final class Cluster {
     Cluster(Context context, PlantedBug bug) {
         this.context = context;
         network = new Network(context, this::receiveEnvelope);
+        times = new ClusterTimeChecker(context);
         history = new History(context);
         consensus = new ConsensusChecker(context.scenario().thresholds());
         executions = new ExecutionChecker(context, history);
@@ -56,8 +59,15 @@ final class Cluster {
                 .sum();
     }
 
-    long getMedianWallMicros() {
-        return hosts.stream().mapToLong(Host::getWallMicros).sorted().toArray()[hosts.size() / 2];
+    /** Returns the median cluster time of the running replicas, or a wall clock if none runs. */
+    long getClusterMicros() {
+        long[] sorted = hosts.stream()
+                .map(Host::getProcess)
+                .filter(Objects::nonNull)
+                .mapToLong(ReplicaProcess::getClusterMicros)
+                .sorted()
+                .toArray();
+        return sorted.length == 0 ? hosts.getFirst().getWallMicros() : sorted[sorted.length / 2];
     }
 
     void onStarted(int replica) {

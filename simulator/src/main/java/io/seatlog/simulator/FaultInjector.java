@@ -16,7 +16,6 @@ import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
-import io.seatlog.simulator.Scenario.ClockFaults;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -24,9 +23,6 @@ import java.util.Objects;
 
 /** Injects the scenario's faults at random times, into the replicas and links that have not been healed. */
 final class FaultInjector {
-    private static final long MAX_SKEW = 100 * MILLISECOND;
-    private static final long MAX_CLOCK_ERROR = 3600 * SECOND;
-
     private static final List<Class<?>> MESSAGE_TYPES = Arrays.stream(Message.class.getPermittedSubclasses())
             .sorted(Comparator.comparing(Class::getName))
             .toList();
@@ -50,9 +46,8 @@ final class FaultInjector {
     private final List<FaultKind> kinds;
     private final MachineFaults machines;
     private final int allMask;
-    private final Host wrongClockHost;
+    private final ClockFaultInjector clocks;
     private int targetMask;
-    private long highestClockOffset;
     private boolean isSuspended;
 
     FaultInjector(Cluster cluster) {
@@ -64,12 +59,12 @@ final class FaultInjector {
         machines = new MachineFaults(cluster, () -> isSuspended ? 0 : targetMask);
         allMask = scenario.getAllMask();
         targetMask = allMask;
-        wrongClockHost = random.chooseElement(cluster.hosts);
+        clocks = new ClockFaultInjector(cluster);
     }
 
     void start() {
         if (kinds.contains(FaultKind.CLOCK_STEP)) {
-            cluster.hosts.forEach(this::stepClock);
+            clocks.initializeClocks();
         }
         if (scenario.isRecoveryStress() || (kinds.contains(FaultKind.MESSAGE_TYPE_LOSS) && random.drawBoolean(0.5))) {
             repeatLossBursts();
@@ -102,9 +97,7 @@ final class FaultInjector {
             Objects.requireNonNull(host.getProcess()).setPaused(false);
         }
         targetMask &= ~replicaMask;
-        if (scenario.clockFaults() == ClockFaults.ALL_WRONG) {
-            cluster.hosts.forEach(host -> host.clockOffsetMicros = highestClockOffset);
-        }
+        clocks.healClocks();
     }
 
     /** Keeps the replicas that have not been healed down until they are. */
@@ -184,8 +177,9 @@ final class FaultInjector {
                 host.printEvent("needs " + host.extraSyncMicros + " us more per sync");
                 context.scheduler().schedule(duration, () -> host.extraSyncMicros = 0);
             }
-            case CLOCK_STEP -> {
-                return targetMask == allMask && stepClock(host);
+            case CLOCK_STEP -> clocks.stepClocks(host, targetMask);
+            case MACHINE_SUSPEND -> {
+                return clocks.suspendMachine(host, duration);
             }
             case SPURIOUS_RECOVERY -> {
                 return targetMask == allMask && startRecovery(host);
@@ -245,16 +239,6 @@ final class FaultInjector {
         return true;
     }
 
-    private boolean stepClock(Host host) {
-        boolean isWrong = scenario.clockFaults() == ClockFaults.ALL_WRONG
-                || (scenario.clockFaults() == ClockFaults.ONE_WRONG && host == wrongClockHost);
-        long maxError = isWrong ? random.chooseValue(MAX_SKEW, SECOND, 5 * SECOND, MAX_CLOCK_ERROR) : MAX_SKEW;
-        host.clockOffsetMicros = random.drawUniform(-maxError, maxError);
-        host.printEvent("has the clock offset " + Trace.formatSeconds(host.clockOffsetMicros));
-        highestClockOffset = Math.max(highestClockOffset, host.clockOffsetMicros);
-        return true;
-    }
-
     private boolean startRecovery(Host host) {
         ReplicaProcess process = host.getProcess();
         if (process != null) {
@@ -262,7 +246,7 @@ final class FaultInjector {
             long lead = random.drawBoolean(scenario.isRecoveryStress() ? 0.005 : 0.2)
                     ? random.drawUniform(0, SECOND)
                     : -random.drawLogUniform(MILLISECOND, 500 * MILLISECOND);
-            long through = cluster.getMedianWallMicros() + lead;
+            long through = cluster.getClusterMicros() + lead;
             host.printEvent("is told to recover R" + coordinator + " through " + through);
             process.startRecovery(coordinator, through);
         }

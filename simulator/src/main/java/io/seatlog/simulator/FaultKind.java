@@ -15,6 +15,8 @@ enum FaultKind {
     THREAD_STALL(false),
     SLOW_DISK(false),
     CLOCK_STEP(false),
+    /** A pause during which the monotonic clock stands still. */
+    MACHINE_SUSPEND(false),
     SPURIOUS_RECOVERY(true),
     CRASH(true),
     /** A crash with a reboot, which erases the position marker. */

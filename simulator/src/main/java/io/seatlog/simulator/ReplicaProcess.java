@@ -40,8 +40,10 @@ final class ReplicaProcess {
     private final SimulatedThread<Output> logThread;
     private final SimulatedThread<List<ExecutorInput>> executorThread;
     private final SimulatedThread<Snapshot> snapshotThread;
-    private final long monotonicOriginMicros;
     private final List<Envelope> unsyncedRecords = new ArrayList<>();
+    private long monotonicOriginMicros;
+    private long wallOriginMicros;
+    private long suspendedAt = Long.MAX_VALUE;
     private long timerDeadline;
     private boolean isStopped;
 
@@ -96,6 +98,24 @@ final class ReplicaProcess {
 
     void setPaused(boolean isPaused) {
         listThreads().forEach(thread -> thread.setStalled(isPaused));
+        if (!isPaused) {
+            monotonicOriginMicros -= Math.max(0, context.getTime() - suspendedAt);
+            suspendedAt = Long.MAX_VALUE;
+        }
+    }
+
+    /** Pauses the process, and stops its monotonic clock until it resumes. */
+    void suspendMachine() {
+        suspendedAt = Math.min(suspendedAt, context.getTime());
+        setPaused(true);
+    }
+
+    void advanceMonotonicClock(long micros) {
+        monotonicOriginMicros += micros;
+    }
+
+    long getClusterMicros() {
+        return wallOriginMicros + context.getTime() - getMetric(Metric.CLOCK_OFFSET_MICROS);
     }
 
     void submitCommands(Batch commands, Consumer<Results> listener) {
@@ -120,6 +140,7 @@ final class ReplicaProcess {
     }
 
     private void updateTime() {
+        wallOriginMicros = host.getWallMicros() - context.getTime();
         core.setTime(monotonicOriginMicros + context.getTime(), host.getWallMicros());
     }
 
@@ -128,6 +149,7 @@ final class ReplicaProcess {
         inputs.forEach(Runnable::run);
         core.runTimers();
         Output output = core.takeOutput();
+        cluster.times.checkOutput(host.index, output);
         if (!output.isEmpty()) {
             logThread.addItem(output);
         }

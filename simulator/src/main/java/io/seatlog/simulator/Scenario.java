@@ -46,10 +46,10 @@ record Scenario(
     enum ClockFaults {
         /** Every clock is within 100 ms of the true time. */
         SKEW,
-        /** One clock is off by up to an hour. */
-        ONE_WRONG,
-        /** Any clock is off by up to an hour. Healing sets all to the latest time that any has shown. */
-        ALL_WRONG
+        /** Fewer than half of the clocks are off by up to a year. */
+        WRONG_MINORITY,
+        /** Any clock is off by up to a year. */
+        WRONG_MAJORITY
     }
 
     private static final int MIN_IN_FLIGHT_COMMANDS = 10_000;
@@ -77,8 +77,8 @@ record Scenario(
                     EnumSet.of(FaultKind.CRASH, FaultKind.DUPLICATION, FaultKind.WIPED_DISK, FaultKind.ROLLBACK));
         }
         ClockFaults clockFaults = random.chooseValue(ClockFaults.values());
-        if (clockFaults == ClockFaults.ONE_WRONG && thresholds.replicaCount() < 3) {
-            clockFaults = ClockFaults.ALL_WRONG;
+        if (clockFaults == ClockFaults.WRONG_MINORITY && thresholds.replicaCount() < 3) {
+            clockFaults = ClockFaults.WRONG_MAJORITY;
         }
         return new Scenario(
                 thresholds,

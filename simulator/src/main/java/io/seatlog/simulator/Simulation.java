@@ -156,7 +156,7 @@ final class Simulation {
                 Property.SINGLE_REPORT,
                 "a command has no reply");
         // A proposal can be answered as unknown before it is synced. It is known once the watermarks pass this time.
-        long answeredAt = cluster.getMedianWallMicros();
+        long answeredAt = cluster.getClusterMicros();
         waitUntil(
                 () -> haveAllExecutedThrough(answeredAt) && haveAllExecutedThrough(findLastProposalTimestamp()),
                 Clients.PROGRESS_TIMEOUT,

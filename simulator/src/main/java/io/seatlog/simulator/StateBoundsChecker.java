@@ -62,7 +62,7 @@ final class StateBoundsChecker {
     }
 
     private static long countRecentBytes(Cluster cluster, long windowMicros) {
-        long windowStart = cluster.getMedianWallMicros() - windowMicros;
+        long windowStart = cluster.getClusterMicros() - windowMicros;
         return cluster.consensus.getProposals().stream()
                 .filter(proposal -> proposal.id().timestamp() > windowStart)
                 .mapToLong(proposal ->

@@ -19,6 +19,7 @@ final class Violation extends RuntimeException {
         SINGLE_REPORT,
         ROLLBACK_DETECTION,
         REJOIN,
+        CLUSTER_TIME,
         PROGRESS,
         CONVERGENCE,
         BOUNDED_STATE,

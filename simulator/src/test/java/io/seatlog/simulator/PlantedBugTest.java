@@ -69,7 +69,7 @@ class PlantedBugTest {
         }
         script.dropMessages(0b00010, 0b10001, Recover.class, SECOND);
         script.scheduler.advanceTime(700 * MILLISECOND);
-        script.getHost(1).getProcess().startRecovery(0, script.cluster.getMedianWallMicros());
+        script.getHost(1).getProcess().startRecovery(0, script.cluster.getClusterMicros());
         script.scheduler.advanceTime(SECOND);
     }
 
