@@ -139,18 +139,38 @@ tests:
 
   - interval: 5s
     input_series:
-      - {series: 'seatlog_executed_watermark_seconds{job="seatlog", instance="a"}', values: 20+5x60}
-      - {series: 'seatlog_execution_lag_seconds{job="seatlog", instance="a"}', values: 0.2x60}
+      - {series: 'seatlog_clock_offset_seconds{job="seatlog", instance="a"}', values: -3x60}
+      # b has a correct clock, and has executed nothing yet.
+      - {series: 'seatlog_clock_offset_seconds{job="seatlog", instance="b"}', values: 0.1x60}
       - {series: 'seatlog_executed_watermark_seconds{job="seatlog", instance="b"}', values: 0x60}
-      - {series: 'seatlog_execution_lag_seconds{job="seatlog", instance="b"}', values: 0+5x60}
+      - {series: 'seatlog_execution_lag_seconds{job="seatlog", instance="b"}', values: 0x60}
     alert_rule_test:
       - alertname: SeatlogClockOffset
         eval_time: 5m
         exp_alerts:
           - exp_labels: {job: seatlog, instance: a, severity: warning}
             exp_annotations:
-              summary: Cluster time differs from the clock of Prometheus by more than 2 s.
+              summary: The machine's clock differs from cluster time by more than 1 s.
               runbook: docs/operations.md#wrong-clock
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_cluster_time_offset_seconds{job="seatlog", instance="a"}', values: -86400x60}
+      - {series: 'seatlog_cluster_time_disagreements_total{job="seatlog", instance="a"}', values: 1x60}
+      - {series: 'seatlog_cluster_time_offset_seconds{job="seatlog", instance="b"}', values: 0x60}
+      - {series: 'seatlog_cluster_time_disagreements_total{job="seatlog", instance="b"}', values: 0x30 1x30}
+      - {series: 'seatlog_cluster_time_offset_seconds{job="seatlog", instance="c"}', values: 0.1x60}
+      - {series: 'seatlog_cluster_time_disagreements_total{job="seatlog", instance="c"}', values: 1x60}
+    alert_rule_test:
+      - alertname: SeatlogClusterTimeOffset
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: critical}
+            exp_annotations: &cluster_time_annotations
+              summary: A majority of the replicas' clocks differs from cluster time by more than 1 s, or did so in the last 5 minutes.
+              runbook: docs/operations.md#wrong-clock
+          - exp_labels: {job: seatlog, instance: b, severity: critical}
+            exp_annotations: *cluster_time_annotations
 
   - interval: 5s
     input_series:

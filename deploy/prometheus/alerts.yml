@@ -86,16 +86,23 @@ groups:
           runbook: docs/operations.md#pause
 
       - alert: SeatlogClockOffset
-        expr: |
-          abs(
-            seatlog_executed_watermark_seconds{job="seatlog"} + seatlog_execution_lag_seconds
-            - timestamp(seatlog_execution_lag_seconds)
-          ) > 2
+        expr: abs(seatlog_clock_offset_seconds{job="seatlog"}) > 1
         for: 1m
         labels:
           severity: warning
         annotations:
-          summary: Cluster time differs from the clock of Prometheus by more than 2 s.
+          summary: The machine's clock differs from cluster time by more than 1 s.
+          runbook: docs/operations.md#wrong-clock
+
+      # The counter catches a step that is undone between two scrapes.
+      - alert: SeatlogClusterTimeOffset
+        expr: |
+          abs(seatlog_cluster_time_offset_seconds{job="seatlog"}) > 1
+            or increase(seatlog_cluster_time_disagreements_total{job="seatlog"}[5m]) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: A majority of the replicas' clocks differs from cluster time by more than 1 s, or did so in the last 5 minutes.
           runbook: docs/operations.md#wrong-clock
 
       - alert: SeatlogDeduplicationMemory
