@@ -41,9 +41,7 @@ final class BackupCommand extends ClientCommand {
 
     @Override
     public Integer call() throws IOException {
-        checkArgument(Files.notExists(file), "%s exists: choose another file", file);
-        Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
-        checkArgument(Files.isDirectory(directory), "%s is not a directory", directory);
+        checkOutputFile(file);
         ClientCredentials credentials = connection.loadCredentials();
         for (ReplicaConfig replica : connection.loadReplicas()) {
             try {
@@ -55,6 +53,12 @@ final class BackupCommand extends ClientCommand {
             }
         }
         return ExitCode.REFUSED;
+    }
+
+    static void checkOutputFile(Path file) {
+        checkArgument(Files.notExists(file), "%s exists: choose another file", file);
+        Path directory = file.toAbsolutePath().resolveSibling(".").normalize();
+        checkArgument(Files.isDirectory(directory), "%s is not a directory", directory);
     }
 
     private BackupFile downloadBackup(ReplicaConfig replica, ClientCredentials credentials) throws IOException {

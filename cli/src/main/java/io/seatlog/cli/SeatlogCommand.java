@@ -38,6 +38,7 @@ public final class SeatlogCommand {
             BackupCommand.class,
             VerifyBackupCommand.class,
             ExportBackupCommand.class,
+            RewindBackupCommand.class,
             RenewCommand.class,
             BenchCommand.class,
             AutoComplete.GenerateCompletion.class,

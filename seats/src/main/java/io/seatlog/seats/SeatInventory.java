@@ -54,6 +54,16 @@ public final class SeatInventory implements StateMachine {
         return pages.packStates(Objects.checkFromIndexSize(firstSeat, count, seatCount), count, nowMillis);
     }
 
+    /** Makes every hold expire {@code millis} earlier. Only for a copy that is outside any cluster. */
+    public void rewindExpiries(long millis) {
+        for (int seat = 0; seat < seatCount; seat++) {
+            long expiry = pages.getExpiry(seat);
+            if (expiry != NO_EXPIRY) {
+                pages.setSeat(seat, pages.getOwnership(seat), Math.max(1, expiry - millis));
+            }
+        }
+    }
+
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
         int keyCount = command.getKeyCount();

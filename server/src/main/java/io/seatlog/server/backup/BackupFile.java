@@ -3,11 +3,13 @@ package io.seatlog.server.backup;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.Iterators;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.hash.HashingOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.seatlog.api.backup.BackupChunk;
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.config.ClusterConfig;
@@ -39,6 +41,21 @@ import java.util.function.Consumer;
 public record BackupFile(Path path, BackupHeader header, String checksum) {
     private static final String MAGIC = "seatlog backup 1";
     private static final byte[] FIRST_LINE = (MAGIC + "\n").getBytes(US_ASCII);
+
+    /** Returns {@code header} with the watermark and the part count of {@code backup}, and then the parts. */
+    public static Iterator<BackupChunk> createChunks(BackupHeader header, Backup backup) {
+        BackupHeader.Builder completeHeader = header.toBuilder()
+                .setWatermarkMicros(backup.watermarkMicros())
+                .setPartCount(backup.parts().size());
+        return Iterators.concat(
+                Iterators.singletonIterator(
+                        BackupChunk.newBuilder().setHeader(completeHeader).build()),
+                Iterators.transform(
+                        backup.parts().iterator(),
+                        part -> BackupChunk.newBuilder()
+                                .setPart(UnsafeByteOperations.unsafeWrap(part))
+                                .build()));
+    }
 
     /** Creates {@code path} with mode 0600. It appears only when it is complete, verified and durable. */
     public static BackupFile writeFile(Path path, Iterator<BackupChunk> chunks) throws IOException {

@@ -1,8 +1,6 @@
 package io.seatlog.server.backup;
 
 import com.google.common.base.Throwables;
-import com.google.common.collect.Iterators;
-import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -66,16 +64,8 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
                 .setClusterId(config.clusterId().toString())
                 .setSeatCount(config.getSeatCount())
                 .setRetryWindowMs(config.getRetryWindow().toMillis())
-                .setWatermarkMicros(backup.watermarkMicros())
-                .setPartCount(backup.parts().size());
-        return Iterators.concat(
-                Iterators.singletonIterator(
-                        BackupChunk.newBuilder().setHeader(header).build()),
-                Iterators.transform(
-                        backup.parts().iterator(),
-                        part -> BackupChunk.newBuilder()
-                                .setPart(UnsafeByteOperations.unsafeWrap(part))
-                                .build()));
+                .build();
+        return BackupFile.createChunks(header, backup);
     }
 
     private static final class Download {

@@ -1,0 +1,33 @@
+package io.seatlog.cli;
+
+import io.seatlog.server.backup.BackupFile;
+import io.seatlog.server.backup.BackupRewinder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "rewind-backup", description = "Copy a backup whose time is in the future, with this machine's time.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class RewindBackupCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(index = "0", paramLabel = "FILE", description = "A file from 'seatlog backup'.")
+    private Path file;
+
+    @Parameters(index = "1", paramLabel = "OUTPUT", description = "The file to create.")
+    private Path outputFile;
+
+    @Override
+    public Integer call() throws IOException {
+        BackupCommand.checkOutputFile(outputFile);
+        BackupFile rewound = BackupRewinder.rewindBackup(file, outputFile, Instant.now());
+        spec.commandLine().getOut().printf("Wrote %s: %s%n", outputFile, VerifyBackupCommand.formatText(rewound));
+        return ExitCode.OK;
+    }
+}
