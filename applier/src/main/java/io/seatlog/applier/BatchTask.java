@@ -3,6 +3,7 @@ package io.seatlog.applier;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
+import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
@@ -16,6 +17,7 @@ final class BatchTask {
     private static final byte EXPIRED = (byte) Outcome.REQUEST_EXPIRED.ordinal();
     private static final byte DUPLICATE = (byte) Outcome.DUPLICATE.ordinal();
     private static final byte CONFLICT = (byte) Outcome.REQUEST_ID_CONFLICT.ordinal();
+    private static final byte IN_FUTURE = (byte) Outcome.REQUEST_ID_IN_FUTURE.ordinal();
 
     private final PendingCommands pendingCommands;
     private final int batchIndex;
@@ -27,7 +29,7 @@ final class BatchTask {
     private int[] commandIndexes = {};
     private byte[] outcomes = {};
     private int[] resultOffsets = {};
-    private boolean hasRetries;
+    private boolean hasOnlyNewCommands;
 
     BatchTask(PendingCommands pendingCommands, int batchIndex, long retryWindowMicros) {
         this.pendingCommands = pendingCommands;
@@ -42,35 +44,48 @@ final class BatchTask {
         timestampMicros = batch.timestampMicros();
         commandIndexes = batch.listCommandIndexes();
         outcomes = new byte[commandIndexes.length];
-        hasRetries = false;
+        hasOnlyNewCommands = true;
         prefetchIndexSlots(table);
         for (int entry = 0; entry < commandIndexes.length; entry++) {
             outcomes[entry] = reserveRequestId(entry);
+            hasOnlyNewCommands &= outcomes[entry] == EXECUTED;
         }
     }
 
-    /** Adds one lookup per command, which is empty if the request ID is outside the retry window. */
+    /** Adds one lookup per command, which is empty if the request ID has expired, or is in the future and has no bucket. */
     private void prefetchIndexSlots(DeduplicationTable table) {
         for (int commandIndex : commandIndexes) {
             long idHigh = commands.getRequestIdHigh(commandIndex);
-            long ageMicros = timestampMicros - Command.decodeRequestMillis(idHigh) * 1000;
-            boolean expired = ageMicros > retryWindowMicros || ageMicros < -CommandApplier.MAX_REQUEST_ID_LEAD_MICROS;
+            // Timestamps can decrease, so an ID that is in the future now may have executed.
+            boolean isEmpty =
+                    getAgeMicros(idHigh) > retryWindowMicros || (isInFuture(idHigh) && !table.hasBucket(idHigh));
             lookups.addLookup(
-                    expired ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh),
+                    isEmpty ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh),
                     table.hashRequestId(idHigh, commands.getRequestIdLow(commandIndex)));
         }
         lookups.prefetchSlots();
     }
 
+    private long getAgeMicros(long idHigh) {
+        return timestampMicros - Command.decodeRequestMillis(idHigh) * 1000;
+    }
+
+    private boolean isInFuture(long idHigh) {
+        return getAgeMicros(idHigh) < -FutureRequestId.MAX_LEAD_MICROS;
+    }
+
     private byte reserveRequestId(int entry) {
+        boolean isInFuture = isInFuture(commands.getRequestIdHigh(commandIndexes[entry]));
         if (lookups.isEmpty(entry)) {
-            return EXPIRED;
+            return isInFuture ? IN_FUTURE : EXPIRED;
         }
         int position = findSlot(entry);
         IndexSegment segment = lookups.getSegment(entry);
         if (segment.getAddress(position) != 0) {
-            hasRetries = true;
             return DUPLICATE;
+        }
+        if (isInFuture) {
+            return IN_FUTURE;
         }
         segment.writeSlot(
                 position, lookups.getHash(entry), PendingCommands.createAddress(batchIndex, commandIndexes[entry]));
@@ -113,9 +128,9 @@ final class BatchTask {
                 storeResult(entry);
             }
         }
-        Results results = hasRetries
-                ? insertFirstResults()
-                : new Results(commandIndexes, outcomes, resultOffsets, newResults.toByteArray());
+        Results results = hasOnlyNewCommands
+                ? new Results(commandIndexes, outcomes, resultOffsets, newResults.toByteArray())
+                : insertOtherResults();
         lookups.clearLookups();
         return results;
     }
@@ -136,7 +151,7 @@ final class BatchTask {
     }
 
     /** Every first attempt is in this batch or an earlier one, so its result is in the table. */
-    private Results insertFirstResults() {
+    private Results insertOtherResults() {
         var allResults = new ByteWriter(newResults.getLength() + Long.BYTES);
         int[] offsets = new int[resultOffsets.length];
         for (int entry = 0; entry < commandIndexes.length; entry++) {
@@ -149,6 +164,9 @@ final class BatchTask {
                 } else {
                     outcomes[entry] = CONFLICT;
                 }
+            } else if (outcomes[entry] == IN_FUTURE) {
+                long requestMillis = Command.decodeRequestMillis(commands.getRequestIdHigh(commandIndexes[entry]));
+                new FutureRequestId(requestMillis, timestampMicros / 1000).encodeResult(allResults);
             } else {
                 allResults.writeBytes(
                         newResults.getArray(), resultOffsets[entry], resultOffsets[entry + 1] - resultOffsets[entry]);

@@ -50,6 +50,10 @@ final class DeduplicationTable {
         return Hashes.hashRequestId(idHigh, idLow, hashSeed);
     }
 
+    boolean hasBucket(long idHigh) {
+        return buckets.containsKey(TimeBucket.getNumberOfId(idHigh));
+    }
+
     TimeBucket getOrCreateBucket(long idHigh) {
         long number = TimeBucket.getNumberOfId(idHigh);
         TimeBucket bucket = bucketCache[getCacheIndex(number)];

@@ -30,11 +30,14 @@ class CommandApplierPropertyTest {
         private final Map<UUID, Execution> executions = new HashMap<>();
 
         Reply applyRequest(int commandIndex, Request request, long timestampMicros) {
-            if (request.getIdMicros() < timestampMicros - WINDOW_MICROS
-                    || request.getIdMicros() > timestampMicros + 10_000_000) {
+            if (request.getIdMicros() < timestampMicros - WINDOW_MICROS) {
                 return new Reply(commandIndex, Outcome.REQUEST_EXPIRED, "");
             }
             Execution first = executions.get(request.id());
+            if (first == null && request.getIdMicros() > timestampMicros + 10_000_000) {
+                String timesHex = "%016x%016x".formatted(request.getIdMicros() / 1000, timestampMicros / 1000);
+                return new Reply(commandIndex, Outcome.REQUEST_ID_IN_FUTURE, timesHex);
+            }
             if (first == null) {
                 String resultHex = HexFormat.of()
                         .formatHex(SequenceStateMachine.createResult(executions.size() + 1, request.resultBytes()));

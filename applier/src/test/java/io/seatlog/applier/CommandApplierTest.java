@@ -4,6 +4,7 @@ import static io.seatlog.command.Outcome.DUPLICATE;
 import static io.seatlog.command.Outcome.EXECUTED;
 import static io.seatlog.command.Outcome.REQUEST_EXPIRED;
 import static io.seatlog.command.Outcome.REQUEST_ID_CONFLICT;
+import static io.seatlog.command.Outcome.REQUEST_ID_IN_FUTURE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -94,13 +95,22 @@ class CommandApplierTest {
     }
 
     @Test
-    void checksWindowByCommandTimestampBeforeLookup() {
-        assertThat(applyRequest(NOW_MICROS - 10_000_001, REQUEST)).isEqualTo(REQUEST_EXPIRED);
+    void checksWindowByCommandTimestamp() {
+        assertThat(applyRequest(NOW_MICROS - 10_000_001, REQUEST)).isEqualTo(REQUEST_ID_IN_FUTURE);
+        assertThat(applier.getTableBytes()).isZero();
         assertThat(applyRequest(NOW_MICROS - 10_000_000, REQUEST)).isEqualTo(EXECUTED);
         assertThat(applyRequest(NOW_MICROS + WINDOW_MICROS + 1, REQUEST)).isEqualTo(REQUEST_EXPIRED);
         assertThat(applyRequest(NOW_MICROS + WINDOW_MICROS, REQUEST)).isEqualTo(DUPLICATE);
         assertThat(applyRequest(NOW_MICROS, new Request(new UUID(-1, -1), 4, "")))
-                .isEqualTo(REQUEST_EXPIRED);
+                .isEqualTo(REQUEST_ID_IN_FUTURE);
+    }
+
+    @Test
+    void retryWithLowerTimestampGetsFirstResult() {
+        assertThat(applyRequest(NOW_MICROS - 10_000_000, REQUEST)).isEqualTo(EXECUTED);
+        assertThat(applyRequest(NOW_MICROS - 10_500_000, REQUEST)).isEqualTo(DUPLICATE);
+        restartFromSnapshot();
+        assertThat(applyRequest(NOW_MICROS - 10_500_000, REQUEST)).isEqualTo(DUPLICATE);
     }
 
     @Test

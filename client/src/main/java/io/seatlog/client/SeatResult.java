@@ -16,7 +16,7 @@ public sealed interface SeatResult {
      * The command is durable and ordered; {@code status} says whether it changed the seats.
      *
      * <p>A retry with the same request ID returns the same status and changes nothing. To try again after a status such
-     * as {@code SEAT_UNAVAILABLE}, use a new request ID. {@code REQUEST_EXPIRED} means that the ID is outside the retry
+     * as {@code SEAT_UNAVAILABLE}, use a new request ID. {@code REQUEST_EXPIRED} means that the ID is older than the retry
      * window, and says nothing about earlier attempts: read the seats to find out.
      *
      * @param expiresAt after a successful hold or extension, the earliest expiry of the seats

@@ -3,6 +3,7 @@ package io.seatlog.replica;
 import io.seatlog.command.Batch;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.CommandLog;
+import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import java.time.Duration;
@@ -40,11 +41,23 @@ final class RetryingCall {
 
     private void handleResults(Results results) {
         Outcome outcome = results.getOutcome(0);
-        if (outcome != Outcome.OVERLOADED && outcome != Outcome.NO_QUORUM && outcome != Outcome.OUTCOME_UNKNOWN) {
-            ByteReader reader = results.readResult(0, new ByteReader());
-            completeCall(new Reply(outcome, reader.readBytes(reader.getRemaining())));
-            return;
+        ByteReader result = results.readResult(0, new ByteReader());
+        switch (outcome) {
+            case EXECUTED, DUPLICATE, REQUEST_ID_CONFLICT, REQUEST_EXPIRED ->
+                completeCall(new Reply(outcome, result.readBytes(result.getRemaining())));
+            case OVERLOADED, NO_QUORUM, OUTCOME_UNKNOWN -> retryAttempt(outcome);
+            case REQUEST_ID_IN_FUTURE -> {
+                if (mayExecute) {
+                    retryAttempt(outcome);
+                } else {
+                    failCall(
+                            "request.id " + FutureRequestId.decodeResult(result).describeProblem());
+                }
+            }
         }
+    }
+
+    private void retryAttempt(Outcome outcome) {
         mayExecute |= outcome == Outcome.OUTCOME_UNKNOWN;
         long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
@@ -59,5 +72,11 @@ final class RetryingCall {
     /** The caller's dependent actions must not run on the protocol thread. */
     private void completeCall(Reply reply) {
         var _ = future.completeAsync(() -> reply);
+    }
+
+    private void failCall(String message) {
+        var _ = future.completeAsync(() -> {
+            throw new IllegalArgumentException(message);
+        });
     }
 }

@@ -21,6 +21,8 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -216,6 +218,18 @@ class ReplicaTest {
         Files.delete(snapshotFile);
         startReplica(2, "replica-2");
         assertThat(addToCounter(2, 1)).isEqualTo(3);
+    }
+
+    @Test
+    void failsCallWithRequestIdFromFuture() {
+        Instant requestTime = Instant.ofEpochMilli(System.currentTimeMillis()).plus(Duration.ofHours(1));
+        var request = new Request(new UUID(requestTime.toEpochMilli() << 16 | 0x7000, 1), new long[] {1}, new byte[1]);
+
+        assertThatThrownBy(replicas[0].execute(request, Duration.ofSeconds(60))::get)
+                .cause()
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageMatching("request.id has the time " + requestTime
+                        + "; expected at most 10 s after the cluster's time \\d{4}-\\S+Z");
     }
 
     private ReplicaOptions createOptions(int index, String name) {

@@ -5,8 +5,10 @@ import io.seatlog.api.Seat;
 import io.seatlog.api.SeatState;
 import io.seatlog.api.Status;
 import io.seatlog.command.ByteReader;
+import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.Results;
 import io.seatlog.seats.SeatResult;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the log's results to those of the API, one entry at a time. Reusable, and not thread-safe. */
 public final class ResultDecoder {
@@ -17,6 +19,7 @@ public final class ResultDecoder {
     private final ByteReader reader = new ByteReader();
     private final SeatResult seatResult = new SeatResult();
     private Status status = Status.STATUS_UNSPECIFIED;
+    private FutureRequestId futureRequestId = new FutureRequestId(0, 0);
 
     public ResultDecoder decodeEntry(Results results, int entry) {
         status = switch (results.getOutcome(entry)) {
@@ -26,6 +29,10 @@ public final class ResultDecoder {
             case OVERLOADED -> Status.OVERLOADED;
             case NO_QUORUM -> Status.NO_QUORUM;
             case OUTCOME_UNKNOWN -> Status.OUTCOME_UNKNOWN;
+            case REQUEST_ID_IN_FUTURE -> {
+                futureRequestId = FutureRequestId.decodeResult(results.readResult(entry, reader));
+                yield Status.INVALID;
+            }
         };
         return this;
     }
@@ -45,13 +52,22 @@ public final class ResultDecoder {
         return status;
     }
 
-    /** Returns the expiry, the failed seat or the retry delay, whichever the status has, or 0. */
+    /** Returns null unless the status is INVALID. */
+    @Nullable
+    InvalidInputException createError() {
+        return status == Status.INVALID
+                ? new InvalidInputException("request_id", futureRequestId.describeProblem())
+                : null;
+    }
+
+    /** Returns the expiry, the failed seat, the retry delay or the cluster's time, whichever the status has, or 0. */
     public long getDetail() {
         return switch (status) {
             case OK -> seatResult.getExpiresAtMillis();
             case SEAT_UNAVAILABLE, NOT_HELD, NOT_PURCHASED -> seatResult.getFailedSeat();
             case OVERLOADED -> OVERLOADED_RETRY_MILLIS;
             case NO_QUORUM -> NO_QUORUM_RETRY_MILLIS;
+            case INVALID -> futureRequestId.clusterMillis();
             default -> 0;
         };
     }

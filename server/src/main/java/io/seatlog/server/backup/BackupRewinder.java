@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.FutureRequestId;
 import io.seatlog.replica.Backup;
 import io.seatlog.seats.SeatInventory;
 import java.io.IOException;
@@ -36,7 +37,7 @@ public final class BackupRewinder {
         Instant retriesEndAt = Files.getLastModifiedTime(source)
                 .toInstant()
                 .plusMillis(header.getRetryWindowMs())
-                .plus(CommandApplier.MAX_REQUEST_ID_LEAD_MICROS, ChronoUnit.MICROS);
+                .plus(FutureRequestId.MAX_LEAD_MICROS, ChronoUnit.MICROS);
         checkArgument(
                 now.isAfter(retriesEndAt),
                 "%s was written within the retry window, so a retried request could execute twice: repeat this command after %s",
