@@ -61,11 +61,9 @@ export async function checkBadInput(replica) {
   }
   await expectResponse('/v1/commands', createBody({}).replace('{', '{"owner":1,'), 400, ['owner']);
   await expectResponse('/v1/commands', createBody({}) + ' '.repeat(17_000), 413, []);
-  for (const offsetMs of [-120_000, 120_000]) {
-    await expectResponse('/v1/commands', createBody({ requestId: createRequestId(Date.now() + offsetMs) }), 200, [
-      'REQUEST_EXPIRED',
-    ]);
-  }
+  const createDatedBody = (offsetMs) => createBody({ requestId: createRequestId(Date.now() + offsetMs) });
+  await expectResponse('/v1/commands', createDatedBody(-120_000), 200, ['REQUEST_EXPIRED']);
+  await expectResponse('/v1/commands', createDatedBody(120_000), 400, ['requestId', "the cluster's time"]);
   for (const seat of ['-1', '3000000', 'A12'])
     await expectResponse(`/v1/seats/${seat}`, undefined, 400, ['seat', seat]);
   await expectResponse(`/v1/seats/${SEAT}`, undefined, 200, ['FREE']);

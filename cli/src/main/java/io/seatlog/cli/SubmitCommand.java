@@ -104,7 +104,7 @@ abstract class SubmitCommand extends ClientCommand {
 
     private static String describeDetail(SeatResult.Executed executed) {
         if (executed.status() == Status.REQUEST_EXPIRED) {
-            return ": the request ID is outside the retry window; read the seats to learn their state";
+            return ": the request ID is older than the retry window; read the seats to learn their state";
         }
         if (executed.failedSeat().isPresent()) {
             return ": seat " + executed.failedSeat().getAsInt();

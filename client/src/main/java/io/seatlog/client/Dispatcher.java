@@ -178,6 +178,11 @@ final class Dispatcher implements ReplicaConnection.Listener {
             handler.onResult(batch.getTag(index), status, detail, attemptCount);
             return;
         }
+        if (status == Status.INVALID && detail != 0 && batch.hasOtherUnresolvedAttempt(index)) {
+            // The request ID is in the future, but may be valid when the other attempt is stamped.
+            handleAnswer(attempt, index, Status.NO_QUORUM, PendingBatch.LOCAL_RETRY_DELAY_MILLIS, "", nowNanos);
+            return;
+        }
         if (status == Status.INVALID) {
             completeCommand(batch, index);
             handler.onInvalid(batch.getTag(index), error, attemptCount);

@@ -74,6 +74,11 @@ final class PendingBatch {
         return attemptCounts[index] > refusalCounts[index];
     }
 
+    /** Returns true if an attempt other than the one that is being answered may execute. */
+    boolean hasOtherUnresolvedAttempt(int index) {
+        return attemptCounts[index] > refusalCounts[index] + 1;
+    }
+
     /** Returns true if the command's last refusal was OVERLOADED. */
     boolean isOverloaded(int index) {
         return overloaded[index];

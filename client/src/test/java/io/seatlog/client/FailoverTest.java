@@ -48,6 +48,18 @@ class FailoverTest {
     }
 
     @Test
+    void reportsFutureRequestIdOnlyIfNoOtherAttemptMayExecute() throws Exception {
+        Consumer<Request> rejectFutureId = answerWith(Status.INVALID, 1_800_000_000_000L);
+        fixture.first.script = rejectFutureId;
+        fixture.second.script = rejectFutureId;
+        fixture.connectClient();
+        assertThat(fixture.runCommand()).isEqualTo(new Result(Status.INVALID, 0, 1));
+
+        fixture.first.script = answerWith(Status.OUTCOME_UNKNOWN, 0);
+        assertThat(fixture.runCommand()).isEqualTo(new Result(Status.OK, 2, 3));
+    }
+
+    @Test
     void failsOverOnABrokenStreamAndReturnsAfterTheRestart() throws Exception {
         fixture.first.script = IGNORE;
         fixture.connectClient();

@@ -216,7 +216,7 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     /**
      * Submits one request, and retries it here after a refusal or an unknown outcome until {@code timeout} has passed.
-     * The future completes on the common pool.
+     * The future completes on the common pool. It fails with an IllegalArgumentException for an ID from the future.
      *
      * @throws IllegalArgumentException if the request is larger than {@link Batch#MAX_COMMAND_BYTES}
      */

@@ -195,6 +195,10 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
                     firstSequence + messageIndexes[results.getCommandIndex(entry)],
                     decoder.getStatus(),
                     decoder.getDetail());
+            InvalidInputException error = decoder.createError();
+            if (error != null) {
+                codec.addError(error.getProtoMessage());
+            }
         }
         sendMessage(codec.takeResults());
         pendingCommandCount -= results.getCount();

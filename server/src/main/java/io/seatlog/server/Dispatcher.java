@@ -51,7 +51,9 @@ final class Dispatcher {
         return eventLoop;
     }
 
-    void submitCommand(Command command, Consumer<Result> onResult) throws InvalidInputException {
+    /** @param onError receives an error that only the log can detect */
+    void submitCommand(Command command, Consumer<Result> onResult, Consumer<InvalidInputException> onError)
+            throws InvalidInputException {
         String requestIdText = command.getRequestId();
         UUID requestId = RequestIds.parseRequestId(requestIdText);
         encoder.addCommand(
@@ -63,7 +65,14 @@ final class Dispatcher {
                 command.getSeatsCount(),
                 command.getOwner(),
                 command.getTtlMs());
-        addCallback(result -> onResult.accept(result.buildResult(requestIdText)));
+        addCallback(result -> {
+            InvalidInputException error = result.createError();
+            if (error == null) {
+                onResult.accept(result.buildResult(requestIdText));
+            } else {
+                onError.accept(error);
+            }
+        });
     }
 
     /** @param onFailure receives OVERLOADED, NO_QUORUM or OUTCOME_UNKNOWN */

@@ -72,7 +72,12 @@ final class GrpcSeatService {
 
     private void submitCommand(Command command, StreamObserver<Result> observer) {
         try {
-            currentDispatcher.get().submitCommand(command, result -> sendResponse(observer, result));
+            currentDispatcher
+                    .get()
+                    .submitCommand(
+                            command,
+                            result -> sendResponse(observer, result),
+                            error -> observer.onError(error.createGrpcError()));
         } catch (InvalidInputException exception) {
             observer.onError(exception.createGrpcError());
         }

@@ -52,7 +52,9 @@ final class HttpApi {
             if (path.equals(COMMANDS_PATH)) {
                 if (checkMethod(request, HttpMethod.POST, responder)) {
                     dispatcher.submitCommand(
-                            JsonCodec.parseCommand(body), result -> responder.accept(convertResult(result)));
+                            JsonCodec.parseCommand(body),
+                            result -> responder.accept(convertResult(result)),
+                            error -> responder.accept(convertInvalidInput(error)));
                 }
             } else if (path.startsWith(SEATS_PATH)) {
                 if (checkMethod(request, HttpMethod.GET, responder)) {
@@ -75,7 +77,7 @@ final class HttpApi {
                         HttpResponseStatus.NOT_FOUND, "path is " + quoteText(path) + "; expected one of " + PATHS));
             }
         } catch (InvalidInputException exception) {
-            responder.accept(createError(HttpResponseStatus.BAD_REQUEST, exception.getJsonMessage()));
+            responder.accept(convertInvalidInput(exception));
         }
     }
 
@@ -147,6 +149,10 @@ final class HttpApi {
                     default -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
                 },
                 Objects.requireNonNullElse(status.getDescription(), failure.toString()));
+    }
+
+    private static FullHttpResponse convertInvalidInput(InvalidInputException exception) {
+        return createError(HttpResponseStatus.BAD_REQUEST, exception.getJsonMessage());
     }
 
     private static FullHttpResponse convertResult(Result result) {

@@ -1,5 +1,6 @@
 package io.seatlog.server;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
@@ -51,6 +52,7 @@ final class StreamCodec {
     private final ByteWriter sequences = new ByteWriter(MAX_COLUMN_BYTES);
     private final ByteWriter statuses = new ByteWriter(MAX_COLUMN_BYTES);
     private final ByteWriter details = new ByteWriter(MAX_COLUMN_BYTES);
+    private final ResultBatch.Builder errors = ResultBatch.newBuilder();
     private final byte[] output = new byte[4 * MAX_COLUMN_BYTES];
     private byte[] input = new byte[1 << 16];
     private int inputLength;
@@ -105,6 +107,11 @@ final class StreamCodec {
         details.writeVarint(detail);
     }
 
+    /** Adds the message of the last result, which is INVALID. */
+    void addError(String message) {
+        errors.addErrors(message);
+    }
+
     /** Returns the added results as a {@link ResultBatch}, which is valid until the next call. */
     InputStream takeResults() {
         CodedOutputStream fields = CodedOutputStream.newInstance(output);
@@ -115,7 +122,15 @@ final class StreamCodec {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        return new EncodedMessage(output, fields.getTotalBytesWritten());
+        if (errors.getErrorsCount() == 0) {
+            return new EncodedMessage(output, fields.getTotalBytesWritten());
+        }
+        // Concatenated protobuf messages decode as one message.
+        byte[] message = Bytes.concat(
+                Arrays.copyOf(output, fields.getTotalBytesWritten()),
+                errors.build().toByteArray());
+        errors.clear();
+        return new EncodedMessage(message, message.length);
     }
 
     private static void moveColumn(ByteWriter column, int fieldNumber, CodedOutputStream fields) throws IOException {

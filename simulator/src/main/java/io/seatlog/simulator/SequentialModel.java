@@ -2,9 +2,9 @@ package io.seatlog.simulator;
 
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 
-import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.Outcome;
 import io.seatlog.seats.SeatInventory;
 import java.util.HashMap;
@@ -28,8 +28,9 @@ final class SequentialModel {
     }
 
     Reply executeRequest(Request request, long timestampMicros) {
-        long ageMicros = timestampMicros - (request.id.getMostSignificantBits() >>> 16) * MILLISECOND;
-        if (ageMicros > retryWindowMicros || ageMicros < -CommandApplier.MAX_REQUEST_ID_LEAD_MICROS) {
+        long requestMillis = request.id.getMostSignificantBits() >>> 16;
+        long ageMicros = timestampMicros - requestMillis * MILLISECOND;
+        if (ageMicros > retryWindowMicros) {
             return new Reply(Outcome.REQUEST_EXPIRED, "");
         }
         FirstExecution first = firstExecutions.get(request.id);
@@ -39,6 +40,10 @@ final class SequentialModel {
                     : new Reply(Outcome.REQUEST_ID_CONFLICT, "");
         }
         var output = new ByteWriter(16);
+        if (ageMicros < -FutureRequestId.MAX_LEAD_MICROS) {
+            new FutureRequestId(requestMillis, timestampMicros / MILLISECOND).encodeResult(output);
+            return new Reply(Outcome.REQUEST_ID_IN_FUTURE, HexFormat.of().formatHex(output.toByteArray()));
+        }
         inventory.execute(reader.load(request.command).moveTo(0), timestampMicros, output);
         String result = HexFormat.of().formatHex(output.toByteArray());
         firstExecutions.put(request.id, new FirstExecution(request, result));
