@@ -122,17 +122,31 @@ final class BatchTask {
     }
 
     /** Stores the new results in the table, and returns them together with the first results of the retries. */
-    Results storeResults() {
+    AppliedBatch storeResults() {
         for (int entry = 0; entry < commandIndexes.length; entry++) {
             if (outcomes[entry] == EXECUTED) {
                 storeResult(entry);
             }
         }
-        Results results = hasOnlyNewCommands
-                ? new Results(commandIndexes, outcomes, resultOffsets, newResults.toByteArray())
-                : insertOtherResults();
+        AppliedBatch applied = hasOnlyNewCommands ? finishBatch(resultOffsets, newResults) : insertOtherResults();
         lookups.clearLookups();
-        return results;
+        return applied;
+    }
+
+    private AppliedBatch finishBatch(int[] offsets, ByteWriter data) {
+        var results = new Results(commandIndexes, outcomes, offsets, data.toByteArray());
+        data.writeLong(0); // The hash reads whole words.
+        long resultSum = 0;
+        for (int entry = 0; entry < commandIndexes.length; entry++) {
+            resultSum += Hashes.hashResult(
+                    commands.getRequestIdHigh(commandIndexes[entry]),
+                    commands.getRequestIdLow(commandIndexes[entry]),
+                    outcomes[entry],
+                    data.getArray(),
+                    offsets[entry],
+                    offsets[entry + 1]);
+        }
+        return new AppliedBatch(results, resultSum);
     }
 
     private void storeResult(int entry) {
@@ -151,7 +165,7 @@ final class BatchTask {
     }
 
     /** Every first attempt is in this batch or an earlier one, so its result is in the table. */
-    private Results insertOtherResults() {
+    private AppliedBatch insertOtherResults() {
         var allResults = new ByteWriter(newResults.getLength() + Long.BYTES);
         int[] offsets = new int[resultOffsets.length];
         for (int entry = 0; entry < commandIndexes.length; entry++) {
@@ -173,7 +187,7 @@ final class BatchTask {
             }
             offsets[entry + 1] = allResults.getLength();
         }
-        return new Results(commandIndexes, outcomes, offsets, allResults.toByteArray());
+        return finishBatch(offsets, allResults);
     }
 
     private int computeFingerprint(int commandIndex) {

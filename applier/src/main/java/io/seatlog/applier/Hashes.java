@@ -32,6 +32,22 @@ final class Hashes {
         return (int) (hash ^ hash >>> 32);
     }
 
+    /**
+     * Hashes the result in {@code data} from {@code start} to {@code end}, which 8 more bytes of any value must follow.
+     * Snapshots store sums of the values, and replicas compare them.
+     */
+    static long hashResult(long idHigh, long idLow, byte outcome, byte[] data, int start, int end) {
+        long hash = idLow ^ ((long) (end - start) << Byte.SIZE | outcome);
+        int offset = start;
+        for (; end - offset > Long.BYTES; offset += Long.BYTES) {
+            hash = mixWords(hash, (long) LONG_VIEW.get(data, offset) ^ idHigh);
+        }
+        // Two shifts, because one cannot shift by 64 bits.
+        int halfBitCount = 4 * (end - offset);
+        long lastWord = (long) LONG_VIEW.get(data, offset) & ~(-1L << halfBitCount << halfBitCount);
+        return mixWords(hash, lastWord ^ idHigh);
+    }
+
     private static long readWord(byte[] data, int minOffset, int offset) {
         return (long) LONG_VIEW.get(data, Math.max(minOffset, offset));
     }

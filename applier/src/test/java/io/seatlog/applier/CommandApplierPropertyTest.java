@@ -115,7 +115,9 @@ class CommandApplierPropertyTest {
                             .mapToObj(index -> reference.applyRequest(index, batch.get(index), timestampMicros))
                             .toList());
                 }
-                assertThat(applier.applyBatches(batches).stream().map(Reply::listReplies))
+                assertThat(applier.applyBatches(batches).stream()
+                                .map(AppliedBatch::results)
+                                .map(Reply::listReplies))
                         .isEqualTo(expected);
             }
         }

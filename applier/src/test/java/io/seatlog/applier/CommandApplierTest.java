@@ -106,6 +106,27 @@ class CommandApplierTest {
     }
 
     @Test
+    void resultHashDependsOnRequestOutcomeAndEachResultByteOnly() {
+        for (int length = 0; length <= 25; length++) {
+            byte[] data = new byte[1 + length + Long.BYTES];
+            long hash = Hashes.hashResult(1, 2, (byte) 0, data, 1, 1 + length);
+            for (int offset = 0; offset < data.length; offset++) {
+                data[offset] = 1;
+                assertThat(Hashes.hashResult(1, 2, (byte) 0, data, 1, 1 + length) != hash)
+                        .as("hash changes with offset %s at length %s", offset, length)
+                        .isEqualTo(offset >= 1 && offset <= length);
+                data[offset] = 0;
+            }
+            assertThat(hash)
+                    .isNotIn(
+                            Hashes.hashResult(3, 2, (byte) 0, data, 1, 1 + length),
+                            Hashes.hashResult(1, 3, (byte) 0, data, 1, 1 + length),
+                            Hashes.hashResult(1, 2, (byte) 1, data, 1, 1 + length),
+                            Hashes.hashResult(1, 2, (byte) 0, data, 0, 1 + length));
+        }
+    }
+
+    @Test
     void retryWithLowerTimestampGetsFirstResult() {
         assertThat(applyRequest(NOW_MICROS - 10_000_000, REQUEST)).isEqualTo(EXECUTED);
         assertThat(applyRequest(NOW_MICROS - 10_500_000, REQUEST)).isEqualTo(DUPLICATE);

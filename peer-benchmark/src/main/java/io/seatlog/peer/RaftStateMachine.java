@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import io.seatlog.applier.AppliedBatch;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.ByteReader;
@@ -117,7 +118,9 @@ final class RaftStateMachine extends StateMachineAdapter {
     }
 
     private void applyOrderedEntries() {
-        List<Results> allResults = applier.applyBatches(orderedBatches);
+        List<Results> allResults = applier.applyBatches(orderedBatches).stream()
+                .map(AppliedBatch::results)
+                .toList();
         for (int index = 0; index < allResults.size(); index++) {
             Entry entry = orderedEntries.get(index);
             Results results = allResults.get(index);

@@ -17,6 +17,9 @@ public sealed interface ExecutorInput {
     /** Every instance that {@code through} covers and that can still commit has been {@link Proposed}. */
     record Known(TimestampVector through) implements ExecutorInput {}
 
+    /** A peer's result sums start at {@code origin}, and only sums with the same origin can be compared. */
+    record RaiseSumOrigin(long origin) implements ExecutorInput {}
+
     record CaptureSnapshot() implements ExecutorInput {}
 
     /** Replaces all state. Every instance above the snapshot's watermark is delivered again afterwards. */

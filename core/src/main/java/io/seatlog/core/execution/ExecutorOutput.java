@@ -1,6 +1,7 @@
 package io.seatlog.core.execution;
 
 import io.seatlog.command.Results;
+import io.seatlog.core.model.ResultSums;
 
 /** What the executor tells the protocol, in order. */
 public sealed interface ExecutorOutput {
@@ -16,7 +17,8 @@ public sealed interface ExecutorOutput {
             long executedCommandCount,
             int graphInstanceCount,
             int largestComponentSize,
-            long deduplicationBytes)
+            long deduplicationBytes,
+            ResultSums resultSums)
             implements ExecutorOutput {}
 
     record SnapshotCaptured(Snapshot snapshot) implements ExecutorOutput {}

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.ResultSums;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -16,10 +17,38 @@ import java.util.TreeMap;
  *
  * @param watermark every instance up to this timestamp has executed
  * @param executedCommands the indexes of the executed commands of instances above the watermark
+ * @param partialSums by checkpoint above {@code resultSums}, the sum of the executed commands since the previous one
  * @param applierParts the state machine and the deduplication table
  */
-public record Snapshot(long watermark, NavigableMap<InstanceId, BitSet> executedCommands, List<byte[]> applierParts) {
-    private static final int FORMAT_VERSION = 1;
+public record Snapshot(
+        long watermark,
+        NavigableMap<InstanceId, BitSet> executedCommands,
+        ResultSums resultSums,
+        NavigableMap<Long, Long> partialSums,
+        List<byte[]> applierParts) {
+    /** Version 1 has no sums. */
+    private static final int FORMAT_VERSION = 2;
+
+    /** Creates a snapshot of a state whose results are unknown. Its sums start after the last command that it reflects. */
+    public Snapshot(long watermark, NavigableMap<InstanceId, BitSet> executedCommands, List<byte[]> applierParts) {
+        this(
+                watermark,
+                executedCommands,
+                ResultSums.createEmpty(findHorizon(watermark, executedCommands)),
+                new TreeMap<>(),
+                applierParts);
+    }
+
+    /** Returns the timestamp above which this snapshot reflects no command. */
+    long getHorizon() {
+        return findHorizon(watermark, executedCommands);
+    }
+
+    private static long findHorizon(long watermark, NavigableMap<InstanceId, BitSet> executedCommands) {
+        return executedCommands.isEmpty()
+                ? watermark
+                : executedCommands.lastKey().timestamp();
+    }
 
     /** Returns the form for disk and wire: a header, followed by {@link #applierParts}. */
     public List<byte[]> encodeParts() {
@@ -34,6 +63,12 @@ public record Snapshot(long watermark, NavigableMap<InstanceId, BitSet> executed
             header.writeVarint(bits.length);
             header.writeBytes(bits, 0, bits.length);
         });
+        resultSums.encodeSums(header);
+        header.writeVarint(partialSums.size());
+        partialSums.forEach((checkpoint, sum) -> {
+            header.writeVarint(checkpoint);
+            header.writeLong(sum);
+        });
         List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
         parts.addAll(applierParts);
         return parts;
@@ -45,8 +80,8 @@ public record Snapshot(long watermark, NavigableMap<InstanceId, BitSet> executed
         var header = ByteReader.wrap(parts.getFirst());
         long version = header.readVarint();
         checkArgument(
-                version == FORMAT_VERSION,
-                "snapshot has format version %s; this release reads version %s",
+                version >= 1 && version <= FORMAT_VERSION,
+                "snapshot has format version %s; this release reads versions 1 to %s",
                 version,
                 FORMAT_VERSION);
         long watermark = header.readVarint();
@@ -55,6 +90,15 @@ public record Snapshot(long watermark, NavigableMap<InstanceId, BitSet> executed
             var id = new InstanceId((int) header.readVarint(), watermark + header.readVarint());
             executedCommands.put(id, BitSet.valueOf(header.readBytes(header.readCount())));
         }
-        return new Snapshot(watermark, executedCommands, List.copyOf(parts.subList(1, parts.size())));
+        List<byte[]> applierParts = List.copyOf(parts.subList(1, parts.size()));
+        if (version == 1) {
+            return new Snapshot(watermark, executedCommands, applierParts);
+        }
+        ResultSums resultSums = ResultSums.decodeSums(header);
+        var partialSums = new TreeMap<Long, Long>();
+        for (int remaining = header.readCount(); remaining > 0; remaining--) {
+            partialSums.put(header.readVarint(), header.readLong());
+        }
+        return new Snapshot(watermark, executedCommands, resultSums, partialSums, applierParts);
     }
 }

@@ -3,6 +3,7 @@ package io.seatlog.core.protocol;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.ExecutorOutput.Progress;
 import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.TimestampVector;
 import java.util.Arrays;
 
@@ -13,7 +14,7 @@ final class ExecutorFeed {
     private final Outbox outbox;
     private final long[] fedThrough;
     private long highestProposalTimestamp;
-    private Progress progress = new Progress(0, 0, 0, 0, 0);
+    private Progress progress = new Progress(0, 0, 0, 0, 0, ResultSums.createEmpty(0));
 
     ExecutorFeed(Ledger ledger, ClusterClock clock, Outbox outbox) {
         this.clock = clock;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.ResultSums;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,25 +13,41 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTest {
-    /** Version 1, watermark 300, and commands 0 and 9 of coordinator 2's instance at 305. */
-    private static final String HEADER_HEX = "01" + "ac02" + "01" + "02" + "05" + "02" + "0102";
+    /** Watermark 300, and commands 0 and 9 of coordinator 2's instance at 305. */
+    private static final String COMMANDS_HEX = "ac02" + "01" + "02" + "05" + "02" + "0102";
+
+    /** Version 2 adds the sums, here only 0 at checkpoint 0, and the partial sum 6 for checkpoint 250,000. */
+    private static final String HEADER_HEX =
+            "02" + COMMANDS_HEX + "00000100" + "0000000000000000" + "01" + "90a10f" + "0000000000000006";
 
     private static final byte[] APPLIER_PART = {7, 8};
 
     @Test
-    void writesAndReadsVersionOne() {
+    void writesVersionTwoAndReadsBothVersions() {
         var executed = new TreeMap<>(Map.of(new InstanceId(2, 305), BitSet.valueOf(new long[] {1 | 1 << 9})));
-        var snapshot = new Snapshot(300, executed, List.of(APPLIER_PART));
+        var snapshot = new Snapshot(
+                300, executed, ResultSums.createEmpty(0), new TreeMap<>(Map.of(250_000L, 6L)), List.of(APPLIER_PART));
 
         assertThat(snapshot.encodeParts()).containsExactly(HexFormat.of().parseHex(HEADER_HEX), APPLIER_PART);
         assertThat(decodeHeader(HEADER_HEX)).isEqualTo(snapshot);
+        assertThat(decodeHeader("01" + COMMANDS_HEX))
+                .isEqualTo(new Snapshot(
+                        300, executed, ResultSums.createEmpty(250_000), new TreeMap<>(), List.of(APPLIER_PART)));
+    }
+
+    @Test
+    void sumsOfVersionOneStartAfterCommandsAboveWatermark() {
+        assertThat(decodeHeader("01" + "ac02" + "01" + "02" + "90a10f" + "0101")
+                        .resultSums()
+                        .origin())
+                .isEqualTo(500_000);
     }
 
     @Test
     void rejectsUnknownVersion() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> decodeHeader("02" + HEADER_HEX.substring(2)))
-                .withMessage("snapshot has format version 2; this release reads version 1");
+                .isThrownBy(() -> decodeHeader("03" + HEADER_HEX.substring(2)))
+                .withMessage("snapshot has format version 3; this release reads versions 1 to 2");
     }
 
     @Test

@@ -1,0 +1,56 @@
+package io.seatlog.core.execution;
+
+import io.seatlog.core.model.ResultSums;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Adds up results by their timestamp, so that the order of execution has no effect on the {@link ResultSums}. */
+final class ResultAccumulator {
+    /** By checkpoint above the watermark, the sum of the executed commands since the checkpoint before it. */
+    private final NavigableMap<Long, Long> partialSums = new TreeMap<>();
+
+    private ResultSums sums = ResultSums.createEmpty(0);
+
+    ResultSums getSums() {
+        return sums;
+    }
+
+    NavigableMap<Long, Long> copyPartialSums() {
+        return new TreeMap<>(partialSums);
+    }
+
+    void addResults(long timestamp, long resultSum) {
+        if (timestamp > sums.origin()) {
+            partialSums.merge(ResultSums.findCheckpoint(timestamp), resultSum, Long::sum);
+        }
+    }
+
+    void advanceWatermark(long watermark) {
+        long through = watermark - watermark % ResultSums.CHECKPOINT_MICROS;
+        if (through <= sums.through()) {
+            return;
+        }
+        List<ResultSums.Entry> newEntries = new ArrayList<>();
+        long sum = sums.entries().getLast().sum();
+        while (!partialSums.isEmpty() && partialSums.firstKey() <= through) {
+            Map.Entry<Long, Long> partialSum = partialSums.pollFirstEntry();
+            sum += partialSum.getValue();
+            newEntries.add(new ResultSums.Entry(partialSum.getKey(), sum));
+        }
+        sums = sums.appendEntries(newEntries, through);
+    }
+
+    void raiseOrigin(long origin) {
+        sums = sums.raiseOrigin(origin);
+        partialSums.headMap(sums.origin(), true).clear();
+    }
+
+    void restoreSnapshot(Snapshot snapshot) {
+        sums = snapshot.resultSums();
+        partialSums.clear();
+        partialSums.putAll(snapshot.partialSums());
+    }
+}
