@@ -21,6 +21,11 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
         this(state, suspectedReplicas, metrics, List.of());
     }
 
+    /** Unlike the state {@link State#DIVERGED}, this also holds while the replica is stopping. */
+    public boolean hasDiverged() {
+        return metrics.getOrDefault(Metric.DIVERGED, 0L) != 0;
+    }
+
     /** Returns the way in which a notice refers to a set of replicas. */
     public static String describeReplicas(int replicaMask) {
         return IntStream.range(0, Integer.SIZE)
@@ -47,6 +52,8 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
         NO_QUORUM,
         OVERLOADED,
         SERVING,
-        STOPPING
+        STOPPING,
+        /** Its results differ from those of a quorum. It serves nothing, also after a restart. */
+        DIVERGED
     }
 }

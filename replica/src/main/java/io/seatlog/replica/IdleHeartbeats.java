@@ -2,6 +2,7 @@ package io.seatlog.replica;
 
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.ResultReport;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,8 @@ final class IdleHeartbeats {
     /** Returns false if the caller must deliver the envelope at once. */
     boolean offerEnvelope(int peer, Envelope envelope) {
         return isIdle
-                && envelope.messages().size() == 1
-                && envelope.messages().getFirst() instanceof Heartbeat
+                && envelope.messages().stream()
+                        .allMatch(message -> message instanceof Heartbeat || message instanceof ResultReport)
                 && entries.offer(new Entry(peer, envelope, ClockReading.readClocks()));
     }
 

@@ -10,6 +10,7 @@ import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.MembershipState;
@@ -23,6 +24,7 @@ import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.PullDone;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.ResultReport;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.SnapshotSaved;
@@ -118,6 +120,8 @@ public final class EnvelopeEncoder {
                         .writeVector(state.limits(), 0)
                         .writeVector(state.positions(), 0)
                         .writeVector(state.probedPositions(), 0);
+            case ResultReport(var sums) -> sums.encodeSums(writeValues(40).output);
+            case Diverged diverged -> writeValues(41, diverged.checkpoint(), diverged.quorumMask());
             case SnapshotSaved(long watermark) -> writeValues(27, watermark);
             case ProposerState state ->
                 writeValues(26, state.previousTimestamp())

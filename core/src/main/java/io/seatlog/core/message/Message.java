@@ -4,6 +4,7 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The write-ahead log uses the same types: it holds the {@link Payload}, {@link Vote}, {@link AcceptOk},
  * {@link AcceptNopOk}, {@link Commit}, {@link CommitNop} and {@link Promise} that a replica must not forget, and the
- * last three types, which are never sent.
+ * types of the last section, which are never sent.
  */
 public sealed interface Message {
     // Committing an instance.
@@ -158,6 +159,9 @@ public sealed interface Message {
      */
     record Announcement(Interval unused, long leaseFrom, long leaseThrough) {}
 
+    /** The sender's latest result sums. */
+    record ResultReport(ResultSums sums) implements Message {}
+
     /** Asks what the receiver remembers of the sender. The envelope announces the sender's incarnation. */
     record Probe(long nonce) implements Message {}
 
@@ -192,6 +196,9 @@ public sealed interface Message {
             TimestampVector positions,
             TimestampVector probedPositions)
             implements Message {}
+
+    /** The replicas in {@code quorumMask} had another result sum at {@code checkpoint}. The log is not truncated after this. */
+    record Diverged(long checkpoint, int quorumMask) implements Message {}
 
     /** The log may lack records that the snapshot with this watermark has made obsolete. */
     record SnapshotSaved(long watermark) implements Message {}

@@ -49,9 +49,9 @@ final class Admission {
         window = new AdmissionWindow(config.minInFlightCommands());
     }
 
-    void stop() {
+    void stop(State finalState) {
         isStopping = true;
-        state = State.STOPPING;
+        state = finalState;
     }
 
     /** Returns the state as of the last {@link #updateState}, and the current load. */
@@ -125,8 +125,9 @@ final class Admission {
                 submissions.getExecutedCommandCount(),
                 submissions.getInFlightCommandCount() > 0 ? executorDelay : 0);
         if (isStopping) {
-            state = State.STOPPING;
-        } else if (!membership.isVoting()) {
+            return;
+        }
+        if (!membership.isVoting()) {
             state = membership.isRejoining() ? State.REJOINING : State.STARTING;
         } else if (!detector.hasQuorum()) {
             state = State.NO_QUORUM;

@@ -11,6 +11,7 @@ import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Payload;
@@ -23,6 +24,7 @@ import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.PullDone;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.ResultReport;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.SnapshotSaved;
@@ -51,6 +53,7 @@ record MessageDispatcher(
         SnapshotSender snapshotSender,
         CatchUp catchUp,
         ExecutorFeed feed,
+        ResultComparison comparison,
         Outbox outbox,
         Consumer<Snapshot> onSnapshotFetched) {
     void handleEnvelope(int sender, Envelope envelope) {
@@ -135,7 +138,11 @@ record MessageDispatcher(
                     detector.getPeer(sender).truncatedThrough = through;
                 }
             }
-            case SnapshotRequest request -> snapshotSender.onRequest(sender, request);
+            case SnapshotRequest request -> {
+                if (comparison.canSendSnapshot()) {
+                    snapshotSender.onRequest(sender, request);
+                }
+            }
             case SnapshotPart part -> {
                 Snapshot snapshot = snapshotFetcher.onPart(sender, part);
                 if (snapshot != null) {
@@ -143,9 +150,10 @@ record MessageDispatcher(
                 }
             }
             case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+            case ResultReport report -> comparison.onReport(sender, report.sums());
             case Probe probe -> membership.onProbe(sender, probe);
             case ProbeReply reply -> membership.onProbeReply(sender, reply);
-            case MembershipState _, ProposerState _, SnapshotSaved _ -> {}
+            case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _ -> {}
         }
     }
 

@@ -9,6 +9,7 @@ import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.ProposerState;
@@ -61,6 +62,7 @@ public final class ReplicaCore {
     private final Submissions submissions;
     private final Admission admission;
     private final Heartbeats heartbeats;
+    private final ResultComparison comparison;
     private final MessageDispatcher dispatcher;
 
     /** The snapshot to restore at the start, or a peer's snapshot that is being saved. */
@@ -103,6 +105,7 @@ public final class ReplicaCore {
         submissions = new Submissions(config.maxBatchCommands(), clock, counters);
         admission = new Admission(config, membership, detector, stamper, feed, submissions, clock);
         heartbeats = new Heartbeats(config, ledger, stamper, membership, detector, clock, outbox);
+        comparison = new ResultComparison(config, feed, clock, outbox, this::onDiverged);
         dispatcher = new MessageDispatcher(
                 self,
                 ledger,
@@ -118,6 +121,7 @@ public final class ReplicaCore {
                 snapshotSender,
                 catchUp,
                 feed,
+                comparison,
                 outbox,
                 this::onSnapshotFetched);
         inbox = new Inbox(config.getReplicaCount(), dispatcher::handleEnvelope);
@@ -141,6 +145,7 @@ public final class ReplicaCore {
                 case MembershipState state -> membership.restoreState(state);
                 case ProposerState state -> stamper.restoreState(state);
                 case SnapshotSaved(long watermark) -> requiredWatermark = watermark;
+                case Diverged diverged -> comparison.markDiverged(diverged);
                 default -> ledger.applyRecord(message);
             }
             if (message instanceof Payload(Proposal proposal) && proposal.id().coordinator() == self) {
@@ -179,6 +184,9 @@ public final class ReplicaCore {
     }
 
     public void start() {
+        if (comparison.hasDiverged()) {
+            return;
+        }
         detector.start();
         membership.start();
         stamper.start();
@@ -222,7 +230,9 @@ public final class ReplicaCore {
     }
 
     public void receive(int sender, Envelope envelope) {
-        inbox.addEnvelope(sender, envelope);
+        if (!comparison.hasDiverged()) {
+            inbox.addEnvelope(sender, envelope);
+        }
     }
 
     public void onExecutorOutput(ExecutorOutput output) {
@@ -230,6 +240,8 @@ public final class ReplicaCore {
             case ExecutorOutput.Executed executed -> submissions.onExecuted(executed.timestamp(), executed.results());
             case ExecutorOutput.NotExecuted(long timestamp) -> submissions.onNotExecuted(timestamp);
             case ExecutorOutput.Progress progress -> feed.onProgress(progress);
+            case ExecutorOutput.SnapshotCaptured(Snapshot snapshot)
+            when comparison.hasDiverged() -> compaction.saveSnapshot(snapshot);
             case ExecutorOutput.SnapshotCaptured(Snapshot snapshot) -> {
                 snapshotSender.onSnapshotCaptured(snapshot);
                 compaction.onSnapshotCaptured(snapshot);
@@ -240,6 +252,9 @@ public final class ReplicaCore {
     /** Reports that an element of {@link Output#snapshots} is durable. */
     public void onSnapshotSaved(Snapshot snapshot) {
         counters.add(Metric.SNAPSHOTS_SAVED_TOTAL, 1);
+        if (comparison.hasDiverged()) {
+            return;
+        }
         compaction.onSnapshotSaved(snapshot);
         ledger.logAnnouncements();
         membership.appendState();
@@ -260,6 +275,9 @@ public final class ReplicaCore {
 
     /** Proposes the queued commands and runs what is due. */
     public void runTimers() {
+        if (comparison.hasDiverged()) {
+            return;
+        }
         inbox.handleDeferredEnvelopes();
         long now = clock.getMonotonicMicros();
         boolean isHeartbeatDue = now >= heartbeats.getDueTime(policy, proposedAt);
@@ -272,17 +290,22 @@ public final class ReplicaCore {
         proposeBatches();
         if (isHeartbeatDue) {
             heartbeats.sendHeartbeats(policy.isOn(), trigger.getStuckMask());
+            comparison.sendReportIfDue();
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
             cleanedAt = now;
             submissions.expireFlights(now - admission.computeDeadlineExtension(logStallMicros));
             learner.removeDecided();
+            comparison.expireReports();
         }
         dispatcher.finishStep();
     }
 
     /** Returns the monotonic time by which {@link #runTimers} must be called again. */
     public long getNextDeadline() {
+        if (comparison.hasDiverged()) {
+            return clock.getMonotonicMicros() + CLEANUP_INTERVAL;
+        }
         if (inbox.getDeferredMask() != 0 || recovery.hasUnsentAccepts() || submissions.hasFullBatch()) {
             return clock.getMonotonicMicros();
         }
@@ -292,7 +315,9 @@ public final class ReplicaCore {
 
     public Output takeOutput() {
         inbox.finishTurn();
-        feed.feedProposals();
+        if (!comparison.hasDiverged()) {
+            feed.feedProposals();
+        }
         return outbox.takeOutput(
                 membership.getRecords().getIncarnation(self), membership.canMarkPosition(), membership::isPeerOpen);
     }
@@ -305,7 +330,7 @@ public final class ReplicaCore {
 
     /** Refuses all further commands. */
     public void stopAdmission() {
-        admission.stop();
+        admission.stop(LogStatus.State.STOPPING);
     }
 
     public LogStatus getStatus() {
@@ -330,6 +355,7 @@ public final class ReplicaCore {
                 .toList();
         List<String> notices = new ArrayList<>(rejoinNotices.listNotices());
         notices.addAll(ClockNotices.listNotices(clock));
+        comparison.addStatus(metrics, notices);
         return new LogStatus(admission.getState(), suspected, metrics, notices);
     }
 
@@ -387,8 +413,15 @@ public final class ReplicaCore {
         }
     }
 
+    /** From here on, the replica takes no part in the protocol. It only saves its final state and reports its status. */
+    private void onDiverged() {
+        admission.stop(LogStatus.State.DIVERGED);
+        submissions.refuseQueued(Outcome.NO_QUORUM);
+        submissions.expireFlights(Long.MAX_VALUE);
+    }
+
     private void onSnapshotFetched(Snapshot snapshot) {
-        if (compaction.saveSnapshot(snapshot)) {
+        if (comparison.checkSnapshot(snapshot.resultSums()) && compaction.saveSnapshot(snapshot)) {
             pendingSnapshot = snapshot;
         } else {
             snapshotFetcher.finishInstallation();

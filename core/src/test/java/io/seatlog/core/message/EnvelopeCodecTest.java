@@ -19,6 +19,7 @@ import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.MembershipState;
@@ -32,6 +33,7 @@ import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.PullDone;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.ResultReport;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.SnapshotSaved;
@@ -44,6 +46,7 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.Request;
 import java.io.IOException;
@@ -119,6 +122,8 @@ class EnvelopeCodecTest {
                     createVector(1, 2, 3),
                     DiskState.CURRENT),
             new Heartbeat(CLOCK, null, false, 0, 15, DEPS, OTHER_DEPS, 16, 17, createVector(1, 2, 3), DiskState.LOST),
+            new ResultReport(new ResultSums(250_000, TIME, List.of(new ResultSums.Entry(500_000, -3)))),
+            new Diverged(TIME, 6),
             new Probe(Long.MIN_VALUE),
             new ProbeReply(-1, DiskState.UNVERIFIED, true, false, 18, TIME, createVector(1, 2, 3)),
             new MembershipState(

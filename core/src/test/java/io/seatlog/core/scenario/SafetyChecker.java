@@ -42,6 +42,12 @@ final class SafetyChecker {
     private final Map<Ballot, TimestampVector> acceptedDeps = new HashMap<>();
     private final Map<Lease, Long> leaseEnds = new HashMap<>();
     private final Map<Long, List<Execution>> histories = new HashMap<>();
+    private final Set<Long> ignoredKeys = new HashSet<>();
+
+    /** Exempts the history and the results of a key that the test corrupts. */
+    void ignoreKey(long key) {
+        ignoredKeys.add(key);
+    }
 
     /** Takes a log record of {@code author}, or a message that it sends. */
     void recordMessage(int author, Message message) {
@@ -71,6 +77,9 @@ final class SafetyChecker {
     /** Checks that on each key, all histories seen so far are prefixes of one history. */
     void recordHistories(HistoryStateMachine stateMachine) {
         stateMachine.getHistories().forEach((key, history) -> {
+            if (ignoredKeys.contains(key)) {
+                return;
+            }
             List<Execution> longest = histories.computeIfAbsent(key, _ -> new ArrayList<>());
             int commonSize = Math.min(history.size(), longest.size());
             assertThat(history.subList(0, commonSize))
@@ -140,7 +149,7 @@ final class SafetyChecker {
             if (!attempt.isRefused()) {
                 admittedNames.add(request.name());
             }
-            if (attempt.isAcknowledged()) {
+            if (attempt.isAcknowledged() && !ignoredKeys.contains(request.keys()[0])) {
                 List<Execution> history = histories.get(request.keys()[request.keys().length - 1]);
                 assertThat(history.get((int) attempt.result).name())
                         .as("acknowledged command")

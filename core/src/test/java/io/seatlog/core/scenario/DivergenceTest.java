@@ -1,0 +1,239 @@
+package io.seatlog.core.scenario;
+
+import static io.seatlog.command.LogStatus.State.DIVERGED;
+import static io.seatlog.command.LogStatus.State.SERVING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.ResultReport;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.testing.HistoryStateMachine.Execution;
+import io.seatlog.core.testing.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+class DivergenceTest extends Scenario {
+    private static final long CORRUPTED_KEY = 7;
+    private static final Predicate<Packet> REPORTS = packet -> packet.hasType(ResultReport.class);
+
+    @Test
+    void corruptedReplicaStopsPermanentlyAndRejoinsWithEmptyDisk() {
+        startCluster(new Settings().enableEagerCompaction());
+        corruptKey(R4);
+        runCommands(SECOND);
+        assertNoAlarm();
+
+        submitRequest(R0, createRequest("x", CORRUPTED_KEY));
+        runFor(600 * MILLISECOND);
+
+        assertThat(listStates()).containsExactly(SERVING, SERVING, SERVING, SERVING, DIVERGED);
+        List<String> notices = getReplica(R4).getNotices();
+        assertThat(notices).singleElement().asString().contains("differ from those of the quorum replica #");
+        var log = List.copyOf(getReplica(R4).log);
+        Snapshot snapshot = getReplica(R4).savedSnapshot;
+        cluster.sentPackets.clear();
+        for (int startCount = 0; startCount < 2; startCount++) {
+            requireProgress(R0, R1, R2, R3);
+            runFor(2 * SECOND);
+            assertThat(submitRequest(R4, createRequest("y", KEY)).outcome).isEqualTo(Outcome.NO_QUORUM);
+            assertThat(getReplica(R4).getState()).isEqualTo(DIVERGED);
+            assertThat(getReplica(R4).getNotices()).isEqualTo(notices);
+            assertThat(listMetrics(Metric.DIVERGED)).containsExactly(0L, 0L, 0L, 0L, 1L);
+            getReplica(R4).startProcess();
+        }
+        assertThat(listSent(Message.class, R4)).isEmpty();
+        assertThat(getReplica(R4).log).isEqualTo(log);
+        assertThat(getReplica(R4).savedSnapshot).isSameAs(snapshot);
+
+        restartWithEmptyDisk(R4);
+        runFor(8 * SECOND);
+        assertNoAlarm();
+    }
+
+    @Test
+    void twoReplicasWithSameCorruptionBothStop() {
+        startCluster();
+        corruptResult(R3, R4);
+        runFor(SECOND);
+
+        assertThat(listStates()).containsExactly(SERVING, SERVING, SERVING, DIVERGED, DIVERGED);
+    }
+
+    @Test
+    void stoppingReplicaAnswersItsOpenCommands() {
+        startCluster();
+        corruptResult(R4);
+        runFor(SECOND, REPORTS);
+        Proposed proposed = propose(R4, "proposed", KEY);
+        Attempt queued = submitRequest(R4, createRequest("queued", KEY));
+
+        deliverReplies(ResultReport.class, R4, R0, R1);
+        assertThat(getReplica(R4).getState()).isEqualTo(SERVING);
+        deliverReplies(ResultReport.class, R4, R2);
+
+        assertThat(proposed.attempt().outcome).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+        assertThat(queued.outcome).isEqualTo(Outcome.NO_QUORUM);
+    }
+
+    @Test
+    void disagreementWithoutQuorumIsReportedUntilAnotherReplicaDecidesIt() {
+        startCluster();
+        crashReplicas(R4);
+        corruptResult(R2, R3);
+        runFor(10 * SECOND);
+
+        assertThat(listStates()).doesNotContain(DIVERGED);
+        assertThat(listMetrics(Metric.DIFFERING_PEERS)).startsWith(2L, 2L, 2L, 2L);
+        assertThat(getReplica(R0).getNotices()).singleElement().asString().contains("replica #2, replica #3");
+
+        getReplica(R4).startProcess();
+        runFor(4 * SECOND);
+        assertThat(listStates()).containsExactly(SERVING, SERVING, DIVERGED, DIVERGED, SERVING);
+    }
+
+    @Test
+    void peersThatDifferFromEachOtherAreNoQuorum() {
+        startCluster();
+        corruptKey(R3, R4);
+        corruptResult(R1, R2, R3, R4);
+        runFor(2 * SECOND);
+
+        assertThat(listStates()).containsOnly(SERVING);
+        assertThat(listMetrics(Metric.DIFFERING_PEERS)).containsExactly(4L, 3L, 3L, 3L, 3L);
+    }
+
+    @Test
+    void differenceSurvivesSnapshotsAndRestartsWhileReportsAreLost() {
+        startCluster(new Settings().enableEagerCompaction());
+        cluster.addDropRule(REPORTS);
+        corruptResult(R4);
+        runCommands(5 * SECOND);
+        cluster.replicas.forEach(ScriptedReplica::startProcess);
+        cluster.clearDropRules();
+        runFor(3 * SECOND);
+
+        assertThat(listStates()).containsExactly(SERVING, SERVING, SERVING, SERVING, DIVERGED);
+    }
+
+    @Test
+    void divergedLaggardStopsInsteadOfInstallingSnapshot() {
+        startCluster(new Settings().enableEagerCompaction());
+        cluster.addDropRule(REPORTS);
+        corruptResult(R4);
+        runCommands(SECOND);
+        crashReplicas(R4);
+        cluster.clearDropRules();
+        runCommands(6 * SECOND);
+
+        getReplica(R4).startProcess();
+        runUntil(() -> getReplica(R4).getState() == DIVERGED);
+
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
+        assertThat(getReplica(R4).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("corruption", "x");
+    }
+
+    @Test
+    void snapshotOfDivergedPeerIsNotInstalled() {
+        startCluster(new Settings().enableEagerCompaction());
+        cluster.addDropRule(REPORTS.and(packet -> packet.receiver() == R3));
+        corruptResult(R3);
+        runCommands(3 * SECOND);
+
+        restartWithEmptyDisk(R4);
+        runFor(6 * SECOND, packet -> packet.hasType(SnapshotPart.class) && packet.sender() != R3);
+        assertThat(listSent(SnapshotPart.class, R3)).isNotEmpty();
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
+
+        runFor(6 * SECOND);
+        assertThat(getReplica(R4).getState()).isEqualTo(SERVING);
+        assertThat(getReplica(R4).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("x");
+    }
+
+    @Test
+    void noSnapshotIsSentUntilOneSideOfDisagreementIsStopped() {
+        startCluster(new Settings().enableEagerCompaction());
+        crashReplicas(R4);
+        corruptResult(R2, R3);
+        runCommands(3 * SECOND);
+
+        getReplica(R4).startProcess();
+        runFor(3 * SECOND);
+        assertThat(cluster.sentPackets).noneMatch(packet -> packet.hasType(SnapshotPart.class));
+
+        crashReplicas(R2, R3);
+        runFor(5 * SECOND);
+        requireProgress(R0, R1, R4);
+    }
+
+    @Test
+    void snapshotsWithoutSumsAtDifferentWatermarksRaiseNoAlarmAndAreComparedAfterwards() {
+        startCluster(new Settings().setSnapshotIntervalMicros(3 * SECOND));
+        cluster.enableLatency();
+        // Replicas take their first snapshots in descending order of index.
+        for (int step = 0; step < 60 && getReplica(R1).savedSnapshot == null; step++) {
+            runCommands(50 * MILLISECOND);
+        }
+        assertThat(getReplica(R0).savedSnapshot).isNull();
+        List<Long> origins = new ArrayList<>();
+        for (ScriptedReplica replica : cluster.replicas.subList(R1, R4 + 1)) {
+            Snapshot saved = Objects.requireNonNull(replica.savedSnapshot);
+            replica.savedSnapshot = new Snapshot(saved.watermark(), saved.executedCommands(), saved.applierParts());
+            origins.add(replica.savedSnapshot.resultSums().origin());
+        }
+        assertThat(origins).doesNotHaveDuplicates();
+
+        cluster.replicas.forEach(ScriptedReplica::startProcess);
+        runCommands(4 * SECOND);
+        assertNoAlarm();
+
+        corruptResult(R1, R4);
+        runFor(2 * SECOND);
+        assertThat(listStates()).containsExactly(SERVING, DIVERGED, SERVING, SERVING, DIVERGED);
+    }
+
+    /** Changes the state of one key without a command. */
+    private void corruptKey(int... replicas) {
+        cluster.checker.ignoreKey(CORRUPTED_KEY);
+        for (int replica : replicas) {
+            getReplica(replica)
+                    .stateMachine
+                    .getHistories()
+                    .computeIfAbsent(CORRUPTED_KEY, _ -> new ArrayList<>())
+                    .add(new Execution("corruption", 0));
+        }
+    }
+
+    private void corruptResult(int... replicas) {
+        corruptKey(replicas);
+        submitRequest(R0, createRequest("x", CORRUPTED_KEY));
+    }
+
+    private void runCommands(long durationMicros) {
+        for (long end = cluster.getTime() + durationMicros; cluster.getTime() < end; ) {
+            submitRequest(R0, createRequest("command@" + cluster.getTime(), KEY));
+            runFor(50 * MILLISECOND);
+        }
+    }
+
+    private void assertNoAlarm() {
+        assertThat(listStates()).containsOnly(SERVING);
+        assertThat(listMetrics(Metric.DIFFERING_PEERS)).containsOnly(0L);
+    }
+
+    private List<LogStatus.State> listStates() {
+        return cluster.replicas.stream().map(ScriptedReplica::getState).toList();
+    }
+
+    private List<Long> listMetrics(Metric metric) {
+        return cluster.replicas.stream()
+                .map(replica -> replica.getMetric(metric))
+                .toList();
+    }
+}
