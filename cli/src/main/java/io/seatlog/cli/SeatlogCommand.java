@@ -39,6 +39,7 @@ public final class SeatlogCommand {
             VerifyBackupCommand.class,
             ExportBackupCommand.class,
             RewindBackupCommand.class,
+            ExportSnapshotCommand.class,
             RenewCommand.class,
             BenchCommand.class,
             AutoComplete.GenerateCompletion.class,

@@ -8,6 +8,7 @@ import io.seatlog.core.model.Proposal;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +22,14 @@ final class BackupCapture {
     private record PendingBackup(long minWatermarkMicros, CompletableFuture<Backup> future) {}
 
     private final Queue<PendingBackup> pendingBackups = new ConcurrentLinkedQueue<>();
+    private final BooleanSupplier hasDiverged;
     private volatile long highestOwnTimestampMicros;
     private long watermarkMicros;
     private @Nullable CompletableFuture<Backup> capturingFuture;
+
+    BackupCapture(BooleanSupplier hasDiverged) {
+        this.hasDiverged = hasDiverged;
+    }
 
     /** Call this, from any thread, once the barrier command has executed. Completing {@code future} cancels it. */
     void requestBackup(CompletableFuture<Backup> future) {
@@ -54,6 +60,12 @@ final class BackupCapture {
             return;
         }
         pendingBackups.removeIf(pending -> {
+            if (hasDiverged.getAsBoolean()) {
+                var _ = pending.future().completeAsync(() -> {
+                    throw new IllegalStateException("the replica has diverged");
+                });
+                return true;
+            }
             boolean isDue = watermarkMicros >= pending.minWatermarkMicros();
             if (isDue && !pending.future().isDone()) {
                 capturingFuture = pending.future();

@@ -69,7 +69,8 @@ public final class Replica implements CommandLog, AutoCloseable {
     private final Worker<Snapshot> snapshotWorker;
     private final LogWriter logWriter;
     private final ExecutorRunner executorRunner;
-    private final BackupCapture backupCapture = new BackupCapture();
+    private final BackupCapture backupCapture =
+            new BackupCapture(() -> getStatus().hasDiverged());
     private final IdleHeartbeats idleHeartbeats = new IdleHeartbeats();
     private final PendingSubmissions pendingSubmissions = new PendingSubmissions();
     private final AtomicLong inputBacklogBytes = new AtomicLong();

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** What a replica serves from its own state, without the log: the seat map, the change feed and the live page. */
@@ -34,6 +35,7 @@ final class ReadSide implements AutoCloseable {
     private final Overview overview;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("overview-sampler").factory());
+    private volatile BooleanSupplier hasDiverged = () -> false;
     /** How far the cluster's time is ahead of this machine's clock, so that a wrong clock does not affect staleness. */
     private volatile long clusterTimeLeadMicros;
 
@@ -44,12 +46,13 @@ final class ReadSide implements AutoCloseable {
                 Runtime.getRuntime().maxMemory() / MIN_HEAP_BYTES_PER_RETAINED_BYTE);
         executionLog = new ExecutionLog(replicaCount, retentionBytes);
         var cursors = new CursorCodec(config.clusterId());
-        feedService = new ChangeFeedService(executionLog, cursors);
+        feedService = new ChangeFeedService(executionLog, cursors, () -> hasDiverged.getAsBoolean());
         mapReader = new SeatMapReader(
                 inventory,
                 executionLog::getWatermarkMicros,
                 () -> System.currentTimeMillis() * 1000 + clusterTimeLeadMicros,
-                cursors);
+                cursors,
+                () -> hasDiverged.getAsBoolean());
         overview = new Overview(name, config.getReplicaNames(), config.getSeatCount());
     }
 
@@ -81,6 +84,7 @@ final class ReadSide implements AutoCloseable {
     }
 
     void startSampling(CommandLog log, FrontEnd frontEnd) {
+        hasDiverged = () -> log.getStatus().hasDiverged();
         var _ = sampler.scheduleWithFixedDelay(
                 () -> takeSample(log, frontEnd), 0, Overview.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }

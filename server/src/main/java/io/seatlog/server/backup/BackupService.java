@@ -68,7 +68,7 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
         return BackupFile.createChunks(header, backup);
     }
 
-    private static final class Download {
+    private final class Download {
         private final ServerCallStreamObserver<BackupChunk> call;
         private @Nullable Iterator<BackupChunk> chunks;
 
@@ -83,6 +83,13 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
 
         synchronized void sendChunks() {
             while (chunks != null && call.isReady()) {
+                if (replica.getStatus().hasDiverged()) {
+                    chunks = null;
+                    call.onError(Status.UNAVAILABLE
+                            .withDescription("the replica has diverged")
+                            .asException());
+                    return;
+                }
                 call.onNext(chunks.next());
                 if (!chunks.hasNext()) {
                     chunks = null;

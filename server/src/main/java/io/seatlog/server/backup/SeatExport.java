@@ -1,12 +1,16 @@
 package io.seatlog.server.backup;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.replica.Backup;
+import io.seatlog.replica.SavedState;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.seats.SeatState;
 import io.seatlog.seats.StoredSeat;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,9 +24,25 @@ public final class SeatExport {
         var header = BackupFile.readFile(
                         backupFile, chunk -> parts.add(chunk.getPart().toByteArray()))
                 .header();
-        var inventory = new SeatInventory(header.getSeatCount());
-        new CommandApplier(inventory, header.getRetryWindowMs() * 1000).restoreSnapshot(parts);
-        long watermarkMillis = header.getWatermarkMicros() / 1000;
+        writeCsv(
+                new Backup(header.getWatermarkMicros(), parts),
+                header.getSeatCount(),
+                header.getRetryWindowMs(),
+                output);
+    }
+
+    /** Exports the last snapshot of a replica that is not running, and returns its watermark. */
+    public static Instant writeSnapshotCsv(ClusterConfig config, Path dataDirectory, Writer output) throws IOException {
+        Backup state = SavedState.loadSnapshot(dataDirectory);
+        writeCsv(state, config.getSeatCount(), config.getRetryWindow().toMillis(), output);
+        return Instant.ofEpochMilli(state.watermarkMicros() / 1000);
+    }
+
+    private static void writeCsv(Backup state, int seatCount, long retryWindowMillis, Writer output)
+            throws IOException {
+        var inventory = new SeatInventory(seatCount);
+        new CommandApplier(inventory, retryWindowMillis * 1000).restoreSnapshot(state.parts());
+        long watermarkMillis = state.watermarkMicros() / 1000;
 
         output.write("seat,state,owner,expires_at_ms\n");
         for (int seat = 0; seat < inventory.getSeatCount(); seat++) {

@@ -11,6 +11,7 @@ import io.seatlog.server.InvalidInputException;
 import io.seatlog.server.stream.StreamSender;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** The gRPC service {@code ChangeFeed}. Each subscriber has a thread, which reads the log at the subscriber's pace. */
 public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase implements AutoCloseable {
@@ -19,12 +20,14 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
 
     private final ExecutionLog log;
     private final CursorCodec cursors;
+    private final BooleanSupplier hasDiverged;
     private final Semaphore subscriberPermits = new Semaphore(MAX_SUBSCRIBER_COUNT);
     private final AtomicLong totalPendingBytes = new AtomicLong();
     private final AtomicLong expiredCursorCount = new AtomicLong();
     private volatile boolean isClosed;
 
-    public ChangeFeedService(ExecutionLog log, CursorCodec cursors) {
+    public ChangeFeedService(ExecutionLog log, CursorCodec cursors, BooleanSupplier hasDiverged) {
+        this.hasDiverged = hasDiverged;
         this.log = log;
         this.cursors = cursors;
     }
@@ -32,6 +35,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
     @Override
     public void watch(WatchRequest request, StreamObserver<ChangeBatch> responses) {
         try {
+            checkNotDiverged();
             boolean startsNow = request.getCursor().isEmpty();
             long cursorMicros = startsNow ? getCurrentCursorMicros() : cursors.parseCursor(request.getCursor());
             var reader = new FeedReader(log, cursors, totalPendingBytes, cursorMicros);
@@ -73,6 +77,12 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
         return expiredCursorCount.get();
     }
 
+    private void checkNotDiverged() throws StatusException {
+        if (hasDiverged.getAsBoolean()) {
+            throw Status.UNAVAILABLE.withDescription("the replica has diverged").asException();
+        }
+    }
+
     private long getCurrentCursorMicros() throws StatusException {
         long watermarkMicros = log.getWatermarkMicros();
         if (watermarkMicros == 0 || watermarkMicros < log.getFloorMicros()) {
@@ -90,6 +100,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
             while (!isClosed && !sender.isCancelled()) {
                 // A call that ends frees its permit, so it must not end with much unsent.
                 sender.waitUntilReady();
+                checkNotDiverged();
                 ChangeBatch batch = reader.pollBatch();
                 if (batch != null) {
                     sender.sendMessage(batch);

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Validates seat map requests, and serves them on one thread at a bounded rate. Thread-safe. */
@@ -28,6 +29,7 @@ public final class SeatMapReader implements AutoCloseable {
     private final LongSupplier getWatermarkMicros;
     private final LongSupplier getTimeMicros;
     private final CursorCodec cursors;
+    private final BooleanSupplier hasDiverged;
     private final SeatMapCache cache;
     private final RateLimiter byteLimiter = RateLimiter.create(MAX_BYTES_PER_SECOND);
     private final ExecutorService executor = new ThreadPoolExecutor(
@@ -43,7 +45,12 @@ public final class SeatMapReader implements AutoCloseable {
      * @param getTimeMicros the Unix time from which staleness is measured
      */
     public SeatMapReader(
-            SeatInventory inventory, LongSupplier getWatermarkMicros, LongSupplier getTimeMicros, CursorCodec cursors) {
+            SeatInventory inventory,
+            LongSupplier getWatermarkMicros,
+            LongSupplier getTimeMicros,
+            CursorCodec cursors,
+            BooleanSupplier hasDiverged) {
+        this.hasDiverged = hasDiverged;
         this.inventorySize = inventory.getSeatCount();
         this.getWatermarkMicros = getWatermarkMicros;
         this.getTimeMicros = getTimeMicros;
@@ -68,6 +75,9 @@ public final class SeatMapReader implements AutoCloseable {
     /** The future fails with the gRPC status UNAVAILABLE or RESOURCE_EXHAUSTED. */
     CompletableFuture<PackedSeatMap> readSeatMap(GetSeatMapRequest request) throws InvalidInputException {
         int seatCount = checkRequest(request);
+        if (hasDiverged.getAsBoolean()) {
+            return createFailure(Status.UNAVAILABLE, "the replica has diverged");
+        }
         if (getWatermarkMicros.getAsLong() == 0 || executor.isShutdown()) {
             return createFailure(Status.UNAVAILABLE, "the replica is starting or stopping");
         }

@@ -36,7 +36,11 @@ class SeatMapServiceTest {
 
     private volatile long watermarkMicros = 5_000_000;
     private final SeatMapReader reader = new SeatMapReader(
-            new SeatInventory(9_000_000), () -> watermarkMicros, () -> 7_000_000, new CursorCodec(new UUID(1, 2)));
+            new SeatInventory(9_000_000),
+            () -> watermarkMicros,
+            () -> 7_000_000,
+            new CursorCodec(new UUID(1, 2)),
+            () -> false);
     private Server server;
     private ManagedChannel channel;
 

@@ -1,0 +1,27 @@
+package io.seatlog.cli;
+
+import io.seatlog.server.backup.SeatExport;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Instant;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "export-snapshot",
+        description = "Print the held and sold seats in a stopped replica's last snapshot, as CSV.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class ExportSnapshotCommand extends ExportCommand {
+    @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml, or its directory.")
+    private Path configFile;
+
+    @Option(names = "--data-dir", required = true, paramLabel = "D", description = "The replica's own directory.")
+    private Path dataDirectory;
+
+    @Override
+    void writeCsv(Writer output) throws IOException {
+        Instant time = SeatExport.writeSnapshotCsv(ConnectionOptions.loadConfig(configFile), dataDirectory, output);
+        spec.commandLine().getErr().println("The seats are as of " + time);
+    }
+}

@@ -1,0 +1,138 @@
+package io.seatlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.ChangeFeedGrpc;
+import io.seatlog.api.WatchRequest;
+import io.seatlog.client.SeatResult;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.storage.FileDisk;
+import io.seatlog.storage.SnapshotStore;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Corrupts a seat on one of three real replicas, and follows the runbook. */
+@Timeout(180)
+class DivergedReplicaTest {
+    private static final int SEAT_COUNT = 11;
+    private static final int SEAT_BYTES = 16;
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private final HttpClient http = HttpClient.newHttpClient();
+
+    @Test
+    void replicaWithCorruptedSeatServesNothingUntilItsDirectoryIsReplaced() throws Exception {
+        try (var cluster = new InProcessCluster(directory, SEAT_COUNT, 1, "sydney", "tokyo", "frankfurt")) {
+            Path dataDirectory = directory.resolve("sydney");
+            cluster.client.hold(42, Duration.ofHours(1), 0).join();
+            cluster.client.purchase(42, 0).join();
+            waitForText(cluster, "/metrics", "\nseatlog_snapshots_saved_total 1");
+            cluster.stopReplica(0);
+            sellSeatInSnapshot(dataDirectory, 5, 99);
+            cluster.startReplica(0);
+            waitForText(cluster, "/health/ready", "SERVING");
+
+            holdSeatWhileWatching(cluster, 5);
+            cluster.client.purchase(7, 5).join();
+            waitForText(cluster, "/metrics", "\nseatlog_snapshots_saved_total 1");
+            checkServesNothing(cluster);
+            cluster.stopReplica(0);
+            cluster.startReplica(0);
+            checkServesNothing(cluster);
+
+            cluster.stopReplica(0);
+            assertThat(CliResult.runCommand("export-snapshot", "--config", directory, "--data-dir", dataDirectory)
+                            .output())
+                    .isEqualTo("seat,state,owner,expires_at_ms\n0,SOLD,42,\n5,SOLD,99,\n");
+            Files.move(dataDirectory, directory.resolve("diverged"));
+            cluster.startReplica(0);
+            waitForText(cluster, "/v1/seats/5", "\"owner\":7");
+        }
+    }
+
+    private static void sellSeatInSnapshot(Path dataDirectory, int seat, long owner) {
+        try (var disk = new FileDisk(dataDirectory)) {
+            var store = new SnapshotStore(disk);
+            List<byte[]> parts = Objects.requireNonNull(store.load()).stream()
+                    .map(byte[]::clone)
+                    .toList();
+            // The headers of the executor, the applier and the inventory precede the first page of seats.
+            assertThat(parts.get(3)).hasSize(SEAT_COUNT * SEAT_BYTES);
+            ByteBuffer.wrap(parts.get(3))
+                    .order(ByteOrder.LITTLE_ENDIAN)
+                    .putLong(seat * SEAT_BYTES, Long.MIN_VALUE | owner);
+            store.save(parts);
+        }
+    }
+
+    private static void holdSeatWhileWatching(InProcessCluster cluster, int seat) {
+        ReplicaConfig replica = cluster.config.replicas().getFirst();
+        ManagedChannel channel = Grpc.newChannelBuilderForAddress(
+                        replica.host(), replica.grpcPort(), InsecureChannelCredentials.create())
+                .build();
+        try {
+            var feed = ChangeFeedGrpc.newBlockingStub(channel);
+            Iterator<ChangeBatch> batches = feed.watch(WatchRequest.getDefaultInstance());
+            batches.next();
+
+            assertThat(cluster.client.hold(7, Duration.ofHours(1), seat).join())
+                    .isInstanceOf(SeatResult.Executed.class);
+
+            assertThatThrownBy(() -> batches.forEachRemaining(_ -> {}))
+                    .hasMessage("UNAVAILABLE: the replica has diverged");
+            assertThatThrownBy(feed.watch(WatchRequest.getDefaultInstance())::next)
+                    .hasMessage("UNAVAILABLE: the replica has diverged");
+        } finally {
+            channel.shutdownNow();
+        }
+    }
+
+    private void checkServesNothing(InProcessCluster cluster) throws Exception {
+        assertThat(sendGet(cluster, "/health/ready")).startsWith("503").contains("DIVERGED");
+        assertThat(sendGet(cluster, "/v1/seats/5")).startsWith("503").contains("NO_QUORUM");
+        assertThat(sendGet(cluster, "/v1/seat-map")).startsWith("503").contains("the replica has diverged");
+        assertThat(sendGet(cluster, "/metrics")).contains("\nseatlog_diverged 1");
+        assertThat(CliResult.runCommand("status", "--config", directory).output())
+                .contains("DIVERGED", "sydney: Stopped permanently", "the quorum tokyo, frankfurt");
+        Path backupFile = directory.resolve("sydney.backup");
+        assertThat(CliResult.runCommand(
+                                "backup", backupFile, "--config", directory, "--replica", "sydney", "--allow-stale")
+                        .errors())
+                .contains("the replica has diverged");
+        assertThat(backupFile).doesNotExist();
+    }
+
+    /** Returns the status code and the body. */
+    private String sendGet(InProcessCluster cluster, String path) throws Exception {
+        HttpResponse<String> response = http.send(
+                HttpRequest.newBuilder(cluster.createUri(path)).build(), HttpResponse.BodyHandlers.ofString());
+        return response.statusCode() + " " + response.body();
+    }
+
+    private void waitForText(InProcessCluster cluster, String path, String text) throws Exception {
+        while (!sendGet(cluster, path).contains(text)) {
+            Thread.sleep(50);
+        }
+    }
+}
