@@ -2,6 +2,7 @@ package io.seatlog.simulator;
 
 import io.seatlog.command.Batch;
 import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.AcceptedNop;
@@ -14,6 +15,7 @@ import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.protocol.Output;
 import java.util.List;
+import java.util.TreeMap;
 
 /** Plants a bug by rewriting messages or breaking the driver's rules, so that production code needs no test hook. */
 final class BugInjector {
@@ -65,6 +67,17 @@ final class BugInjector {
                 history.markAcknowledged(history.findRequest(batch, index));
             }
         }
+    }
+
+    Snapshot rewriteSnapshot(Snapshot snapshot) {
+        return bug == PlantedBug.LOST_PARTIAL_SUMS
+                ? new Snapshot(
+                        snapshot.watermark(),
+                        snapshot.executedCommands(),
+                        snapshot.resultSums(),
+                        new TreeMap<>(),
+                        snapshot.applierParts())
+                : snapshot;
     }
 
     Envelope rewriteEnvelope(int sender, Envelope envelope) {

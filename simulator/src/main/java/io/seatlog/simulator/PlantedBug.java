@@ -11,6 +11,8 @@ enum PlantedBug {
     UNSYNCED_FAST_COMMIT,
     /** A command counts as acknowledged once its coordinator has committed it. */
     ACKNOWLEDGMENT_AT_COMMIT,
+    /** A saved snapshot lacks the result sums of the commands after its last checkpoint. */
+    LOST_PARTIAL_SUMS,
     /** A replica announces a lookahead lease that its proposals do not honor. */
     BROKEN_LEASE
 }

@@ -126,6 +126,7 @@ final class ReplicaProcess {
         protocolThread.addItem(() -> {
             context.trace().printMessages(() -> "R" + sender + "->R" + host.index, envelope.messages());
             core.receive(sender, envelope);
+            ResultComparisonChecker.checkNoAlarm(host.index, core, envelope);
         });
     }
 
@@ -241,7 +242,9 @@ final class ReplicaProcess {
     private void saveSnapshots(List<Snapshot> snapshots) {
         host.runDiskOperation(() -> {
             for (Snapshot snapshot : snapshots) {
-                storage.snapshotStore().save(snapshot.encodeParts());
+                Snapshot saved =
+                        ResultComparisonChecker.removeSumsSometimes(cluster.bugInjector.rewriteSnapshot(snapshot));
+                storage.snapshotStore().save(saved.encodeParts());
                 protocolThread.addItem(() -> core.onSnapshotSaved(snapshot));
             }
         });

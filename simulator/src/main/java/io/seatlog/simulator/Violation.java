@@ -22,6 +22,7 @@ final class Violation extends RuntimeException {
         CLUSTER_TIME,
         PROGRESS,
         CONVERGENCE,
+        RESULT_COMPARISON,
         BOUNDED_STATE,
         /** Production code threw an exception. */
         EXCEPTION

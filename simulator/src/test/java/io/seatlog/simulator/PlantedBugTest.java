@@ -49,6 +49,11 @@ class PlantedBugTest {
                 scenario -> scenario.lookaheads().containsAll(List.of(Lookahead.ON, Lookahead.OFF)));
     }
 
+    @Test
+    void lostPartialSumsRaiseAlarm() {
+        assertFound(PlantedBug.LOST_PARTIAL_SUMS, Property.RESULT_COMPARISON, _ -> true);
+    }
+
     /** Random seeds need several hundred runs for this bug, so its schedule is scripted. */
     @Test
     void skippedValidationBreaksVisibility() {

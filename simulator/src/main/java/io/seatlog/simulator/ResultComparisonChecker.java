@@ -1,0 +1,30 @@
+package io.seatlog.simulator;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message.ResultReport;
+import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.simulator.Violation.Property;
+
+/** {@link ExecutionChecker} has verified every result, so any difference that a replica reports is a false alarm. */
+final class ResultComparisonChecker {
+    private ResultComparisonChecker() {}
+
+    static void checkNoAlarm(int replica, ReplicaCore core, Envelope received) {
+        if (received.messages().stream().anyMatch(ResultReport.class::isInstance)) {
+            LogStatus status = core.getStatus();
+            if (status.metrics().getOrDefault(Metric.DIFFERING_PEERS, 0L) > 0) {
+                throw new Violation(Property.RESULT_COMPARISON, "R%d reports %s", replica, status.notices());
+            }
+        }
+    }
+
+    /** Gives one snapshot in seven the content of format 1, so that a start from it raises the origin of the sums. */
+    static Snapshot removeSumsSometimes(Snapshot snapshot) {
+        return snapshot.watermark() % 7 == 0
+                ? new Snapshot(snapshot.watermark(), snapshot.executedCommands(), snapshot.applierParts())
+                : snapshot;
+    }
+}
