@@ -7,6 +7,34 @@ evaluation_interval: 5s
 tests:
   - interval: 5s
     input_series:
+      - {series: 'seatlog_diverged{job="seatlog", instance="a"}', values: 0x59 1}
+      - {series: 'seatlog_diverged{job="seatlog", instance="b"}', values: 0x60}
+    alert_rule_test:
+      - alertname: SeatlogReplicaDiverged
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: critical}
+            exp_annotations:
+              summary: The replica has stopped because its results differ from those of a quorum.
+              runbook: docs/operations.md#divergence
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_differing_peers{job="seatlog", instance="a"}', values: 2x60}
+      - {series: 'seatlog_differing_peers{job="seatlog", instance="b"}', values: 0x59 1}
+      - {series: 'seatlog_differing_peers{job="seatlog", instance="c"}', values: 3x60}
+      - {series: 'seatlog_diverged{job="seatlog", instance="c"}', values: 1x60}
+    alert_rule_test:
+      - alertname: SeatlogResultsDiffer
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: critical}
+            exp_annotations:
+              summary: Running replicas have different results.
+              runbook: docs/operations.md#divergence
+
+  - interval: 5s
+    input_series:
       - {series: 'up{job="seatlog", instance="a"}', values: 0x60}
       - {series: 'up{job="seatlog", instance="b"}', values: 1x58 0 0}
     alert_rule_test:

@@ -19,6 +19,24 @@ groups:
           summary: The replica runs but accepts no commands.
           runbook: docs/operations.md#states
 
+      - alert: SeatlogReplicaDiverged
+        expr: seatlog_diverged{job="seatlog"} == 1
+        labels:
+          severity: critical
+        annotations:
+          summary: The replica has stopped because its results differ from those of a quorum.
+          runbook: docs/operations.md#divergence
+
+      # A peer that differs from a quorum stops, and no longer counts after 2 s.
+      - alert: SeatlogResultsDiffer
+        expr: seatlog_differing_peers{job="seatlog"} > 0 unless seatlog_diverged{job="seatlog"} == 1
+        for: 10s
+        labels:
+          severity: critical
+        annotations:
+          summary: Running replicas have different results.
+          runbook: docs/operations.md#divergence
+
       # Assumes the default f, with which a quorum is a majority.
       - alert: SeatlogNoFailureMargin
         expr: |
