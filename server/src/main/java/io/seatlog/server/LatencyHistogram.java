@@ -48,7 +48,7 @@ final class LatencyHistogram implements Collector {
         int unknownCount = 0;
         for (int entry = 0; entry < results.getCount(); entry++) {
             switch (results.getOutcome(entry)) {
-                case OVERLOADED, NO_QUORUM -> refusedCount++;
+                case OVERLOADED, NO_QUORUM, REQUEST_ID_IN_FUTURE -> refusedCount++;
                 case OUTCOME_UNKNOWN -> unknownCount++;
                 case EXECUTED, DUPLICATE, REQUEST_ID_CONFLICT, REQUEST_EXPIRED -> {}
             }
