@@ -176,10 +176,19 @@ public final class Replica implements CommandLog, AutoCloseable {
     /** Replays the data directory and starts. Takes ownership of {@code transport} and of an empty state machine. */
     public static Replica start(
             ReplicaOptions options, StateMachine stateMachine, Transport transport, ExecutionListener listener) {
+        return start(options, options.createCoreConfig(), stateMachine, transport, listener);
+    }
+
+    static Replica start(
+            ReplicaOptions options,
+            CoreConfig config,
+            StateMachine stateMachine,
+            Transport transport,
+            ExecutionListener listener) {
         var disk = new FileDisk(options.dataDirectory());
         var marker = MarkerFile.openMarker(options);
         try {
-            var replica = new Replica(disk, marker, options.createCoreConfig(), stateMachine, transport, listener);
+            var replica = new Replica(disk, marker, config, stateMachine, transport, listener);
             replica.advanceTime(ClockReading.readClocks());
             replica.core.start();
             transport.start(replica::receiveMessage);

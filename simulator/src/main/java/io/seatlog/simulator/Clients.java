@@ -21,7 +21,7 @@ final class Clients {
     static final long PROGRESS_TIMEOUT = 5 * SECOND;
 
     private static final int MAX_OPEN_REQUESTS = 200;
-    private static final long PROBE_GAP = 100 * MILLISECOND;
+    static final long PROBE_GAP = 100 * MILLISECOND;
     private static final long PROBE_RETRY_DELAY = 50 * MILLISECOND;
 
     private final Cluster cluster;

@@ -53,6 +53,7 @@ record Scenario(
     }
 
     private static final int MIN_IN_FLIGHT_COMMANDS = 10_000;
+    private static final int INSTANCE_BYTES = 500;
 
     private static final List<List<Lookahead>> LOOKAHEAD_MIXES = List.of(
             List.of(Lookahead.OFF),
@@ -120,6 +121,14 @@ record Scenario(
         return thresholds.getAllMask();
     }
 
+    /** Just enough for the load, probes included, during a snapshot transfer over healthy links. */
+    long getMaxLedgerBytes() {
+        double instancesPerSubmission = Math.ceil((1 + maxSubmissionCommands) / 2.0 / maxBatchCommands);
+        double instancesPerMicro = instancesPerSubmission / meanSubmissionGapMicros
+                + getReplicaCount() / (Clients.PROBE_GAP + 2.0 * maxLatencyMicros);
+        return retentionBytes + Math.round(INSTANCE_BYTES * instancesPerMicro * (2 * SECOND + 20 * maxLatencyMicros));
+    }
+
     CoreConfig createConfig(int replica, Lookahead lookahead) {
         return new CoreConfig(
                 thresholds,
@@ -130,6 +139,7 @@ record Scenario(
                 lookahead,
                 snapshotIntervalMicros,
                 retentionBytes,
+                getMaxLedgerBytes(),
                 MIN_IN_FLIGHT_COMMANDS,
                 Long.MAX_VALUE,
                 filterBits);

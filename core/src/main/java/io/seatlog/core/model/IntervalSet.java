@@ -41,6 +41,10 @@ public final class IntervalSet {
         }
     }
 
+    public int getIntervalCount() {
+        return intervals.getSize();
+    }
+
     public boolean contains(long timestamp) {
         return findEndFrom(timestamp - 1) >= timestamp;
     }

@@ -69,11 +69,13 @@ final class Peer {
         return roundTripMicros + Timeouts.RETRANSMISSION_MARGIN;
     }
 
+    boolean isHeard(long now) {
+        return heartbeat != null && now - heartbeatReceivedAt <= Timeouts.CONTACT;
+    }
+
     /** Whether messages pass in both directions. */
     boolean isInContact(long now) {
-        return echoSentAt != 0
-                && now - heartbeatReceivedAt <= Timeouts.CONTACT
-                && now - echoSentAt <= 3 * Timeouts.CONTACT;
+        return echoSentAt != 0 && isHeard(now) && now - echoSentAt <= 3 * Timeouts.CONTACT;
     }
 
     /** Returns {@link #failedAt}, or 0 if that is long ago. */
