@@ -96,7 +96,6 @@ final class Compaction {
     }
 
     private void truncateLedger() {
-
         // An installed snapshot can reflect an instance whose decision never arrives here. It must not pin the prefix.
         long executedThrough = feed.getProgress().watermark() - Proposal.STALENESS_BOUND_MICROS;
         if (ledger.getDecidedWatermark() < executedThrough) {
@@ -105,10 +104,17 @@ final class Compaction {
         long watermark = Math.min(feed.getProgress().watermark(), ledger.getDecidedWatermark());
         ledger.dropCachedKeys(watermark - Proposal.STALENESS_BOUND_MICROS);
         // Every undecided instance covers all up to here, so no vote or validation needs them.
-        long limit = Math.min(watermark, snapshotSender.findPinnedWatermark()) - Proposal.STALENESS_BOUND_MICROS;
+        long limit = watermark - Proposal.STALENESS_BOUND_MICROS;
+        long pinnedLimit = snapshotSender.findPinnedWatermark(limit) - Proposal.STALENESS_BOUND_MICROS;
+        truncateOldest(Math.min(limit, pinnedLimit), config.retentionBytes(), watermark - Timeouts.RETENTION);
+        // A peer that needs more than this must start again with a newer snapshot.
+        truncateOldest(limit, config.maxLedgerBytes(), 0);
+    }
+
+    /** Drops instances up to {@code limit} while the ledger exceeds {@code maxBytes} or has any below {@code minTimestamp}. */
+    private void truncateOldest(long limit, long maxBytes, long minTimestamp) {
         long oldest = ledger.findOldestTimestamp();
-        while (oldest <= limit
-                && (ledger.getRetainedBytes() > config.retentionBytes() || oldest < watermark - Timeouts.RETENTION)) {
+        while (oldest <= limit && (ledger.getRetainedBytes() > maxBytes || oldest < minTimestamp)) {
             ledger.truncate(Math.min(limit, oldest + TRUNCATION_STEP));
             oldest = ledger.findOldestTimestamp();
         }

@@ -17,14 +17,20 @@ final class SnapshotSender {
     /** The part index of the answer to an unknown snapshot ID. Release 0.1.0 ignores it, as a part that it never requested. */
     static final int UNKNOWN_SNAPSHOT_INDEX = EnvelopeDecoder.MAX_SNAPSHOT_PART_COUNT;
 
-    /** After its last request, the peer has this long to install the snapshot and pull the instances that follow. */
+    /** A transfer ends once its peer has neither requested a part nor advanced for this long. */
     private static final long TRANSFER_LIFETIME = 10_000_000;
 
     private static final class Transfer {
         final long snapshotId;
-        final long watermark;
-        final List<List<byte[]>> packs;
+
+        /** Empty once the peer has stopped requesting them. */
+        List<List<byte[]>> packs;
+
+        /** That of the snapshot, and then the peer's decided watermark while it pulls the instances that follow. */
+        long watermark;
+
         long requestedAt;
+        long advancedAt;
 
         Transfer(long snapshotId, Snapshot snapshot) {
             this.snapshotId = snapshotId;
@@ -53,7 +59,7 @@ final class SnapshotSender {
             if (waitingPeers.add(sender)) {
                 outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
             }
-        } else if (transfer == null || transfer.snapshotId != request.snapshotId()) {
+        } else if (transfer == null || transfer.packs.isEmpty() || transfer.snapshotId != request.snapshotId()) {
             outbox.send(sender, new SnapshotPart(request.snapshotId(), UNKNOWN_SNAPSHOT_INDEX, 0, new byte[0]));
         } else if (request.partIndex() < transfer.packs.size()) {
             sendPart(sender, transfer, request.partIndex());
@@ -69,13 +75,28 @@ final class SnapshotSender {
         waitingPeers.clear();
     }
 
-    /** Returns the lowest watermark from which a peer is about to continue, or Long.MAX_VALUE. */
-    long findPinnedWatermark() {
-        transfers.values().removeIf(transfer -> clock.getMonotonicMicros() - transfer.requestedAt > TRANSFER_LIFETIME);
-        return transfers.entrySet().stream()
-                .mapToLong(entry -> Math.max(
-                        entry.getValue().watermark,
-                        detector.getPeer(entry.getKey()).getDecidedWatermark()))
+    /**
+     * Returns the lowest watermark from which a peer is about to continue, or Long.MAX_VALUE.
+     *
+     * @param currentWatermark a peer that has decided everything through this timestamp has caught up
+     */
+    long findPinnedWatermark(long currentWatermark) {
+        long now = clock.getMonotonicMicros();
+        transfers.forEach((peer, transfer) -> {
+            long decidedWatermark = detector.getPeer(peer).getDecidedWatermark();
+            if (decidedWatermark > transfer.watermark) {
+                transfer.watermark = decidedWatermark;
+                transfer.advancedAt = decidedWatermark < currentWatermark ? now : transfer.advancedAt;
+            }
+            if (now - transfer.requestedAt > TRANSFER_LIFETIME) {
+                transfer.packs = List.of();
+            }
+        });
+        transfers
+                .values()
+                .removeIf(transfer -> transfer.packs.isEmpty() && now - transfer.advancedAt > TRANSFER_LIFETIME);
+        return transfers.values().stream()
+                .mapToLong(transfer -> transfer.watermark)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }
