@@ -1,5 +1,7 @@
 package io.seatlog.core.protocol;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
@@ -50,9 +52,13 @@ final class SnapshotFetcher {
     /** By peer, when its last transfer failed without a local stall. A complete transfer clears it. */
     private final Map<Integer, Long> failureTimes = new TreeMap<>();
 
+    /** The peers to which requests for a new snapshot were sent without an answer yet, since the last complete transfer. */
+    private final Multiset<Integer> unansweredStarts = TreeMultiset.create();
+
     private int source = -1;
     private long snapshotId;
     private int nextIndex;
+    private int partCount;
     private long progressAt;
     private long receivedBytes;
     private long watermark;
@@ -74,6 +80,22 @@ final class SnapshotFetcher {
         return isActive() ? watermark : 0;
     }
 
+    boolean isSource(Peer peer) {
+        return peer.index == source;
+    }
+
+    /** Returns the share of the current transfer's parts that have arrived, or 0. */
+    double getReceivedRatio() {
+        return parts.isEmpty() ? 0 : (double) parts.size() / partCount;
+    }
+
+    /** Ends a transfer whose source no longer has the instances above {@code after}, which must follow the snapshot. */
+    void cancelIfSourceTruncated(long after) {
+        if (!parts.isEmpty() && detector.getPeer(source).truncatedThrough > after) {
+            endTransfer();
+        }
+    }
+
     /**
      * Starts with the nearest unsuspected candidate whose last transfer has not failed. Earlier suspicions do not count,
      * since a replica that has just started suspects every peer at some time. No transfer may be active.
@@ -86,12 +108,8 @@ final class SnapshotFetcher {
                         .thenComparingLong(peer -> peer.roundTripMicros))
                 .orElseThrow()
                 .index;
-        snapshotId = 0;
-        nextIndex = 1;
-        receivedBytes = 0;
-        watermark = 0;
-        hasStalledLocally = false;
-        progressAt = clock.getMonotonicMicros();
+        expectFirstPart();
+        unansweredStarts.add(source);
         requestPart(0);
     }
 
@@ -121,9 +139,17 @@ final class SnapshotFetcher {
     Snapshot onPart(int sender, SnapshotPart part) {
         if (part.partIndex() == SnapshotSender.UNKNOWN_SNAPSHOT_INDEX) {
             if (sender == source && part.snapshotId() == snapshotId) {
-                abandonTransfer();
+                onUnknownSnapshot();
             }
             return null;
+        }
+        if (part.partIndex() == 0) {
+            unansweredStarts.remove(sender);
+        }
+        // On a slow link, the parts of an ended transfer delay those of the next. Restarting again would only add to
+        // them.
+        if (part.data().length >= SMALL_PART_BYTES) {
+            progressAt = clock.getMonotonicMicros();
         }
         // Any first part will do, so that sources that all need longer than the timeout for it still succeed.
         if (source >= 0 && snapshotId == 0 && part.partIndex() == 0) {
@@ -138,6 +164,7 @@ final class SnapshotFetcher {
         requestTimes.remove(part.partIndex());
         receivedBytes += part.data().length;
         snapshotId = part.snapshotId();
+        partCount = part.partCount();
         progressAt = clock.getMonotonicMicros();
         parts.put(part.partIndex(), SnapshotPacks.decodePack(part.data()));
         if (part.partIndex() == 0) {
@@ -155,6 +182,7 @@ final class SnapshotFetcher {
                 parts.values().stream().flatMap(List::stream).toList());
         endTransfer();
         failureTimes.clear();
+        unansweredStarts.clear();
         isInstalling = true;
         return snapshot;
     }
@@ -195,6 +223,27 @@ final class SnapshotFetcher {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::requestPart);
+    }
+
+    private void expectFirstPart() {
+        snapshotId = 0;
+        nextIndex = 1;
+        receivedBytes = 0;
+        watermark = 0;
+        hasStalledLocally = false;
+        progressAt = clock.getMonotonicMicros();
+        parts.clear();
+        requestTimes.clear();
+        requestTimes.put(0, progressAt);
+    }
+
+    /** A later request may have replaced the snapshot. Yet another would replace the one whose first part is on its way. */
+    private void onUnknownSnapshot() {
+        if (parts.size() == 1 && unansweredStarts.contains(source)) {
+            expectFirstPart();
+        } else {
+            abandonTransfer();
+        }
     }
 
     private void requestPart(int index) {
