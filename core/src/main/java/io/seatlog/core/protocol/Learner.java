@@ -15,6 +15,12 @@ import java.util.Map;
 
 /** Commits a value once a quorum has accepted it in one ballot, or another replica reports it as committed. */
 final class Learner {
+    /**
+     * Beyond this many entries, messages about instances without a proposal here are ignored; the decisions are pulled with the
+     * proposals. It exceeds the 100,000 instances of one recovery ballot.
+     */
+    private static final int MAX_ENTRY_COUNT = 250_000;
+
     private final Thresholds thresholds;
     private final Ledger ledger;
     private final Counters counters;
@@ -34,7 +40,7 @@ final class Learner {
     }
 
     void onAcceptOk(int sender, AcceptOk ok) {
-        if (ledger.isDecided(ok.id())) {
+        if (ledger.isDecided(ok.id()) || (isFull() && ledger.getInstance(ok.id()) == null)) {
             return;
         }
         BallotTally tally = tallies.merge(ok.id(), new BallotTally(ok.ballot(), 1 << sender), BallotTally::merge);
@@ -73,7 +79,7 @@ final class Learner {
         Instance instance = ledger.getInstance(id);
         if (instance != null) {
             ledger.commitInstance(instance, deps);
-        } else if (!ledger.isDecided(id)) {
+        } else if (!ledger.isDecided(id) && !isFull()) {
             earlyDecisions.put(id, deps);
         }
     }
@@ -90,6 +96,10 @@ final class Learner {
     void removeDecided() {
         tallies.keySet().removeIf(ledger::isDecided);
         earlyDecisions.keySet().removeIf(ledger::isDecided);
+    }
+
+    private boolean isFull() {
+        return tallies.size() + earlyDecisions.size() >= MAX_ENTRY_COUNT;
     }
 
     private void countRecovered(Instance instance) {

@@ -4,8 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.Probe;
+import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.testing.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -42,6 +49,23 @@ class InboxTest {
         Message part = new SnapshotPart(1, 0, 1, new byte[1 << 20]);
         for (long position = 1; position <= 65; position++) {
             inbox.addEnvelope(1, new Envelope(0, position, List.of(part)));
+        }
+        assertThat(handledPositions).containsExactly(0L, 1L, 2L);
+    }
+
+    @Test
+    void countsTheBatchesInDeferredRecoveryAnswers() {
+        inbox.addEnvelope(1, createFullEnvelope(0));
+        var proposal = new Proposal(
+                new InstanceId(0, 1),
+                0,
+                TimestampVector.createZero(3),
+                Request.createBatch(List.of(new Request("x", 0, 32 << 10, 1))));
+        var reports = Collections.nCopies(256, new InstanceReport(proposal, true, 0, null, null));
+        Message answer =
+                new RecoverOk(0, 2, 1, reports, List.of(), List.of(), TimestampVector.createZero(3), DiskState.CURRENT);
+        for (long position = 1; position <= 9; position++) {
+            inbox.addEnvelope(1, new Envelope(0, position, List.of(answer)));
         }
         assertThat(handledPositions).containsExactly(0L, 1L, 2L);
     }
