@@ -11,6 +11,9 @@ import java.util.Arrays;
 
 /** The incarnation, timestamp limit and log position that this replica stores for each replica. */
 final class PeerRecords {
+    /** About a minute of requests. Each is a log record, and a replica that is cut off cannot truncate its log. */
+    private static final int MAX_UNCONFIRMED_LIMIT_COUNT = 150;
+
     private final CoreConfig config;
     private final long[] incarnations;
     private final long[] limits;
@@ -21,6 +24,7 @@ final class PeerRecords {
     private final long[] acknowledgedLimits;
 
     private long confirmedLimit;
+    private int unconfirmedLimitCount;
 
     PeerRecords(CoreConfig config) {
         this.config = config;
@@ -135,7 +139,12 @@ final class PeerRecords {
         return isChanged;
     }
 
+    boolean canRequestLimit() {
+        return unconfirmedLimitCount < MAX_UNCONFIRMED_LIMIT_COUNT;
+    }
+
     void requestLimit(long limit) {
+        unconfirmedLimitCount++;
         limits[config.self()] = limit;
         updateConfirmedLimit();
     }
@@ -149,7 +158,10 @@ final class PeerRecords {
         acknowledgedLimits[config.self()] = Long.MAX_VALUE;
         long[] sorted = Arrays.stream(acknowledgedLimits).sorted().toArray();
         long storedByEnough = sorted[sorted.length - 1 - config.thresholds().maxFailures()];
-        confirmedLimit = Math.max(confirmedLimit, Math.min(ownLimit, storedByEnough));
+        if (Math.min(ownLimit, storedByEnough) > confirmedLimit) {
+            confirmedLimit = Math.min(ownLimit, storedByEnough);
+            unconfirmedLimitCount = 0;
+        }
     }
 
     private static TimestampVector copy(long[] values) {
