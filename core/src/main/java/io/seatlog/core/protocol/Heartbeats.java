@@ -48,14 +48,14 @@ final class Heartbeats {
                 : dueTime;
     }
 
-    void sendHeartbeats(boolean isLookaheadOn, int stuckMask) {
+    void sendHeartbeats(boolean isLookaheadOn, int stuckMask, boolean isSuspended) {
         long now = clock.getMonotonicMicros();
         sentAt = now;
-        long leadMicros = membership.isVoting() ? lead.updateLead() : 0;
+        long leadMicros = membership.isVoting() && !isSuspended ? lead.updateLead() : 0;
         if (isLookaheadOn && leadMicros > 0) {
             skipTimestamps(Math.min(clock.getClusterMicros() + leadMicros, membership.getLimit()));
         }
-        Announcement announcement = stamper.announceUnused();
+        Announcement announcement = isSuspended ? null : stamper.announceUnused();
         var knownThrough = TimestampVector.create(config.getReplicaCount(), ledger::getKnownThrough);
         var decidedThrough = TimestampVector.create(config.getReplicaCount(), ledger::getDecidedThrough);
         TimestampVector incarnations = records.getIncarnations();

@@ -52,6 +52,7 @@ record MessageDispatcher(
         SnapshotFetcher snapshotFetcher,
         SnapshotSender snapshotSender,
         CatchUp catchUp,
+        BacklogLimit backlogLimit,
         ExecutorFeed feed,
         ResultComparison comparison,
         Outbox outbox,
@@ -59,7 +60,7 @@ record MessageDispatcher(
     void handleEnvelope(int sender, Envelope envelope) {
         boolean isCurrent = membership.onEnvelope(sender, envelope);
         for (Message message : envelope.messages()) {
-            if (isCurrent || Membership.isProbeTraffic(message)) {
+            if (isCurrent ? backlogLimit.canHandle(sender, message) : Membership.isProbeTraffic(message)) {
                 handleMessage(sender, message);
                 finishStep();
             }
@@ -188,6 +189,11 @@ record MessageDispatcher(
     }
 
     private void onHeartbeat(int sender, Heartbeat heartbeat) {
+        if (backlogLimit.isIgnored(sender)) {
+            membership.rejoinIfSuperseded(heartbeat.incarnations());
+            detector.onHeartbeat(sender, heartbeat);
+            return;
+        }
         membership.onHeartbeat(sender, heartbeat);
         detector.onHeartbeat(sender, heartbeat);
         Announcement announcement = heartbeat.announcement();

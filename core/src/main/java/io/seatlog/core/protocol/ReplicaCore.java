@@ -57,6 +57,8 @@ public final class ReplicaCore {
     private final SnapshotFetcher snapshotFetcher;
     private final SnapshotSender snapshotSender;
     private final CatchUp catchUp;
+    private final BacklogLimit backlogLimit;
+    private final CatchUpMonitor catchUpMonitor;
     private final ExecutorFeed feed;
     private final Compaction compaction;
     private final Submissions submissions;
@@ -99,7 +101,9 @@ public final class ReplicaCore {
         rejoinNotices = new RejoinNotices(config.thresholds(), membership, detector, recovery);
         snapshotFetcher = new SnapshotFetcher(detector, clock, outbox);
         snapshotSender = new SnapshotSender(detector, clock, outbox, random);
-        catchUp = new CatchUp(ledger, detector, snapshotFetcher, clock, outbox);
+        backlogLimit = new BacklogLimit(config, ledger, detector, clock, outbox);
+        catchUp = new CatchUp(ledger, detector, snapshotFetcher, backlogLimit, clock, outbox);
+        catchUpMonitor = new CatchUpMonitor(config, ledger, detector, backlogLimit, snapshotFetcher, clock);
         feed = new ExecutorFeed(ledger, clock, outbox);
         compaction = new Compaction(config, ledger, feed, snapshotSender, clock, outbox);
         submissions = new Submissions(config.maxBatchCommands(), clock, counters);
@@ -120,6 +124,7 @@ public final class ReplicaCore {
                 snapshotFetcher,
                 snapshotSender,
                 catchUp,
+                backlogLimit,
                 feed,
                 comparison,
                 outbox,
@@ -152,6 +157,7 @@ public final class ReplicaCore {
                 stamper.restoreState(new ProposerState(proposal.id().timestamp(), proposal.initialDeps(), 0));
             }
         }
+        backlogLimit.recordProgress();
         dispatcher.finishStep();
     }
 
@@ -289,7 +295,7 @@ public final class ReplicaCore {
         dispatcher.finishStep();
         proposeBatches();
         if (isHeartbeatDue) {
-            heartbeats.sendHeartbeats(policy.isOn(), trigger.getStuckMask());
+            heartbeats.sendHeartbeats(policy.isOn(), trigger.getStuckMask(), backlogLimit.isSuspended());
             comparison.sendReportIfDue();
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
@@ -356,6 +362,7 @@ public final class ReplicaCore {
         List<String> notices = new ArrayList<>(rejoinNotices.listNotices());
         notices.addAll(ClockNotices.listNotices(clock));
         comparison.addStatus(metrics, notices);
+        catchUpMonitor.addNotices(notices);
         return new LogStatus(admission.getState(), suspected, metrics, notices);
     }
 
@@ -373,6 +380,8 @@ public final class ReplicaCore {
                 proposer.getOldestTimestamp() <= stamper.findBlockedThrough(), proposer.isOldestRoundRejected());
         recovery.runChecks(trigger);
         dispatcher.finishStep();
+        backlogLimit.recordProgress();
+        catchUpMonitor.runChecks();
         // What seems to be missing may be among the deferred messages.
         if (inbox.getDeferredMask() == 0 || clock.getMonotonicMicros() - repairedAt > Timeouts.CONTACT) {
             repairedAt = clock.getMonotonicMicros();
