@@ -1,0 +1,249 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** R0 proposes 600 KB/s. R4 has missed more than its peers retain, and cannot catch up. */
+class BoundedStateTest extends Scenario {
+    private static final long MAX_LEDGER_BYTES = 3 << 20;
+    private static final int COMMAND_BYTES = 60_000;
+    private static final long COMMAND_INTERVAL = 100 * MILLISECOND;
+
+    /** The limit is applied after a proposal has been stored. */
+    private static final long MAX_PEAK_BYTES = MAX_LEDGER_BYTES + 3 * COMMAND_BYTES;
+
+    private final long[] peakBytes = new long[5];
+    private int commandCount;
+
+    @ParameterizedTest
+    @EnumSource(names = {"ON", "OFF"})
+    void boundsEveryReplicaWhileSnapshotArrivesSlowly(Lookahead lookahead) {
+        startLaggard(createSettings().setLookahead(lookahead));
+        runSlowTransfer(18 * SECOND);
+
+        assertThat(LongStream.of(peakBytes)).allMatch(byteCount -> byteCount <= MAX_PEAK_BYTES);
+        assertThat(countLoggedBytes(R4)).isLessThanOrEqualTo(MAX_PEAK_BYTES);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
+        assertThat(getReplica(R4).getNotices()).anyMatch(notice -> notice.contains("link is too slow to catch up"));
+        assertThat(getReplica(R0).getNotices()).isEmpty();
+        // The source has dropped the instances above the first snapshot, so finishing that transfer would be useless.
+        assertThat(countTransfers()).isGreaterThan(1);
+
+        runLoadUntil(() -> getReplica(R4).getState() == LogStatus.State.SERVING);
+        runLoad(SECOND, _ -> false);
+        assertThat(getReplica(R4).getNotices()).isEmpty();
+        settleCluster();
+    }
+
+    @Test
+    void reportsSlowLinkBeforeTheLimitIsReached() {
+        startLaggard(createSettings().setMaxLedgerBytes(4 * MAX_LEDGER_BYTES));
+        runSlowTransfer(10 * SECOND);
+        assertThat(getReplica(R4).getNotices()).isEmpty();
+
+        runSlowTransfer(6 * SECOND);
+        assertThat(peakBytes[R4]).isLessThan(4 * MAX_LEDGER_BYTES);
+        assertThat(getReplica(R4).getNotices()).singleElement().asString().contains("link is too slow to catch up");
+    }
+
+    @Test
+    void finishesSlowTransferWhileItsBacklogFits() {
+        startLaggard(createSettings().setMaxLedgerBytes(16 * MAX_LEDGER_BYTES));
+        for (int second = 0; second < 45; second++) {
+            runSlowTransfer(SECOND);
+            assertThat(getReplica(R4).getNotices()).isEmpty();
+        }
+        assertThat(countTransfers()).isOne();
+        assertThat(getReplica(R4).getState()).isEqualTo(LogStatus.State.SERVING);
+    }
+
+    @Test
+    void fullLaggardKeepsItsVotesAndCompletesQuorumOverSlowLink() {
+        startLaggard(createSettings());
+        runSlowTransfer(8 * SECOND);
+        assertThat(peakBytes[R4]).isBetween(MAX_LEDGER_BYTES, MAX_PEAK_BYTES);
+        getReplica(R4).startProcess();
+        runSlowTransfer(SECOND);
+        assertThat(peakBytes[R4]).isLessThanOrEqualTo(MAX_PEAK_BYTES);
+        List<Vote> votes = listSent(Vote.class, R4);
+        assertThat(votes).isNotEmpty().isSubsetOf(getReplica(R4).listRecords(Vote.class));
+        assertThat(getReplica(R4).listRecords(Payload.class))
+                .map(payload -> payload.proposal().id())
+                .containsAll(votes.stream().map(Vote::id).toList());
+
+        crashReplicas(R2, R3);
+        runSlowTransfer(2 * SECOND);
+        assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.NO_QUORUM);
+        runSlowTransferUntilServing(R4);
+        requireProgress(R0, R1, R4);
+    }
+
+    @Test
+    void finishesSlowTransferFromOnlySourceAfterRepeatedStarts() {
+        startCluster(createSettings().setReplicaCount(3));
+        partitionReplicas(R2);
+        submitRequest(
+                R0, createRequest("-".repeat(50_000), LongStream.range(100, 110).toArray()));
+        runFor(3 * SECOND);
+        crashReplicas(R1);
+        cluster.clearDropRules();
+        runUntil(
+                () -> cluster.heldPackets.stream()
+                                .filter(BoundedStateTest::isPack)
+                                .count()
+                        == 2,
+                BoundedStateTest::isPack);
+
+        runSlowTransferUntilServing(R2);
+        requireProgress(R0, R2);
+    }
+
+    @Test
+    void logOfLaggardStopsGrowingWithoutLoad() {
+        startLaggard(createSettings().setMaxLedgerBytes(100 << 10));
+        cluster.addDropRule(BoundedStateTest::isPack);
+        runFor(80 * SECOND);
+        assertLogIsConstant(R4);
+        assertThat(getReplica(R4).getNotices()).anyMatch(notice -> notice.contains("does not vote"));
+        settleCluster();
+    }
+
+    @Test
+    void boundsLaggardThatNoPeerHears() {
+        startLaggard(createSettings());
+        cluster.addDropRule(packet -> packet.sender() == R4);
+        runLoad(8 * SECOND, _ -> false);
+        assertThat(peakBytes[R4]).isLessThanOrEqualTo(MAX_PEAK_BYTES);
+        settleCluster();
+    }
+
+    @Test
+    void logOfIsolatedReplicaStopsGrowing() {
+        startCluster(new Settings().setReplicaCount(3));
+        crashReplicas(R1, R2);
+        runFor(70 * SECOND);
+        assertLogIsConstant(R0);
+        getReplica(R1).startProcess();
+        requireProgress(R0, R1);
+    }
+
+    @Test
+    void sourceRetainsInstancesWhileLaggardPullsThemAfterInstallation() {
+        startLaggard(createSettings().setMaxLedgerBytes(16 * MAX_LEDGER_BYTES));
+        // R4 gets each proposal only by a pull, and only once it is 3 s old.
+        cluster.addDropRule(packet -> packet.receiver() == R4
+                && switch (packet.message()) {
+                    case Payload payload -> payload.proposal().id().timestamp() > cluster.getTime() - 3 * SECOND;
+                    case PreAccept _ -> true;
+                    default -> false;
+                });
+        cluster.enableLatency();
+        runLoadUntil(() -> getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) > 0);
+        cluster.addDropRule(packet -> packet.hasType(SnapshotRequest.class));
+        runLoad(18 * SECOND, _ -> false);
+        assertThat(getReplica(R4).getMetric(Metric.EXECUTION_LAG_MICROS)).isBetween(2 * SECOND, 4 * SECOND);
+        settleCluster();
+    }
+
+    private static boolean isPack(Packet packet) {
+        return packet.message() instanceof SnapshotPart part && part.data().length > 0;
+    }
+
+    private static Settings createSettings() {
+        return new Settings()
+                .enableEagerCompaction()
+                .setSnapshotIntervalMicros(10 * SECOND)
+                .setMaxLedgerBytes(MAX_LEDGER_BYTES);
+    }
+
+    /** The snapshot has about 40 packs. */
+    private void startLaggard(Settings settings) {
+        startCluster(settings);
+        partitionReplicas(R4);
+        submitRequest(
+                R0, createRequest("-".repeat(50_000), LongStream.range(100, 180).toArray()));
+        runFor(3 * SECOND);
+        cluster.clearDropRules();
+    }
+
+    /** Delivers one pack per second. */
+    private void runSlowTransfer(long micros) {
+        for (long elapsed = 0; elapsed < micros; elapsed += SECOND) {
+            runLoad(COMMAND_INTERVAL * 2, BoundedStateTest::isPack);
+            cluster.heldPackets.stream()
+                    .filter(BoundedStateTest::isPack)
+                    .findFirst()
+                    .ifPresent(this::deliverPart);
+            runLoad(SECOND - COMMAND_INTERVAL * 2, BoundedStateTest::isPack);
+        }
+    }
+
+    private void runSlowTransferUntilServing(int laggard) {
+        for (int second = 0; second < 90 && getReplica(laggard).getState() != LogStatus.State.SERVING; second++) {
+            runSlowTransfer(SECOND);
+        }
+        assertThat(getReplica(laggard).getState()).isEqualTo(LogStatus.State.SERVING);
+    }
+
+    /** Drops the answers to repeated requests for the same part. */
+    private void deliverPart(Packet packet) {
+        var part = (SnapshotPart) packet.message();
+        cluster.heldPackets.removeIf(held -> held.message() instanceof SnapshotPart other
+                && other.snapshotId() == part.snapshotId()
+                && other.partIndex() == part.partIndex());
+        cluster.transmitPacket(packet);
+    }
+
+    private void runLoad(long micros, Predicate<Packet> isHeld) {
+        for (long elapsed = 0; elapsed < micros; elapsed += COMMAND_INTERVAL) {
+            submitRequest(R0, new Request("load" + commandCount++, cluster.getTime(), COMMAND_BYTES, OTHER_KEY));
+            runFor(COMMAND_INTERVAL, isHeld);
+            for (int index = 0; index < cluster.replicas.size(); index++) {
+                peakBytes[index] = Math.max(peakBytes[index], getReplica(index).getMetric(Metric.RETAINED_BYTES));
+            }
+        }
+    }
+
+    private void runLoadUntil(BooleanSupplier condition) {
+        long deadline = cluster.getTime() + PROGRESS_TIMEOUT;
+        while (!condition.getAsBoolean()) {
+            assertThat(cluster.getTime()).as("time until the condition holds").isLessThan(deadline);
+            runLoad(COMMAND_INTERVAL, _ -> false);
+        }
+    }
+
+    private void assertLogIsConstant(int replica) {
+        int recordCount = getReplica(replica).log.size();
+        runFor(5 * SECOND);
+        assertThat(getReplica(replica).log.size()).as("log records").isEqualTo(recordCount);
+    }
+
+    private long countLoggedBytes(int replica) {
+        return getReplica(replica).listRecords(Payload.class).stream()
+                .mapToLong(payload -> payload.proposal().batch().getByteCount())
+                .sum();
+    }
+
+    private long countTransfers() {
+        return listSent(SnapshotRequest.class, R4).stream()
+                .filter(request -> request.snapshotId() == 0)
+                .count();
+    }
+}

@@ -1,0 +1,129 @@
+package io.seatlog.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.StateMachine;
+import io.seatlog.transport.NetworkEmulation;
+import io.seatlog.transport.TransportOptions;
+import io.seatlog.transport.Transports;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three replicas with the limits of a 32 MiB heap, under 2 MB/s of commands. */
+@Timeout(120)
+class SlowLaggardTest {
+    private static final long HEAP_BYTES = 32 << 20;
+    private static final int COMMAND_BYTES = 40_000;
+    private static final Duration COMMAND_INTERVAL = Duration.ofMillis(20);
+
+    /** A quarter of the heap, and what one turn can add before the limit is applied. */
+    private static final long MAX_RETAINED_BYTES = HEAP_BYTES / 4 + (2 << 20);
+
+    private record ConstantState(List<byte[]> parts) implements StateMachine {
+        @Override
+        public void execute(Command command, long timestampMicros, ByteWriter result) {}
+
+        @Override
+        public List<byte[]> captureSnapshot() {
+            return parts;
+        }
+
+        @Override
+        public void restoreSnapshot(List<byte[]> restoredParts) {
+            assertThat(restoredParts.size()).isEqualTo(parts.size());
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    private final UUID clusterId = UUID.randomUUID();
+    private final StateMachine state = new ConstantState(
+            Stream.generate(() -> new byte[64 << 10]).limit(400).toList());
+    private final List<Replica> replicas = new ArrayList<>();
+    private long submittedBytes;
+
+    @AfterEach
+    void stopCluster() {
+        replicas.forEach(Replica::close);
+    }
+
+    @Test
+    void boundsMemoryWhileLinkIsSlowAndCatchesUpAfterwards() throws Exception {
+        List<InetSocketAddress> addresses = findFreeAddresses();
+        startReplica(addresses, 0);
+        startReplica(addresses, 0);
+        runLoadUntil(() -> getMetric(0, Metric.EXECUTED_COMMANDS_TOTAL) * COMMAND_BYTES > HEAP_BYTES / 5);
+
+        NetworkEmulation laggardLink = startReplica(addresses, 2_400_000);
+        runLoadUntil(() -> replicas.get(2).getStatus().notices().stream().anyMatch(text -> text.contains("too slow")));
+        long endBytes = submittedBytes + HEAP_BYTES / 3;
+        runLoadUntil(() -> submittedBytes > endBytes);
+        assertThat(getMetric(2, Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
+
+        laggardLink.setBytesPerSecond(0);
+        runLoadUntil(() -> replicas.get(2).getStatus().state() == LogStatus.State.SERVING);
+        // It serves from a lag of 2.5 s, and its peers retain only 2 s.
+        runLoadUntil(() -> replicas.get(2).getStatus().notices().isEmpty());
+    }
+
+    private NetworkEmulation startReplica(List<InetSocketAddress> addresses, long bytesPerSecond) {
+        int index = replicas.size();
+        var options = new ReplicaOptions(clusterId, addresses.size(), index, directory.resolve("replica-" + index));
+        var emulation = new NetworkEmulation(new int[addresses.size()][addresses.size()]);
+        emulation.setBytesPerSecond(bytesPerSecond);
+        Replica.initializeDataDirectory(options);
+        replicas.add(Replica.start(
+                options,
+                options.createCoreConfig(HEAP_BYTES),
+                state,
+                Transports.createEmulated(new TransportOptions(clusterId, 0, index, addresses), emulation),
+                new ExecutionListener() {}));
+        return emulation;
+    }
+
+    private void runLoadUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            replicas.getFirst()
+                    .submit(Request.create(new byte[COMMAND_BYTES], 1).encodeBatch(), _ -> {});
+            submittedBytes += COMMAND_BYTES;
+            Thread.sleep(COMMAND_INTERVAL);
+            for (int index = 0; index < replicas.size(); index++) {
+                assertThat(getMetric(index, Metric.RETAINED_BYTES)).isLessThan(MAX_RETAINED_BYTES);
+            }
+        }
+    }
+
+    private long getMetric(int index, Metric metric) {
+        return replicas.get(index).getStatus().metrics().get(metric);
+    }
+
+    private static List<InetSocketAddress> findFreeAddresses() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (var first = new ServerSocket(0, 1, loopback);
+                var second = new ServerSocket(0, 1, loopback);
+                var third = new ServerSocket(0, 1, loopback)) {
+            return Stream.of(first, second, third)
+                    .map(socket -> new InetSocketAddress(loopback, socket.getLocalPort()))
+                    .toList();
+        }
+    }
+}
