@@ -89,11 +89,11 @@ final class Cluster {
         bugInjector.onExecutorInput(replica, input);
     }
 
-    void sendEnvelope(int sender, int receiver, Envelope envelope) {
+    void sendEnvelope(int sender, int receiver, boolean isBulk, Envelope envelope) {
         envelope.messages().forEach(message -> consensus.checkMessage(sender, message));
         rejoinCheckers.get(sender).checkSentEnvelope(envelope);
         diskLosses.onEnvelopeSent(sender, envelope);
-        network.sendEnvelope(sender, receiver, bugInjector.rewriteEnvelope(sender, envelope));
+        network.sendEnvelope(sender, receiver, isBulk, bugInjector.rewriteEnvelope(sender, envelope));
     }
 
     private void receiveEnvelope(int sender, int receiver, Envelope envelope) {

@@ -22,7 +22,9 @@ final class Coverage {
         /** Too few replicas could vote at the end of the faults, and no operator helped. */
         UNAIDED_RESTART,
         /** Two histories fitted the disks, and the cluster waited for the operator. */
-        AMBIGUOUS_HISTORY
+        AMBIGUOUS_HISTORY,
+        /** A sample in which a replica's ledger had reached its limit. */
+        FULL_LEDGER
     }
 
     private static final List<Metric> METRICS = List.of(

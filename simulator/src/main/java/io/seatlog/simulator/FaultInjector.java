@@ -14,6 +14,7 @@ import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.Vote;
+import io.seatlog.simulator.Network.BandwidthLimit;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
 import java.util.Arrays;
@@ -169,6 +170,7 @@ final class FaultInjector {
                         1,
                         duration);
             }
+            case SLOW_LINK -> limitBandwidth(hostMask, duration);
             case PAUSE, THREAD_STALL -> {
                 return stallThreads(host, kind == FaultKind.PAUSE, duration);
             }
@@ -203,6 +205,20 @@ final class FaultInjector {
 
     private int drawMask() {
         return random.drawIndex(allMask + 1);
+    }
+
+    private void limitBandwidth(int hostMask, long duration) {
+        long bytesPerSecond = random.drawLogUniform(100, 100_000);
+        if (random.drawBoolean(0.5)) {
+            cluster.network.addBandwidthLimit(
+                    new BandwidthLimit(drawMask(), drawMask(), false, bytesPerSecond), duration);
+            return;
+        }
+        // Only a transfer that lasts many seconds can fill a ledger.
+        impairLinks(Effect.DROP, allMask, hostMask, Message.class, 1, random.drawUniform(SECOND, 3 * SECOND));
+        cluster.network.addBandwidthLimit(
+                new BandwidthLimit(allMask, hostMask, random.drawBoolean(0.7), bytesPerSecond),
+                random.drawUniform(3 * SECOND, 30 * SECOND));
     }
 
     private void impairRandomLinks(Effect effect, Class<?> type, long duration) {

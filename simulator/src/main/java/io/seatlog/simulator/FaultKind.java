@@ -27,7 +27,9 @@ enum FaultKind {
     CLUSTER_POWER_LOSS(false),
     WIPED_DISK(false),
     BIT_FLIP(false),
-    ROLLBACK(false);
+    ROLLBACK(false),
+    /** Limits the bandwidth of links, often of those to a replica that has just missed seconds of instances. */
+    SLOW_LINK(false);
 
     /** Whether most scenarios include it, because it leads to recovery ballots. */
     final boolean isFrequent;

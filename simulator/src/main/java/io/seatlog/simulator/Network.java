@@ -5,7 +5,9 @@ import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.message.Message;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Carries encoded envelopes between replicas, subject to the active impairments. */
 final class Network {
@@ -28,18 +30,31 @@ final class Network {
             double probability,
             long maxDelayMicros) {}
 
+    /** Limits each link from {@code senderMask} to {@code receiverMask}, or only the share of it that catch-up gets. */
+    record BandwidthLimit(int senderMask, int receiverMask, boolean isBulkOnly, long bytesPerSecond) {}
+
     interface Receiver {
         void receiveEnvelope(int sender, int receiver, Envelope envelope);
     }
+
+    private record Lane(int sender, int destination, boolean isBulk) {}
+
+    /** The transport drops a message that has been queued for longer. */
+    private static final long MAX_QUEUE_MICROS = Scheduler.SECOND;
+
+    private static final long MAX_BULK_QUEUE_MICROS = 5 * Scheduler.SECOND;
 
     private final Context context;
     private final SeededRandom random;
     private final Receiver receiver;
     private final long[][] latencyMicros;
     private final List<Impairment> impairments = new ArrayList<>();
+    private final List<BandwidthLimit> bandwidthLimits = new ArrayList<>();
+    private final Map<Lane, LaneQueue> laneQueues = new LinkedHashMap<>();
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
     private final EnvelopeDecoder decoder;
     private int healthyMask;
+    private int heartbeatFaultMask;
 
     Network(Context context, Receiver receiver) {
         this.context = context;
@@ -60,7 +75,19 @@ final class Network {
     void addImpairment(Impairment impairment, long durationMicros) {
         context.trace().printEvent(() -> "FAULT " + impairment + " for " + Trace.formatSeconds(durationMicros));
         impairments.add(impairment);
+        heartbeatFaultMask |= impairment.messageType == Message.Heartbeat.class ? impairment.receiverMask : 0;
         context.scheduler().schedule(durationMicros, () -> impairments.remove(impairment));
+    }
+
+    void addBandwidthLimit(BandwidthLimit limit, long durationMicros) {
+        context.trace().printEvent(() -> "FAULT " + limit + " for " + Trace.formatSeconds(durationMicros));
+        bandwidthLimits.add(limit);
+        context.scheduler().schedule(durationMicros, () -> bandwidthLimits.remove(limit));
+    }
+
+    /** Whether heartbeats to {@code replica} have been impaired apart from other messages, which no real link does. */
+    boolean hasHadHeartbeatFault(int replica) {
+        return (heartbeatFaultMask >> replica & 1) != 0;
     }
 
     /** Exempts the links within {@code replicaMask} from all impairments. Delayed envelopes still arrive. */
@@ -68,9 +95,42 @@ final class Network {
         healthyMask = replicaMask;
     }
 
-    void sendEnvelope(int sender, int destination, Envelope envelope) {
+    void sendEnvelope(int sender, int destination, boolean isBulk, Envelope envelope) {
+        var lane = new Lane(sender, destination, isBulk);
+        if (findBytesPerSecond(lane) == Long.MAX_VALUE) {
+            applyImpairments(sender, destination, envelope);
+            return;
+        }
+        laneQueues
+                .computeIfAbsent(
+                        lane,
+                        _ -> new LaneQueue(
+                                context.scheduler(),
+                                isBulk ? MAX_BULK_QUEUE_MICROS : MAX_QUEUE_MICROS,
+                                () -> findBytesPerSecond(lane)))
+                .addMessage(encoder.encode(envelope).length, () -> applyImpairments(sender, destination, envelope));
+    }
+
+    /** Returns Long.MAX_VALUE for a lane without a limit. */
+    private long findBytesPerSecond(Lane lane) {
+        long bytesPerSecond = Long.MAX_VALUE;
+        for (BandwidthLimit limit : bandwidthLimits) {
+            if ((limit.senderMask >> lane.sender & limit.receiverMask >> lane.destination & 1) != 0
+                    && (lane.isBulk || !limit.isBulkOnly)
+                    && !isHealthy(lane.sender, lane.destination)) {
+                bytesPerSecond = Math.min(bytesPerSecond, limit.bytesPerSecond);
+            }
+        }
+        return bytesPerSecond;
+    }
+
+    private boolean isHealthy(int sender, int destination) {
+        return (healthyMask >> sender & healthyMask >> destination & 1) != 0;
+    }
+
+    private void applyImpairments(int sender, int destination, Envelope envelope) {
         List<Message> messages = envelope.messages();
-        boolean isHealthy = (healthyMask >> sender & healthyMask >> destination & 1) != 0;
+        boolean isHealthy = isHealthy(sender, destination);
         for (int index = 0; !isHealthy && index < impairments.size() && !messages.isEmpty(); index++) {
             Impairment impairment = impairments.get(index);
             if ((impairment.senderMask >> sender & impairment.receiverMask >> destination & 1) == 0) {

@@ -211,7 +211,7 @@ final class ReplicaProcess {
         }
         output.snapshots().forEach(snapshotThread::addItem);
         for (Output.Transmission transmission : output.transmissions()) {
-            cluster.sendEnvelope(host.index, transmission.peer(), transmission.envelope());
+            cluster.sendEnvelope(host.index, transmission.peer(), transmission.isBulk(), transmission.envelope());
         }
         if (output.truncateLogThrough() > 0) {
             storage.log().truncateThrough(output.truncateLogThrough());

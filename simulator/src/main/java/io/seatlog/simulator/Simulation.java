@@ -81,6 +81,7 @@ final class Simulation {
         faults.start();
         cluster.hosts.forEach(Host::startProcess);
         clients.startLoad();
+        StateBoundsChecker.startSampling(cluster);
         scheduler.advanceTime(context.scenario().faultPhaseMicros());
         int currentMask = cluster.hosts.stream()
                         .mapToInt(host -> host.isUnverified() ? 0 : 1 << host.index)

@@ -5,14 +5,21 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.command.Metric;
 import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.model.Proposal;
 import io.seatlog.simulator.Violation.Property;
 import io.seatlog.storage.WriteAheadLog;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Checks that a healthy cluster under load keeps only recent instances in memory, and recent records in its logs. */
+/**
+ * Checks that no fault takes a ledger beyond its limit, and that a healthy cluster under load keeps only recent instances
+ * in memory, and recent records in its logs.
+ */
 final class StateBoundsChecker {
     private static final long SETTLING_MICROS = 6 * SECOND;
 
@@ -22,7 +29,58 @@ final class StateBoundsChecker {
 
     private static final long MAX_INSTANCE_OVERHEAD_BYTES = 400;
 
+    private static final long SAMPLE_INTERVAL_MICROS = 250 * MILLISECOND;
+
+    /** @param highestWatermark the highest executed watermark of any replica */
+    private record Sample(@Nullable ReplicaProcess process, long watermark, long highestWatermark) {}
+
     private StateBoundsChecker() {}
+
+    static void startSampling(Cluster cluster) {
+        var peakExcessBytes = new LongAccumulator(Math::max, 0);
+        cluster.hosts.forEach(host -> sampleLedger(cluster, host, new Sample(null, 0, 0), peakExcessBytes));
+    }
+
+    /** @param peakExcessBytes the largest legal excess so far: a stuck replica cannot drop it, and its peers may pull it */
+    private static void sampleLedger(Cluster cluster, Host host, Sample previous, LongAccumulator peakExcessBytes) {
+        long maxBytes = cluster.context.scenario().getMaxLedgerBytes();
+        ReplicaProcess process = host.getProcess();
+        if (process != null && getRetainedBytes(host) > maxBytes && !cluster.network.hasHadHeartbeatFault(host.index)) {
+            // A new process holds its whole log, whose size follows the snapshot interval.
+            if (process.equals(previous.process)) {
+                cluster.coverage.addCount(Coverage.Event.FULL_LEDGER, 1);
+                long exemptBytes = Math.max(peakExcessBytes.get(), countExemptBytes(cluster, process, previous));
+                requireAtMost(host, getRetainedBytes(host), maxBytes + exemptBytes);
+            }
+            peakExcessBytes.accumulate(getRetainedBytes(host) - maxBytes);
+        }
+        long highestWatermark = cluster.hosts.stream()
+                .mapToLong(StateBoundsChecker::getWatermark)
+                .max()
+                .orElseThrow();
+        var sample = new Sample(process, getWatermark(host), highestWatermark);
+        cluster.context
+                .scheduler()
+                .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleLedger(cluster, host, sample, peakExcessBytes));
+    }
+
+    /**
+     * Counts the instances that no replica could drop at the previous sample, which admission bounds, and those that only
+     * waited for the executor of {@code process}, which the queue limit of the real driver bounds.
+     */
+    private static long countExemptBytes(Cluster cluster, ReplicaProcess process, Sample previous) {
+        long margin = Proposal.STALENESS_BOUND_MICROS + ARRIVAL_MICROS;
+        long decided = process.getMetric(Metric.DECIDED_WATERMARK_MICROS);
+        return countBytes(
+                cluster,
+                timestamp -> timestamp > previous.highestWatermark - margin
+                        || (timestamp > previous.watermark - margin && timestamp <= decided));
+    }
+
+    private static long getWatermark(Host host) {
+        ReplicaProcess process = host.getProcess();
+        return process == null ? 0 : process.getMetric(Metric.EXECUTED_WATERMARK_MICROS);
+    }
 
     static void checkBounds(Cluster cluster) {
         Scenario scenario = cluster.context.scenario();
@@ -63,8 +121,12 @@ final class StateBoundsChecker {
 
     private static long countRecentBytes(Cluster cluster, long windowMicros) {
         long windowStart = cluster.getClusterMicros() - windowMicros;
+        return countBytes(cluster, timestamp -> timestamp > windowStart);
+    }
+
+    private static long countBytes(Cluster cluster, LongPredicate isTimestampCounted) {
         return cluster.consensus.getProposals().stream()
-                .filter(proposal -> proposal.id().timestamp() > windowStart)
+                .filter(proposal -> isTimestampCounted.test(proposal.id().timestamp()))
                 .mapToLong(proposal ->
                         MAX_INSTANCE_OVERHEAD_BYTES + proposal.batch().getByteCount())
                 .sum();

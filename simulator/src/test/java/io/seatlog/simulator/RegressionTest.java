@@ -13,6 +13,7 @@ import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.model.LogPosition;
+import io.seatlog.simulator.Network.BandwidthLimit;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
 import java.util.List;
@@ -36,6 +37,18 @@ class RegressionTest {
         script.scheduler.advanceTime(3500 * MILLISECOND);
 
         script.assertProgress(0b11101);
+    }
+
+    @Test
+    void ledgersStayBoundedWhileALaggardHasASlowLink() {
+        var script = new ScriptedCluster(5);
+        script.dropMessages(0b01111, 0b10000, Message.class, 3 * SECOND);
+        script.cluster.network.addBandwidthLimit(new BandwidthLimit(0b01111, 0b10000, true, 200), 20 * SECOND);
+        script.scheduler.advanceTime(20 * SECOND);
+
+        assertThat(script.cluster.coverage.getCounts().get(Coverage.Event.FULL_LEDGER))
+                .isPositive();
+        script.assertProgress(0b11111);
     }
 
     @Test

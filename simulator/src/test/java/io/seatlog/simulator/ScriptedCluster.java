@@ -52,6 +52,7 @@ final class ScriptedCluster {
         clients = new Clients(cluster);
         cluster.hosts.forEach(Host::startProcess);
         clients.startLoad();
+        StateBoundsChecker.startSampling(cluster);
         scheduler.advanceTime(2 * SECOND);
     }
 
