@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param batchLimit null for the cluster's default
  * @param lookahead null for the cluster's default
+ * @param heapMib the maximum heap of each replica; null for the default
  * @param faultsName empty for a scenario without faults
  */
 public record Scenario(
@@ -29,6 +30,7 @@ public record Scenario(
         LoadSource.Generated load,
         @Nullable Long batchLimit,
         @Nullable String lookahead,
+        @Nullable Long heapMib,
         ClientSetup.Stress stress,
         String faultsName,
         String description) {
@@ -41,6 +43,7 @@ public record Scenario(
             "recovery_s",
             "batch_limit",
             "lookahead",
+            "heap_mib",
             "clients",
             "faults",
             "description");
@@ -62,11 +65,12 @@ public record Scenario(
                         load,
                         row.getText(5).isEmpty() ? null : row.getLong(5, 1, Integer.MAX_VALUE),
                         row.getText(6).isEmpty() ? null : row.getText(6),
-                        row.getText(7).isEmpty()
+                        row.getText(7).isEmpty() ? null : row.getLong(7, 1, Integer.MAX_VALUE),
+                        row.getText(8).isEmpty()
                                 ? ClientSetup.Stress.NONE
-                                : row.getEnum(7, ClientSetup.Stress.values()),
-                        row.getText(8),
-                        row.getText(9)));
+                                : row.getEnum(8, ClientSetup.Stress.values()),
+                        row.getText(9),
+                        row.getText(10)));
             }
         }
         return scenarios;

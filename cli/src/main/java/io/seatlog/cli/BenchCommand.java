@@ -164,7 +164,7 @@ final class BenchCommand implements Callable<Integer> {
             return ExitCode.OK;
         }
         Scenario scenario = scenarioName == null
-                ? new Scenario("", DEFAULT_LOAD, null, null, ClientSetup.Stress.NONE, "", "")
+                ? new Scenario("", DEFAULT_LOAD, null, null, null, ClientSetup.Stress.NONE, "", "")
                 : Scenario.findScenario(scenarioName);
         // The requirements describe the scenario's own faults.
         List<Requirement> requirements = faultFile == null ? scenario.loadRequirements() : List.of();
@@ -226,6 +226,9 @@ final class BenchCommand implements Callable<Integer> {
         }
         if (scenario.batchLimit() != null) {
             options = options.withSetting(Setting.MAX_BATCH_COMMANDS, scenario.batchLimit());
+        }
+        if (scenario.heapMib() != null) {
+            options = options.withJvmOptions(List.of("-Xmx" + scenario.heapMib() + "m"));
         }
         if (configFile == null) {
             if (historyCount != null) {

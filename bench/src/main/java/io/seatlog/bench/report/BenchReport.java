@@ -59,6 +59,7 @@ public record BenchReport(
     public record Replica(
             @Nullable String state,
             long peakRssMib,
+            long peakRetainedMib,
             double cpuSeconds,
             @Nullable Long servingAgainMs,
             @Nullable Long decidedAfterKillMs,

@@ -20,6 +20,7 @@ public enum Measure {
     DECIDED_AFTER_KILL_MS,
     RECOVERED_COMMANDS,
     PEAK_RSS_MIB,
+    PEAK_RETAINED_MIB,
     RSS_GROWTH_MIB,
     DISK_GROWTH_MIB,
     LAG_GROWTH_MS,
@@ -54,6 +55,7 @@ public enum Measure {
             // 0 stands for a replica on another machine.
             case PEAK_RSS_MIB ->
                 findMaximum(scope.replicas, replica -> replica.peakRssMib() == 0 ? null : replica.peakRssMib());
+            case PEAK_RETAINED_MIB -> findMaximum(scope.replicas, BenchReport.Replica::peakRetainedMib);
             case RSS_GROWTH_MIB -> measureGrowth(report.timeline(), TimelineSecond::rssMib);
             case DISK_GROWTH_MIB -> measureGrowth(report.timeline(), TimelineSecond::diskMib);
             case LAG_GROWTH_MS -> measureGrowth(report.timeline(), TimelineSecond::executionLagMs);

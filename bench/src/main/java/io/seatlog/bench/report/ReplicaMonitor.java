@@ -31,6 +31,7 @@ final class ReplicaMonitor implements AutoCloseable {
     private final double initialCpuSeconds;
     private Map<String, Long> metrics = Map.of();
     private @Nullable String state;
+    private long peakRetainedBytes;
     /** The first of the polls that have all found the replica ready, up to the latest; null if that one did not. */
     private @Nullable Long readySinceUnixMillis;
 
@@ -81,6 +82,7 @@ final class ReplicaMonitor implements AutoCloseable {
             }
         }
         metrics = status.get().getMetricsMap();
+        peakRetainedBytes = Math.max(peakRetainedBytes, metrics.getOrDefault(getKey(Metric.RETAINED_BYTES), 0L));
     }
 
     private static String getKey(Metric metric) {
@@ -107,6 +109,7 @@ final class ReplicaMonitor implements AutoCloseable {
             return new BenchReport.Replica(
                     state,
                     cluster.getPeakRssMib(name),
+                    peakRetainedBytes >> 20,
                     cpuSeconds,
                     readySinceUnixMillis == null
                             ? null

@@ -39,7 +39,8 @@ class RequirementTest {
         Map<String, BenchReport.Region> regions = Map.of(
                 "sydney", new BenchReport.Region(100, 100, 0, 0, 0, LATENCY, 300),
                 "tokyo", new BenchReport.Region(100, 90, 6, 4, 20, LATENCY, 900));
-        var sydney = new BenchReport.Replica("SERVING", 2_000, 0, 0L, 700L, Map.of("recovered_commands_total", 55L));
+        var sydney =
+                new BenchReport.Replica("SERVING", 2_000, 200, 0, 0L, 700L, Map.of("recovered_commands_total", 55L));
         var check = new CheckReport(CheckReport.Verdict.CLEAN, 0, List.of(), Map.of(), List.of(), List.of(), List.of());
         return new BenchReport(
                 "onsale",
@@ -76,7 +77,7 @@ class RequirementTest {
     }
 
     private static BenchReport createReport() {
-        return createReport(new BenchReport.Replica("SERVING", 2_500, 0, 1_500L, 1_200L, Map.of()), 4);
+        return createReport(new BenchReport.Replica("SERVING", 2_500, 225, 0, 1_500L, 1_200L, Map.of()), 4);
     }
 
     private static Requirement.Result evaluateLimit(
@@ -104,6 +105,7 @@ class RequirementTest {
             case DISK_GROWTH_MIB -> 120;
             case LAG_GROWTH_MS -> 30;
             case GRAPH_GROWTH_INSTANCES -> 60;
+            case PEAK_RETAINED_MIB -> 225;
             case OPEN_CONNECTIONS -> 12;
             case DISCONNECTED_READERS -> 3;
         };
@@ -133,7 +135,7 @@ class RequirementTest {
     @ParameterizedTest
     @EnumSource(names = {"SERVING_AGAIN_MS", "DECIDED_AFTER_KILL_MS", "PEAK_RSS_MIB", "SETTLING_MS"})
     void missingValueFailsAnyLimit(Measure measure) {
-        BenchReport report = createReport(new BenchReport.Replica(null, 0, 0, null, null, Map.of()), 9);
+        BenchReport report = createReport(new BenchReport.Replica(null, 0, 0, 0, null, null, Map.of()), 9);
         Requirement.Result result = evaluateLimit(report, measure, Bound.AT_MOST, Long.MAX_VALUE);
 
         assertThat(TextReport.formatRequirements(List.of(result)))
