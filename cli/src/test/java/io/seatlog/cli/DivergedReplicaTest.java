@@ -100,9 +100,9 @@ class DivergedReplicaTest {
                     .isInstanceOf(SeatResult.Executed.class);
 
             assertThatThrownBy(() -> batches.forEachRemaining(_ -> {}))
-                    .hasMessage("UNAVAILABLE: the replica has diverged");
+                    .hasMessageStartingWith("UNAVAILABLE: the replica has diverged");
             assertThatThrownBy(feed.watch(WatchRequest.getDefaultInstance())::next)
-                    .hasMessage("UNAVAILABLE: the replica has diverged");
+                    .hasMessageStartingWith("UNAVAILABLE: the replica has diverged");
         } finally {
             channel.shutdownNow();
         }

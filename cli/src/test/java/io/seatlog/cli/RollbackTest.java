@@ -61,6 +61,19 @@ class RollbackTest {
         waitForStatusText(
                 "tokyo: Not voting: the disk was empty, damaged or rolled back. Waiting for 3 voting peers or for all replicas; no answer from sydney, virginia.");
         assertThat(runClient("hold", "frankfurt", 43, "5s").exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(CliResult.runCommand("map", "--replica", "tokyo", "--config", directory)
+                        .errors())
+                .contains("is rejoining");
+        assertThat(CliResult.runCommand(
+                                "backup",
+                                copy.resolve("backup"),
+                                "--allow-stale",
+                                "--replica",
+                                "tokyo",
+                                "--config",
+                                directory)
+                        .errors())
+                .contains("has lost records");
         assertThat(cluster.getLogFile("tokyo")).content().contains("Waiting for 3 voting peers");
 
         applyFault(Fault.Action.RESTART, "sydney");

@@ -254,9 +254,12 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     /**
      * Returns what this replica has executed, for the loss of a quorum. It is consistent, but may lack acknowledged
-     * commands above its watermark. It fails after {@code timeout} if the replica has no state, as on an empty disk.
+     * commands above its watermark. It fails if the disk has lost records, or after {@code timeout} if there is no state.
      */
     public CompletableFuture<Backup> captureLocalBackup(Duration timeout) {
+        if (getStatus().metrics().getOrDefault(Metric.DISK_LOST, 0L) != 0) {
+            return CompletableFuture.failedFuture(new IllegalStateException("the replica's disk has lost records"));
+        }
         var future = new CompletableFuture<Backup>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
         backupCapture.requestLocalBackup(future);
         executorRunner.requestTurn();

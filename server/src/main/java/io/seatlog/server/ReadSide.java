@@ -3,6 +3,7 @@ package io.seatlog.server;
 import io.grpc.BindableService;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
@@ -21,7 +22,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** What a replica serves from its own state, without the log: the seat map, the change feed and the live page. */
@@ -35,7 +36,7 @@ final class ReadSide implements AutoCloseable {
     private final Overview overview;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("overview-sampler").factory());
-    private volatile BooleanSupplier hasDiverged = () -> false;
+    private volatile Supplier<LogStatus> getStatus = () -> new LogStatus(LogStatus.State.STARTING, List.of(), Map.of());
     /** How far the cluster's time is ahead of this machine's clock, so that a wrong clock does not affect staleness. */
     private volatile long clusterTimeLeadMicros;
 
@@ -46,13 +47,14 @@ final class ReadSide implements AutoCloseable {
                 Runtime.getRuntime().maxMemory() / MIN_HEAP_BYTES_PER_RETAINED_BYTE);
         executionLog = new ExecutionLog(replicaCount, retentionBytes);
         var cursors = new CursorCodec(config.clusterId());
-        feedService = new ChangeFeedService(executionLog, cursors, () -> hasDiverged.getAsBoolean());
+        feedService = new ChangeFeedService(
+                executionLog, cursors, () -> getStatus.get().hasDiverged());
         mapReader = new SeatMapReader(
                 inventory,
                 executionLog::getWatermarkMicros,
                 () -> System.currentTimeMillis() * 1000 + clusterTimeLeadMicros,
                 cursors,
-                () -> hasDiverged.getAsBoolean());
+                () -> getStatus.get().hasDiverged() || getStatus.get().state() == LogStatus.State.REJOINING);
         overview = new Overview(name, config.getReplicaNames(), config.getSeatCount());
     }
 
@@ -84,7 +86,7 @@ final class ReadSide implements AutoCloseable {
     }
 
     void startSampling(CommandLog log, FrontEnd frontEnd) {
-        hasDiverged = () -> log.getStatus().hasDiverged();
+        getStatus = log::getStatus;
         var _ = sampler.scheduleWithFixedDelay(
                 () -> takeSample(log, frontEnd), 0, Overview.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }

@@ -15,6 +15,7 @@ import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.ProposerState;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
 import java.util.ArrayList;
@@ -353,6 +354,7 @@ public final class ReplicaCore {
         metrics.put(Metric.GRAPH_INSTANCES, (long) progress.graphInstanceCount());
         metrics.put(Metric.LARGEST_COMPONENT_INSTANCES, (long) progress.largestComponentSize());
         metrics.put(Metric.LOOKAHEAD_ON, policy.isOn() ? 1L : 0L);
+        metrics.put(Metric.DISK_LOST, membership.getDiskState() == DiskState.LOST ? 1L : 0L);
         metrics.put(Metric.RETAINED_BYTES, ledger.getRetainedBytes());
         metrics.put(Metric.DEDUPLICATION_BYTES, progress.deduplicationBytes());
         List<Integer> suspected = detector.getPeers().stream()

@@ -29,7 +29,7 @@ public final class SeatMapReader implements AutoCloseable {
     private final LongSupplier getWatermarkMicros;
     private final LongSupplier getTimeMicros;
     private final CursorCodec cursors;
-    private final BooleanSupplier hasDiverged;
+    private final BooleanSupplier isUnavailable;
     private final SeatMapCache cache;
     private final RateLimiter byteLimiter = RateLimiter.create(MAX_BYTES_PER_SECOND);
     private final ExecutorService executor = new ThreadPoolExecutor(
@@ -49,8 +49,8 @@ public final class SeatMapReader implements AutoCloseable {
             LongSupplier getWatermarkMicros,
             LongSupplier getTimeMicros,
             CursorCodec cursors,
-            BooleanSupplier hasDiverged) {
-        this.hasDiverged = hasDiverged;
+            BooleanSupplier isUnavailable) {
+        this.isUnavailable = isUnavailable;
         this.inventorySize = inventory.getSeatCount();
         this.getWatermarkMicros = getWatermarkMicros;
         this.getTimeMicros = getTimeMicros;
@@ -75,8 +75,8 @@ public final class SeatMapReader implements AutoCloseable {
     /** The future fails with the gRPC status UNAVAILABLE or RESOURCE_EXHAUSTED. */
     CompletableFuture<PackedSeatMap> readSeatMap(GetSeatMapRequest request) throws InvalidInputException {
         int seatCount = checkRequest(request);
-        if (hasDiverged.getAsBoolean()) {
-            return createFailure(Status.UNAVAILABLE, "the replica has diverged");
+        if (isUnavailable.getAsBoolean()) {
+            return createFailure(Status.UNAVAILABLE, "the replica has diverged or is rejoining");
         }
         if (getWatermarkMicros.getAsLong() == 0 || executor.isShutdown()) {
             return createFailure(Status.UNAVAILABLE, "the replica is starting or stopping");
