@@ -5,6 +5,7 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Outcome;
 import io.seatlog.seats.SeatCommands;
 import io.seatlog.seats.SeatOperation;
 import io.seatlog.simulator.Violation.Property;
@@ -104,10 +105,16 @@ final class Clients {
 
     private void submitProbe(Host host, Request request, Runnable onAnswered) {
         submitRequests(host, List.of(request), (_, reply) -> {
-            if (reply.isFinal()) {
+            // A rejected ID is no progress, so the client continues with a new one under the same deadline.
+            boolean isRejected =
+                    reply.outcome() == Outcome.REQUEST_EXPIRED || reply.outcome() == Outcome.REQUEST_ID_IN_FUTURE;
+            if (reply.isFinal() && !isRejected) {
                 onAnswered.run();
             } else {
-                context.scheduler().schedule(PROBE_RETRY_DELAY, () -> submitProbe(host, request, onAnswered));
+                context.scheduler()
+                        .schedule(
+                                PROBE_RETRY_DELAY,
+                                () -> submitProbe(host, isRejected ? createRequest() : request, onAnswered));
             }
         });
     }

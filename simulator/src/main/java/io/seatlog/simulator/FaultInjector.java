@@ -145,7 +145,7 @@ final class FaultInjector {
 
     /** Returns false if the fault does not apply in the current state. */
     private boolean injectFault(FaultKind kind, Host host) {
-        long duration = random.drawLogUniform(20 * MILLISECOND, 6 * SECOND);
+        long duration = random.drawLogUniform(20 * MILLISECOND, Math.max(6 * SECOND, scenario.faultPhaseMicros()));
         int hostMask = 1 << host.index;
         switch (kind) {
             case PACKET_LOSS -> impairRandomLinks(Effect.DROP, Message.class, duration);
@@ -188,6 +188,7 @@ final class FaultInjector {
             }
             case CRASH, POWER_LOSS -> machines.crashHost(host, kind == FaultKind.POWER_LOSS, duration / 2);
             case DISK_OPERATION_CRASH -> host.disk.scheduleCrash((int) random.drawLogUniform(1, 40));
+            case DISK_ERROR -> host.disk.scheduleFailure((int) random.drawLogUniform(1, 40));
             case CLUSTER_CRASH, CLUSTER_POWER_LOSS ->
                 cluster.listHosts(targetMask)
                         .forEach(other -> machines.crashHost(

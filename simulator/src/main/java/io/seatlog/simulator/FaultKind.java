@@ -23,6 +23,8 @@ enum FaultKind {
     POWER_LOSS(false),
     /** A crash in the middle of a disk operation. In a scenario with power losses, it is one. */
     DISK_OPERATION_CRASH(false),
+    /** One write or sync fails, as on a full disk, and later ones would succeed. */
+    DISK_ERROR(false),
     CLUSTER_CRASH(false),
     CLUSTER_POWER_LOSS(false),
     WIPED_DISK(false),

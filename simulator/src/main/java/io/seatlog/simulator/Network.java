@@ -63,11 +63,13 @@ final class Network {
         int count = context.scenario().getReplicaCount();
         long maxLatency = context.scenario().maxLatencyMicros();
         decoder = new EnvelopeDecoder(count);
+        boolean isSymmetric = random.drawBoolean(0.7);
         latencyMicros = new long[count][count];
         for (int first = 0; first < count; first++) {
             for (int second = 0; second < first; second++) {
                 latencyMicros[first][second] = random.drawUniform(maxLatency / 10, maxLatency);
-                latencyMicros[second][first] = latencyMicros[first][second];
+                latencyMicros[second][first] =
+                        isSymmetric ? latencyMicros[first][second] : random.drawUniform(maxLatency / 10, maxLatency);
             }
         }
     }

@@ -98,7 +98,8 @@ record Scenario(
                 random.drawLogUniform(50, 20 * MILLISECOND),
                 faultKinds,
                 isRecoveryStress ? SECOND : random.drawLogUniform(50 * MILLISECOND, SECOND),
-                random.drawLogUniform(2 * SECOND, 15 * SECOND),
+                // Some outages outlast the retention of executed instances.
+                random.drawBoolean(0.02) ? 50 * SECOND : random.drawLogUniform(2 * SECOND, 15 * SECOND),
                 clockFaults,
                 isRecoveryStress,
                 random.drawBoolean(0.02));
