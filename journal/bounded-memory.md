@@ -54,8 +54,8 @@ Without the two limits, 8 of the first 600 simulator seeds fail `BOUNDED_STATE`.
 - **Limiting batches bounds the disk.** Limits, reservations and Nops are 19 records a second, each padded to 4 KiB, and a log is only truncated
   from its start. So records count too, and an ignored peer's limit is not stored. A replica without any peer still logged its own limit every 400 ms.
 - **A transfer can simply restart.** At one pack per second, 63 transfers started within 110 s and none finished. The old window delayed the new first part beyond
-  its timeout, and each new request replaced the snapshot whose first part was queued. Any large part now counts as progress, and a laggard
-  waits for a first part that is still due.
+  its timeout, and each new request replaced the snapshot whose first part was queued. Any large part now counts as progress, and a source
+  answers a repeated request with the same snapshot. Counting unanswered requests at the laggard was tried first, but it then waited for those that were lost.
 - **A ledger never exceeds its limit.** A restart replays the whole log, and a peer can pull that. The simulator's check failed on both before it allowed them.
 
 ## Everything that a peer can make grow

@@ -105,9 +105,11 @@ final class Clients {
 
     private void submitProbe(Host host, Request request, Runnable onAnswered) {
         submitRequests(host, List.of(request), (_, reply) -> {
-            // A rejected ID is no progress, so the client continues with a new one under the same deadline.
-            boolean isRejected =
-                    reply.outcome() == Outcome.REQUEST_EXPIRED || reply.outcome() == Outcome.REQUEST_ID_IN_FUTURE;
+            // An ID that is rejected within its window is no progress, so a new one follows under the same deadline.
+            boolean isRejected = (reply.outcome() == Outcome.REQUEST_EXPIRED
+                            && context.getTime() - request.submittedAt
+                                    < context.scenario().retryWindowMicros())
+                    || reply.outcome() == Outcome.REQUEST_ID_IN_FUTURE;
             if (reply.isFinal() && !isRejected) {
                 onAnswered.run();
             } else {

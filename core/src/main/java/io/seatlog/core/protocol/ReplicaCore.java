@@ -101,7 +101,7 @@ public final class ReplicaCore {
         recovery = new Recovery(config, ledger, membership, detector, clock, outbox, counters, random);
         rejoinNotices = new RejoinNotices(config.thresholds(), membership, detector, recovery);
         snapshotFetcher = new SnapshotFetcher(detector, clock, outbox);
-        snapshotSender = new SnapshotSender(detector, clock, outbox, random);
+        snapshotSender = new SnapshotSender(ledger, detector, clock, outbox, random);
         backlogLimit = new BacklogLimit(config, ledger, detector, clock, outbox);
         catchUp = new CatchUp(ledger, detector, snapshotFetcher, backlogLimit, clock, outbox);
         catchUpMonitor = new CatchUpMonitor(config, ledger, detector, backlogLimit, snapshotFetcher, clock);

@@ -1,7 +1,5 @@
 package io.seatlog.core.protocol;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultiset;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
@@ -51,9 +49,6 @@ final class SnapshotFetcher {
 
     /** By peer, when its last transfer failed without a local stall. A complete transfer clears it. */
     private final Map<Integer, Long> failureTimes = new TreeMap<>();
-
-    /** The peers to which requests for a new snapshot were sent without an answer yet, since the last complete transfer. */
-    private final Multiset<Integer> unansweredStarts = TreeMultiset.create();
 
     private int source = -1;
     private long snapshotId;
@@ -108,8 +103,12 @@ final class SnapshotFetcher {
                         .thenComparingLong(peer -> peer.roundTripMicros))
                 .orElseThrow()
                 .index;
-        expectFirstPart();
-        unansweredStarts.add(source);
+        snapshotId = 0;
+        nextIndex = 1;
+        receivedBytes = 0;
+        watermark = 0;
+        hasStalledLocally = false;
+        progressAt = clock.getMonotonicMicros();
         requestPart(0);
     }
 
@@ -139,12 +138,9 @@ final class SnapshotFetcher {
     Snapshot onPart(int sender, SnapshotPart part) {
         if (part.partIndex() == SnapshotSender.UNKNOWN_SNAPSHOT_INDEX) {
             if (sender == source && part.snapshotId() == snapshotId) {
-                onUnknownSnapshot();
+                abandonTransfer();
             }
             return null;
-        }
-        if (part.partIndex() == 0) {
-            unansweredStarts.remove(sender);
         }
         // On a slow link, the parts of an ended transfer delay those of the next. Restarting again would only add to
         // them.
@@ -182,7 +178,6 @@ final class SnapshotFetcher {
                 parts.values().stream().flatMap(List::stream).toList());
         endTransfer();
         failureTimes.clear();
-        unansweredStarts.clear();
         isInstalling = true;
         return snapshot;
     }
@@ -223,27 +218,6 @@ final class SnapshotFetcher {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::requestPart);
-    }
-
-    private void expectFirstPart() {
-        snapshotId = 0;
-        nextIndex = 1;
-        receivedBytes = 0;
-        watermark = 0;
-        hasStalledLocally = false;
-        progressAt = clock.getMonotonicMicros();
-        parts.clear();
-        requestTimes.clear();
-        requestTimes.put(0, progressAt);
-    }
-
-    /** A later request may have replaced the snapshot. Yet another would replace the one whose first part is on its way. */
-    private void onUnknownSnapshot() {
-        if (parts.size() == 1 && unansweredStarts.contains(source)) {
-            expectFirstPart();
-        } else {
-            abandonTransfer();
-        }
     }
 
     private void requestPart(int index) {

@@ -5,6 +5,7 @@ import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.model.Proposal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +15,7 @@ import java.util.random.RandomGenerator;
 
 /** Serves snapshots to lagging peers. Each is captured on request and sent from memory. */
 final class SnapshotSender {
-    /** The part index of the answer to an unknown snapshot ID. Release 0.1.0 ignores it, as a part that it never requested. */
+    /** The part index of the answer to an unknown snapshot ID. */
     static final int UNKNOWN_SNAPSHOT_INDEX = EnvelopeDecoder.MAX_SNAPSHOT_PART_COUNT;
 
     /** A transfer ends once its peer has neither requested a part nor advanced for this long. */
@@ -29,6 +30,7 @@ final class SnapshotSender {
         /** That of the snapshot, and then the peer's decided watermark while it pulls the instances that follow. */
         long watermark;
 
+        boolean hasSentLastPart;
         long requestedAt;
         long advancedAt;
 
@@ -39,6 +41,7 @@ final class SnapshotSender {
         }
     }
 
+    private final Ledger ledger;
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
@@ -46,7 +49,8 @@ final class SnapshotSender {
     private final Map<Integer, Transfer> transfers = new TreeMap<>();
     private final Set<Integer> waitingPeers = new TreeSet<>();
 
-    SnapshotSender(FailureDetector detector, ClusterClock clock, Outbox outbox, RandomGenerator random) {
+    SnapshotSender(Ledger ledger, FailureDetector detector, ClusterClock clock, Outbox outbox, RandomGenerator random) {
+        this.ledger = ledger;
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
@@ -56,7 +60,10 @@ final class SnapshotSender {
     void onRequest(int sender, SnapshotRequest request) {
         Transfer transfer = transfers.get(sender);
         if (request.snapshotId() == 0) {
-            if (waitingPeers.add(sender)) {
+            // A repeated request must not replace the snapshot whose first part may be on its way.
+            if (transfer != null && canContinue(transfer)) {
+                sendPart(sender, transfer, 0);
+            } else if (waitingPeers.add(sender)) {
                 outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
             }
         } else if (transfer == null || transfer.packs.isEmpty() || transfer.snapshotId != request.snapshotId()) {
@@ -101,7 +108,15 @@ final class SnapshotSender {
                 .orElse(Long.MAX_VALUE);
     }
 
+    private boolean canContinue(Transfer transfer) {
+        return !transfer.hasSentLastPart
+                && !transfer.packs.isEmpty()
+                && transfer.advancedAt == 0
+                && ledger.getTruncatedThrough() <= transfer.watermark - Proposal.STALENESS_BOUND_MICROS;
+    }
+
     private void sendPart(int peer, Transfer transfer, int index) {
+        transfer.hasSentLastPart |= index == transfer.packs.size() - 1;
         transfer.requestedAt = clock.getMonotonicMicros();
         outbox.sendBulk(
                 peer,
