@@ -20,7 +20,7 @@ import io.seatlog.command.StateMachine;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.peer.Submissions.Submission;
 import io.seatlog.replica.DeduplicationThread;
-import io.seatlog.replica.SyncMonitor;
+import io.seatlog.replica.pipeline.SyncMonitor;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.transport.Transport;

@@ -17,7 +17,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
-import io.seatlog.replica.SyncMonitor;
+import io.seatlog.replica.pipeline.SyncMonitor;
 import io.seatlog.storage.SnapshotStore;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
-import io.seatlog.replica.SyncMonitor;
+import io.seatlog.replica.pipeline.SyncMonitor;
 import io.seatlog.storage.FileDisk;
 import java.nio.file.Path;
 

@@ -9,7 +9,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
-import io.seatlog.replica.SyncMonitor;
+import io.seatlog.replica.pipeline.SyncMonitor;
 import io.seatlog.storage.Disk;
 import io.seatlog.storage.WriteAheadLog;
 import java.nio.ByteBuffer;

@@ -10,7 +10,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.google.common.base.Ticker;
-import io.seatlog.replica.SyncMonitor;
+import io.seatlog.replica.pipeline.SyncMonitor;
 import io.seatlog.storage.FileDisk;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

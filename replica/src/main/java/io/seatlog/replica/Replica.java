@@ -11,14 +11,10 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
-import io.seatlog.core.execution.Executor;
-import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.execution.Snapshot;
-import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.model.CoreConfig;
-import io.seatlog.core.protocol.Output;
-import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.replica.pipeline.Pipeline;
 import io.seatlog.storage.CorruptedStorageException;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.StorageException;
@@ -36,7 +32,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,36 +47,19 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements CommandLog, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final int SEGMENT_BYTES = 32 << 20;
-    private static final long STATUS_INTERVAL_MICROS = 20_000;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
-
-    /** While more than this waits between the threads, commands are refused and messages are dropped like lost ones. */
-    private static final long MAX_BACKLOG_BYTES = 256L << 20;
 
     private final FileDisk disk;
     private final MarkerFile marker;
     private final ReplicaStorage storage;
-    private final ReplicaCore core;
     private final Transport transport;
     private final ReplicaFaults faults = new ReplicaFaults();
     private final ThreadLocal<EnvelopeDecoder> decoder;
-    private final Worker<Runnable> protocolWorker;
-    private final Worker<Snapshot> snapshotWorker;
-    private final LogWriter logWriter;
-    private final ExecutorRunner executorRunner;
-    private final BackupCapture backupCapture =
-            new BackupCapture(() -> getStatus().hasDiverged());
-    private final IdleHeartbeats idleHeartbeats = new IdleHeartbeats();
+    private final List<Worker<?>> workers;
+    private final Pipeline pipeline;
     private final PendingSubmissions pendingSubmissions = new PendingSubmissions();
-    private final AtomicLong inputBacklogBytes = new AtomicLong();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
-    private final AtomicLong uncountedRefusals = new AtomicLong();
-    private volatile long overloadCutoffMillis = Long.MAX_VALUE;
-    private volatile boolean isInstallingSnapshot;
-    private volatile LogStatus status;
-    private long statusPublishedAt;
-    private long coreMonotonicMicros;
 
     private Replica(
             FileDisk disk,
@@ -94,18 +72,11 @@ public final class Replica implements CommandLog, AutoCloseable {
         this.marker = marker;
         this.transport = transport;
         storage = ReplicaStorage.open(disk, marker, config, SEGMENT_BYTES, new SecureRandom().nextLong());
-        core = storage.core();
-        status = core.getStatus();
         decoder = ThreadLocal.withInitial(() -> new EnvelopeDecoder(config.getReplicaCount()));
-        protocolWorker = new Worker<>("protocol", this::runProtocolTurn, this::stopAfterFailure);
-        snapshotWorker = new Worker<>("snapshot", this::saveSnapshots, this::stopAfterFailure);
-        executorRunner = new ExecutorRunner(
-                new Executor(
-                        config, stateMachine, listener, this::onExecutorOutput, DeduplicationThread.createExecutor()),
-                backupCapture,
-                this::stopAfterFailure);
-        logWriter =
-                new LogWriter(storage.log(), marker, transport, faults, this::onOutputDurable, this::stopAfterFailure);
+        var machine = new Machine(transport, faults::readWallClock, this::stopAfterFailure);
+        pipeline = new Pipeline(
+                machine, config, storage.core(), new DelayedStore(storage, faults), stateMachine, listener);
+        workers = machine.getWorkers();
     }
 
     /**
@@ -189,10 +160,8 @@ public final class Replica implements CommandLog, AutoCloseable {
         var marker = MarkerFile.openMarker(options);
         try {
             var replica = new Replica(disk, marker, config, stateMachine, transport, listener);
-            replica.advanceTime(ClockReading.readClocks());
-            replica.core.start();
             transport.start(replica::receiveMessage);
-            replica.listWorkers().forEach(Worker::start);
+            replica.workers.forEach(Worker::start);
             return replica;
         } catch (RuntimeException exception) {
             transport.close();
@@ -205,23 +174,15 @@ public final class Replica implements CommandLog, AutoCloseable {
     @Override
     public void submit(Batch commands, Consumer<Results> listener) {
         if (isClosed.get() || termination.isDone()) {
-            refuseCommands(commands, listener, Outcome.NO_QUORUM);
-            return;
-        }
-        Consumer<Results> trackedListener = pendingSubmissions.addSubmission(commands.commandCount(), listener);
-        if (!offerInput(commands.getByteCount(), () -> core.submit(commands, trackedListener))) {
-            uncountedRefusals.addAndGet(commands.commandCount());
-            refuseCommands(commands, trackedListener, Outcome.OVERLOADED);
+            listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.NO_QUORUM));
+        } else {
+            pipeline.submit(commands, pendingSubmissions.addSubmission(commands.commandCount(), listener));
         }
     }
 
     @Override
     public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
-        if (requestMillis < overloadCutoffMillis || isClosed.get() || termination.isDone()) {
-            return false;
-        }
-        uncountedRefusals.addAndGet(commandCount);
-        return true;
+        return pipeline.refuseIfOverloaded(commandCount, requestMillis);
     }
 
     /**
@@ -239,17 +200,17 @@ public final class Replica implements CommandLog, AutoCloseable {
      * needs a quorum, and fails after {@code timeout}.
      */
     public CompletableFuture<Backup> captureBackup(Duration timeout) {
-        var future = new CompletableFuture<Backup>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        var future = new CompletableFuture<Snapshot>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
         // A request ID from 1970 passes through the log, but never reaches the state machine.
         var barrier = new Request(new UUID(0, UUID.randomUUID().getLeastSignificantBits()), new long[0], new byte[0]);
         var _ = execute(barrier, timeout.dividedBy(2)).thenAccept(reply -> {
             if (reply.outcome() == Outcome.REQUEST_EXPIRED) {
-                backupCapture.requestBackup(future);
+                pipeline.requestBackup(future);
             } else {
                 future.completeExceptionally(new TimeoutException("the barrier command ended with " + reply.outcome()));
             }
         });
-        return future;
+        return future.thenApply(Replica::createBackup);
     }
 
     /**
@@ -260,19 +221,14 @@ public final class Replica implements CommandLog, AutoCloseable {
         if (getStatus().metrics().getOrDefault(Metric.DISK_LOST, 0L) != 0) {
             return CompletableFuture.failedFuture(new IllegalStateException("the replica's disk has lost records"));
         }
-        var future = new CompletableFuture<Backup>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        backupCapture.requestLocalBackup(future);
-        executorRunner.requestTurn();
-        return future;
+        var future = new CompletableFuture<Snapshot>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        pipeline.requestLocalBackup(future);
+        return future.thenApply(Replica::createBackup);
     }
 
     @Override
     public LogStatus getStatus() {
-        LogStatus current = status;
-        return isClosed.get() || termination.isDone()
-                ? new LogStatus(
-                        LogStatus.State.STOPPING, current.suspectedReplicas(), current.metrics(), current.notices())
-                : current;
+        return pipeline.getStatus();
     }
 
     public ReplicaFaults getFaults() {
@@ -290,22 +246,15 @@ public final class Replica implements CommandLog, AutoCloseable {
         if (isClosed.getAndSet(true)) {
             return;
         }
-        var stopped = new AtomicBoolean();
-        protocolWorker.add(() -> {
-            core.stopAdmission();
-            status = core.getStatus();
-            stopped.set(true);
-        });
+        pipeline.stopAdmission();
         long deadline = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
-        while (!termination.isDone()
-                && System.nanoTime() < deadline
-                && (!stopped.get() || status.metrics().getOrDefault(Metric.IN_FLIGHT_COMMANDS, 0L) > 0)) {
+        while (!termination.isDone() && System.nanoTime() < deadline && !pipeline.isDrained()) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
         }
-        listWorkers().forEach(Worker::requestStop);
+        workers.forEach(Worker::requestStop);
         // The log thread may be blocked in a sync.
         pendingSubmissions.abortSubmissions();
-        listWorkers().forEach(Worker::awaitStop);
+        workers.forEach(Worker::awaitStop);
         transport.close();
         storage.log().close();
         marker.close();
@@ -313,112 +262,8 @@ public final class Replica implements CommandLog, AutoCloseable {
         termination.complete(true);
     }
 
-    private List<Worker<?>> listWorkers() {
-        return List.of(protocolWorker, logWriter.getWorker(), executorRunner.getWorker(), snapshotWorker);
-    }
-
     private void receiveMessage(int peer, byte[] message) {
-        Envelope envelope = decoder.get().decode(message);
-        if (!idleHeartbeats.offerEnvelope(peer, envelope)) {
-            offerInput(message.length, () -> core.receive(peer, envelope));
-        }
-    }
-
-    private boolean offerInput(int byteCount, Runnable input) {
-        if (inputBacklogBytes.get() + logWriter.getBacklogBytes() + executorRunner.getBacklogBytes()
-                > MAX_BACKLOG_BYTES) {
-            return false;
-        }
-        inputBacklogBytes.addAndGet(byteCount);
-        protocolWorker.add(() -> {
-            inputBacklogBytes.addAndGet(-byteCount);
-            input.run();
-        });
-        return true;
-    }
-
-    private long runProtocolTurn(List<Runnable> inputs) {
-        for (var entry = idleHeartbeats.pollEntry(); entry != null; entry = idleHeartbeats.pollEntry()) {
-            advanceTime(entry.arrival());
-            core.receive(entry.peer(), entry.envelope());
-        }
-        advanceTime(ClockReading.readClocks());
-        inputs.forEach(Runnable::run);
-        core.setLogStall(logWriter.getSyncMonitor().sampleStallMicros());
-        core.runTimers();
-        isInstallingSnapshot = core.isInstallingSnapshot();
-        Output output = core.takeOutput();
-        if (!output.isEmpty()) {
-            logWriter.addOutput(output);
-        }
-        long now = ClockReading.readMonotonicMicros();
-        overloadCutoffMillis = core.getOverloadCutoffMillis();
-        idleHeartbeats.setIdle(core.isIdle());
-        if (now - statusPublishedAt >= STATUS_INTERVAL_MICROS) {
-            statusPublishedAt = now;
-            publishStatus();
-        }
-        return (core.getNextDeadline() - now) * 1000;
-    }
-
-    private void publishStatus() {
-        LogStatus previous = status;
-        core.countRefusedCommands(uncountedRefusals.getAndSet(0));
-        status = core.getStatus();
-        // Under overload the state alternates many times a second.
-        if (status.state() != previous.state()
-                && status.state() != LogStatus.State.OVERLOADED
-                && previous.state() != LogStatus.State.OVERLOADED) {
-            LOGGER.info("State is {}", status.state());
-        }
-        if (!status.suspectedReplicas().equals(previous.suspectedReplicas())) {
-            LOGGER.info("Suspected replicas: {}", status.suspectedReplicas());
-        }
-        status.notices().stream()
-                .filter(notice -> !previous.notices().contains(notice))
-                .forEach(LOGGER::warn);
-    }
-
-    /** Another thread's reading can precede the last turn's. */
-    private void advanceTime(ClockReading reading) {
-        if (reading.monotonicMicros() >= coreMonotonicMicros) {
-            coreMonotonicMicros = reading.monotonicMicros();
-            core.setTime(coreMonotonicMicros, reading.wallMicros() + faults.getClockOffsetMillis() * 1000);
-        }
-    }
-
-    private void onOutputDurable(Output output) {
-        executorRunner.addInputs(output.executorInputs());
-        output.snapshots().forEach(snapshotWorker::add);
-    }
-
-    private void onExecutorOutput(ExecutorOutput output) {
-        if (backupCapture.interceptOutput(output)) {
-            return;
-        }
-        if (output instanceof ExecutorOutput.Progress) {
-            protocolWorker.addWithoutWakeup(() -> core.onExecutorOutput(output));
-        } else {
-            protocolWorker.add(() -> core.onExecutorOutput(output));
-        }
-    }
-
-    private long saveSnapshots(List<Snapshot> snapshots) {
-        for (Snapshot snapshot : snapshots) {
-            // Only a peer's snapshot is urgent. A congested disk also ends SERVING, and large steps would prolong that.
-            if (isInstallingSnapshot) {
-                storage.snapshotStore().saveUrgently(snapshot.encodeParts());
-            } else {
-                Runnable throttle = logWriter.getSyncMonitor().createSnapshotThrottle(this::canDelaySnapshot);
-                storage.snapshotStore().save(snapshot.encodeParts(), throttle);
-            }
-            protocolWorker.add(() -> core.onSnapshotSaved(snapshot));
-        }
-        return Worker.NO_TIMEOUT;
-    }
-
-    private boolean canDelaySnapshot() {
-        return !isInstallingSnapshot && !isClosed.get() && !termination.isDone();
+        pipeline.receiveEnvelope(peer, decoder.get().decode(message), message.length);
     }
 
     private void stopAfterFailure(Throwable cause) {
@@ -427,12 +272,13 @@ public final class Replica implements CommandLog, AutoCloseable {
                 "The replica has failed and stops: {}",
                 cause.getMessage(),
                 cause instanceof StorageException ? null : cause);
-        listWorkers().forEach(Worker::requestStop);
+        pipeline.stopAdmission();
+        workers.forEach(Worker::requestStop);
         termination.completeExceptionally(cause);
         pendingSubmissions.abortSubmissions();
     }
 
-    private static void refuseCommands(Batch commands, Consumer<Results> listener, Outcome outcome) {
-        listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), outcome));
+    private static Backup createBackup(Snapshot snapshot) {
+        return new Backup(snapshot.watermark(), snapshot.applierParts());
     }
 }

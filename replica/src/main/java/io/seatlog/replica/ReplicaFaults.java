@@ -1,5 +1,7 @@
 package io.seatlog.replica;
 
+import java.time.Instant;
+
 /** Injected faults, for tests and emulation. Thread-safe. */
 public final class ReplicaFaults {
     private volatile int diskDelayMillis;
@@ -19,7 +21,7 @@ public final class ReplicaFaults {
         return diskDelayMillis;
     }
 
-    long getClockOffsetMillis() {
-        return clockOffsetMillis;
+    Instant readWallClock() {
+        return Instant.now().plusMillis(clockOffsetMillis);
     }
 }

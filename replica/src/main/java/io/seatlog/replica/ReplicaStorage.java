@@ -11,6 +11,7 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.Output;
 import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.replica.pipeline.DurableStore;
 import io.seatlog.storage.CorruptedStorageException;
 import io.seatlog.storage.Disk;
 import io.seatlog.storage.Quarantine;
@@ -24,7 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica's files, and the protocol state recovered from them. Has no threads, so the simulator uses it too. */
-public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore snapshotStore) {
+public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore snapshotStore, PositionMarker marker)
+        implements DurableStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
 
     /** Makes {@code disk} that of a founding member of a cluster. */
@@ -125,6 +127,36 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
             throw new CorruptedStorageException("the log is truncated beyond the snapshot, which is missing or old");
         }
         core.checkMarker(marker.readPosition());
-        return new ReplicaStorage(core, log, snapshotStore);
+        return new ReplicaStorage(core, log, snapshotStore, marker);
+    }
+
+    @Override
+    public void appendRecord(Output.LogRecord record, byte[] bytes) {
+        log.append(bytes, record.retainUntil());
+    }
+
+    @Override
+    public void syncLog() {
+        log.sync();
+    }
+
+    @Override
+    public void truncateLog(long through) {
+        log.truncateThrough(through);
+    }
+
+    @Override
+    public void writeMarker(LogPosition position) {
+        marker.writePosition(position);
+    }
+
+    @Override
+    public void saveSnapshot(Snapshot snapshot, Runnable throttle) {
+        snapshotStore.save(snapshot.encodeParts(), throttle);
+    }
+
+    @Override
+    public void saveSnapshotUrgently(Snapshot snapshot) {
+        snapshotStore.saveUrgently(snapshot.encodeParts());
     }
 }

@@ -1,49 +1,48 @@
 package io.seatlog.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.seatlog.replica.pipeline.Stage;
+import io.seatlog.replica.pipeline.StageQueue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
-/** A thread that processes its queue in turns of many items. Its producers bound the queue. */
-final class Worker<T> {
-    static final long NO_TIMEOUT = Long.MAX_VALUE;
-    private static final int MAX_ITEMS_PER_TURN = 1024;
-
-    interface Turn<T> {
-        /** Processes {@code items}, which may be empty, and returns the longest time until the next turn. */
-        long runTurn(List<T> items);
-    }
+/** A thread that runs the steps of one stage. */
+final class Worker<T> implements StageQueue<T> {
+    private static final int MAX_ITEMS_PER_STEP = 1024;
 
     private final Queue<T> queue = new ConcurrentLinkedQueue<>();
     private final Thread thread;
     private volatile boolean isParked;
     private volatile boolean isStopped;
 
-    Worker(String name, Turn<T> turn, Consumer<Throwable> onFailure) {
+    Worker(Stage<T> stage, Consumer<Throwable> onFailure) {
         thread = Thread.ofPlatform()
-                .name("seatlog-" + name)
+                .name("seatlog-" + stage.getKind().name().toLowerCase(Locale.ROOT))
                 .daemon()
                 .uncaughtExceptionHandler((_, cause) -> onFailure.accept(cause))
-                .unstarted(() -> runTurns(turn));
+                .unstarted(() -> runSteps(stage));
     }
 
     void start() {
         thread.start();
     }
 
-    void add(T item) {
+    @Override
+    public void add(T item) {
         queue.add(item);
         if (isParked) {
             LockSupport.unpark(thread);
         }
     }
 
-    /** Adds an item that can wait for the next turn. */
-    void addWithoutWakeup(T item) {
+    @Override
+    public void addWithoutWakeup(T item) {
         queue.add(item);
     }
 
@@ -56,13 +55,14 @@ final class Worker<T> {
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    private void runTurns(Turn<T> turn) {
+    private void runSteps(Stage<T> stage) {
         List<T> items = new ArrayList<>();
         while (!isStopped) {
-            for (T item = queue.poll(); item != null; item = items.size() < MAX_ITEMS_PER_TURN ? queue.poll() : null) {
+            for (T item = queue.poll(); item != null; item = items.size() < MAX_ITEMS_PER_STEP ? queue.poll() : null) {
                 items.add(item);
             }
-            long timeoutNanos = turn.runTurn(items);
+            stage.beginStep(items);
+            long timeoutNanos = TimeUnit.MICROSECONDS.toNanos(stage.step(items));
             items.clear();
             isParked = true;
             if (queue.isEmpty() && !isStopped) {

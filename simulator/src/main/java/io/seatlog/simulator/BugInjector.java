@@ -13,7 +13,6 @@ import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.ValidateOk;
-import io.seatlog.core.protocol.Output;
 import java.util.List;
 import java.util.TreeMap;
 
@@ -38,11 +37,11 @@ final class BugInjector {
         previousBallots = new long[replicaCount][replicaCount];
     }
 
-    /** Whether the driver releases {@code output} without syncing its records. */
-    boolean skipsSync(int replica, Output output) {
+    /** Whether the log skips the sync of {@code records}. */
+    boolean skipsSync(int replica, List<Envelope> records) {
         return bug == PlantedBug.UNSYNCED_FAST_COMMIT
-                && output.records().stream()
-                        .flatMap(record -> record.envelope().messages().stream())
+                && records.stream()
+                        .flatMap(record -> record.messages().stream())
                         .allMatch(message ->
                                 message instanceof Commit commit && commit.id().coordinator() == replica);
     }

@@ -96,10 +96,10 @@ final class Cluster {
         network.sendEnvelope(sender, receiver, isBulk, bugInjector.rewriteEnvelope(sender, envelope));
     }
 
-    private void receiveEnvelope(int sender, int receiver, Envelope envelope) {
+    private void receiveEnvelope(int sender, int receiver, Envelope envelope, int byteCount) {
         ReplicaProcess process = hosts.get(receiver).getProcess();
         if (process != null) {
-            process.receiveEnvelope(sender, envelope);
+            process.receiveEnvelope(sender, envelope, byteCount);
         } else {
             context.trace().printMessages(() -> "R" + sender + "->R" + receiver + " lost", envelope.messages());
         }

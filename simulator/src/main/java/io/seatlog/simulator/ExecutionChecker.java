@@ -8,12 +8,14 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.seats.StoredSeat;
 import io.seatlog.simulator.Violation.Property;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class ExecutionChecker {
     final class ReplicaView implements ExecutionListener {
         private final int replica;
         private final BitSet executedPositions = new BitSet();
+        private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
 
         private ReplicaView(int replica) {
             this.replica = replica;
@@ -72,7 +75,14 @@ final class ExecutionChecker {
             }
         }
 
-        void restoreSnapshot(Snapshot snapshot) {
+        void expectSnapshot(Snapshot snapshot) {
+            queuedSnapshots.add(snapshot);
+        }
+
+        @Override
+        public void onSnapshotRestored(long watermarkMicros, long horizonMicros) {
+            Snapshot snapshot = queuedSnapshots.remove();
+            context.trace().printEvent(() -> "R" + replica + " HOST restores the snapshot at " + watermarkMicros);
             executedPositions.clear();
             for (Execution execution : executions) {
                 BitSet indexes = snapshot.executedCommands().get(execution.id.instance);

@@ -34,7 +34,7 @@ final class Network {
     record BandwidthLimit(int senderMask, int receiverMask, boolean isBulkOnly, long bytesPerSecond) {}
 
     interface Receiver {
-        void receiveEnvelope(int sender, int receiver, Envelope envelope);
+        void receiveEnvelope(int sender, int receiver, Envelope envelope, int byteCount);
     }
 
     private record Lane(int sender, int destination, boolean isBulk) {}
@@ -44,10 +44,17 @@ final class Network {
 
     private static final long MAX_BULK_QUEUE_MICROS = 5 * Scheduler.SECOND;
 
+    /** Each machine sends 1 Gbit/s. */
+    private static final long LINK_NANOS_PER_BYTE = 8;
+
     private final Context context;
     private final SeededRandom random;
     private final Receiver receiver;
     private final long[][] latencyMicros;
+
+    /** Per sender, when its network interface will have sent everything that is queued. */
+    private final long[] busyUntilNanos;
+
     private final List<Impairment> impairments = new ArrayList<>();
     private final List<BandwidthLimit> bandwidthLimits = new ArrayList<>();
     private final Map<Lane, LaneQueue> laneQueues = new LinkedHashMap<>();
@@ -64,6 +71,7 @@ final class Network {
         long maxLatency = context.scenario().maxLatencyMicros();
         decoder = new EnvelopeDecoder(count);
         boolean isSymmetric = random.drawBoolean(0.7);
+        busyUntilNanos = new long[count];
         latencyMicros = new long[count][count];
         for (int first = 0; first < count; first++) {
             for (int second = 0; second < first; second++) {
@@ -174,9 +182,12 @@ final class Network {
     private void transmit(int sender, int destination, Envelope header, List<Message> messages, long extraMicros) {
         byte[] bytes = encoder.encode(new Envelope(header.incarnation(), header.position(), messages));
         long latency = latencyMicros[sender][destination];
-        context.scheduler().schedule(latency - random.drawUniform(0, latency / 20) + extraMicros, () -> {
+        busyUntilNanos[sender] =
+                Math.max(busyUntilNanos[sender], context.getTime() * 1000) + bytes.length * LINK_NANOS_PER_BYTE;
+        long queueMicros = busyUntilNanos[sender] / 1000 - context.getTime();
+        context.scheduler().schedule(queueMicros + latency - random.drawUniform(0, latency / 20) + extraMicros, () -> {
             context.trace().hashBytes(bytes);
-            receiver.receiveEnvelope(sender, destination, decoder.decode(bytes));
+            receiver.receiveEnvelope(sender, destination, decoder.decode(bytes), bytes.length);
         });
     }
 }

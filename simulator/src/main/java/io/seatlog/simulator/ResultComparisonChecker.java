@@ -3,21 +3,15 @@ package io.seatlog.simulator;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.core.execution.Snapshot;
-import io.seatlog.core.message.Envelope;
-import io.seatlog.core.message.Message.ResultReport;
-import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.simulator.Violation.Property;
 
 /** {@link ExecutionChecker} has verified every result, so any difference that a replica reports is a false alarm. */
 final class ResultComparisonChecker {
     private ResultComparisonChecker() {}
 
-    static void checkNoAlarm(int replica, ReplicaCore core, Envelope received) {
-        if (received.messages().stream().anyMatch(ResultReport.class::isInstance)) {
-            LogStatus status = core.getStatus();
-            if (status.metrics().getOrDefault(Metric.DIFFERING_PEERS, 0L) > 0) {
-                throw new Violation(Property.RESULT_COMPARISON, "R%d reports %s", replica, status.notices());
-            }
+    static void checkNoAlarm(int replica, LogStatus status) {
+        if (status.hasDiverged() || status.metrics().getOrDefault(Metric.DIFFERING_PEERS, 0L) > 0) {
+            throw new Violation(Property.RESULT_COMPARISON, "R%d reports %s", replica, status.notices());
         }
     }
 

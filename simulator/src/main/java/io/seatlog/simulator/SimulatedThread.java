@@ -1,56 +1,56 @@
 package io.seatlog.simulator;
 
+import io.seatlog.replica.pipeline.Stage;
+import io.seatlog.replica.pipeline.StageQueue;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A thread of a replica in virtual time. It takes all queued items, is busy for a while, and then handles them. */
-final class SimulatedThread<T> {
-    private final Scheduler scheduler;
-    private final ToLongFunction<List<T>> drawBusyMicros;
-    private final Consumer<List<T>> handler;
+/** Runs a stage in virtual time. It takes all queued items, is busy for a while, and then finishes the step. */
+final class SimulatedThread<T> implements StageQueue<T> {
+    private final Context context;
+    private final Host host;
+    private final Stage<T> stage;
     private List<T> queue = new ArrayList<>();
     private boolean isBusy;
     private boolean isWakeupPending;
     private boolean isStalled;
     private boolean isStopped;
+    private long timerDeadline;
 
-    /** The items whose handling a stall has postponed. */
-    private @Nullable List<T> postponedItems;
+    /** The part of a step that a stall has postponed. */
+    private @Nullable Runnable postponedWork;
 
-    SimulatedThread(Scheduler scheduler, ToLongFunction<List<T>> drawBusyMicros, Consumer<List<T>> handler) {
-        this.scheduler = scheduler;
-        this.drawBusyMicros = drawBusyMicros;
-        this.handler = handler;
+    SimulatedThread(Context context, Host host, Stage<T> stage) {
+        this.context = context;
+        this.host = host;
+        this.stage = stage;
     }
 
-    void addItem(T item) {
+    @Override
+    public void add(T item) {
         queue.add(item);
         wakeUp();
     }
 
-    void addItemWithoutWakeup(T item) {
+    @Override
+    public void addWithoutWakeup(T item) {
         queue.add(item);
     }
 
     void wakeUp() {
-        isWakeupPending = isBusy;
+        isWakeupPending = true;
         if (!isBusy) {
-            List<T> items = queue;
-            queue = new ArrayList<>();
             isBusy = true;
-            scheduler.schedule(drawBusyMicros.applyAsLong(items), () -> handleItems(items));
+            scheduleWork(0, this::beginStep);
         }
     }
 
     void setStalled(boolean newIsStalled) {
         isStalled = newIsStalled;
-        List<T> items = postponedItems;
-        if (!isStalled && items != null) {
-            postponedItems = null;
-            scheduler.schedule(0, () -> handleItems(items));
+        if (!isStalled && postponedWork != null) {
+            scheduleWork(0, postponedWork);
+            postponedWork = null;
         }
     }
 
@@ -58,15 +58,49 @@ final class SimulatedThread<T> {
         isStopped = true;
     }
 
-    private void handleItems(List<T> items) {
-        if (isStalled) {
-            postponedItems = items;
-        } else if (!isStopped) {
-            handler.accept(items);
-            isBusy = false;
-            if (isWakeupPending) {
-                wakeUp();
+    private void scheduleWork(long delayMicros, Runnable work) {
+        context.scheduler().schedule(delayMicros, () -> {
+            if (isStalled) {
+                postponedWork = work;
+            } else if (!isStopped) {
+                host.runDiskOperation(work);
             }
+        });
+    }
+
+    private void beginStep() {
+        List<T> items = queue;
+        queue = new ArrayList<>();
+        isWakeupPending = false;
+        stage.beginStep(items);
+        long byteCount = 0;
+        for (T item : items) {
+            byteCount += stage.countBytes(item);
+        }
+        scheduleWork(
+                StageCosts.drawStepMicros(context, stage.getKind(), byteCount, host.extraSyncMicros),
+                () -> finishStep(items));
+    }
+
+    private void finishStep(List<T> items) {
+        long timeoutMicros = stage.step(items);
+        isBusy = false;
+        if (timeoutMicros != Stage.NO_TIMEOUT) {
+            setTimer(context.getTime() + Math.max(0, timeoutMicros));
+        }
+        if (isWakeupPending) {
+            wakeUp();
+        }
+    }
+
+    private void setTimer(long deadline) {
+        if (deadline != timerDeadline || deadline == context.getTime()) {
+            timerDeadline = deadline;
+            context.scheduler().schedule(deadline - context.getTime(), () -> {
+                if (timerDeadline == deadline) {
+                    wakeUp();
+                }
+            });
         }
     }
 }

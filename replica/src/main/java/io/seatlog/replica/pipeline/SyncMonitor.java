@@ -1,4 +1,4 @@
-package io.seatlog.replica;
+package io.seatlog.replica.pipeline;
 
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -81,12 +81,12 @@ public final class SyncMonitor {
         return getRunningStallNanos(now) > 0 || now - stallEndedAt < QUIET_NANOS;
     }
 
-    private synchronized void startSync() {
+    synchronized void startSync() {
         isSyncing = true;
         syncStartedAt = ticker.read();
     }
 
-    private synchronized void finishSync() {
+    synchronized void finishSync() {
         long now = ticker.read();
         if (getRunningStallNanos(now) > 0) {
             stallEndedAt = now;

@@ -1,4 +1,4 @@
-package io.seatlog.replica;
+package io.seatlog.replica.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +17,8 @@ class IdleHeartbeatsTest {
     private static final Heartbeat HEARTBEAT = new Heartbeat(
             new ClockSample(1, 1, true, 1, 0, 0), null, true, 0, 0, ZERO, ZERO, 0, 0, ZERO, DiskState.CURRENT);
 
+    private static final ClockReading ARRIVAL = new ClockReading(5, 6);
+
     private final IdleHeartbeats heartbeats = new IdleHeartbeats();
 
     @Test
@@ -26,11 +28,9 @@ class IdleHeartbeatsTest {
         assertThat(offerMessages(new Probe(1))).isFalse();
         assertThat(offerMessages(HEARTBEAT, new Probe(1))).isFalse();
 
-        long earliestMicros = ClockReading.readMonotonicMicros();
         assertThat(offerMessages(HEARTBEAT)).isTrue();
-        long latestMicros = ClockReading.readMonotonicMicros();
 
-        assertThat(heartbeats.pollEntry().arrival().monotonicMicros()).isBetween(earliestMicros, latestMicros);
+        assertThat(heartbeats.pollEntry().arrival()).isEqualTo(ARRIVAL);
         assertThat(heartbeats.pollEntry()).isNull();
     }
 
@@ -45,6 +45,10 @@ class IdleHeartbeatsTest {
     }
 
     private boolean offerMessages(Message... messages) {
-        return heartbeats.offerEnvelope(1, new Envelope(0, 0, List.of(messages)));
+        return offerEnvelope(1, new Envelope(0, 0, List.of(messages)));
+    }
+
+    private boolean offerEnvelope(int peer, Envelope envelope) {
+        return heartbeats.offerEnvelope(peer, envelope, () -> ARRIVAL);
     }
 }

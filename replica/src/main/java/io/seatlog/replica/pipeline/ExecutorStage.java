@@ -1,60 +1,63 @@
-package io.seatlog.replica;
+package io.seatlog.replica.pipeline;
 
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.MessageSizes;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 
-/** Runs the executor on its own thread. */
-final class ExecutorRunner {
+/** Owns the dependency graph, the deduplication table and the state machine. */
+final class ExecutorStage implements Stage<List<ExecutorInput>> {
     private final Executor executor;
     private final BackupCapture backupCapture;
-    private final AtomicLong backlogBytes = new AtomicLong();
-    private final Worker<List<ExecutorInput>> worker;
+    private final AtomicLong backlogBytes;
+    private final StageQueue<List<ExecutorInput>> queue;
 
-    ExecutorRunner(Executor executor, BackupCapture backupCapture, Consumer<Throwable> onFailure) {
+    ExecutorStage(Environment environment, Executor executor, BackupCapture backupCapture, AtomicLong backlogBytes) {
         this.executor = executor;
         this.backupCapture = backupCapture;
-        worker = new Worker<>("executor", this::executeInputs, onFailure);
-    }
-
-    Worker<?> getWorker() {
-        return worker;
-    }
-
-    long getBacklogBytes() {
-        return backlogBytes.get();
+        this.backlogBytes = backlogBytes;
+        queue = environment.scheduleStage(this);
     }
 
     void addInputs(List<ExecutorInput> inputs) {
         if (!inputs.isEmpty()) {
             backlogBytes.addAndGet(countBytes(inputs));
-            worker.add(inputs);
+            queue.add(inputs);
         }
     }
 
-    /** Causes a turn without any input. */
-    void requestTurn() {
-        worker.add(List.of());
+    /** Causes a step without any input. */
+    void requestStep() {
+        queue.add(List.of());
     }
 
-    private long executeInputs(List<List<ExecutorInput>> inputLists) {
+    @Override
+    public Kind getKind() {
+        return Kind.EXECUTOR;
+    }
+
+    @Override
+    public long countBytes(List<ExecutorInput> inputs) {
+        return countProposalBytes(inputs);
+    }
+
+    @Override
+    public long step(List<List<ExecutorInput>> inputLists) {
         for (List<ExecutorInput> inputs : inputLists) {
             inputs.forEach(executor::addInput);
             backlogBytes.addAndGet(-countBytes(inputs));
         }
         executor.executeReadyInstances();
         backupCapture.captureDueBackups(executor);
-        return Worker.NO_TIMEOUT;
+        return NO_TIMEOUT;
     }
 
     /**
      * The inputs that come with a restored snapshot count as 0. They can exceed the backlog limit at once, and dropping
      * messages until they have executed would only open another gap.
      */
-    static long countBytes(List<ExecutorInput> inputs) {
+    static long countProposalBytes(List<ExecutorInput> inputs) {
         long byteCount = 0;
         for (ExecutorInput input : inputs) {
             if (input instanceof ExecutorInput.RestoreSnapshot) {

@@ -1,4 +1,4 @@
-package io.seatlog.replica;
+package io.seatlog.replica.pipeline;
 
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.execution.ExecutorInput;
@@ -19,25 +19,25 @@ import org.jspecify.annotations.Nullable;
  * the clocks say. A snapshot at such a watermark contains it.
  */
 final class BackupCapture {
-    private record PendingBackup(long minWatermarkMicros, CompletableFuture<Backup> future) {}
+    private record PendingBackup(long minWatermarkMicros, CompletableFuture<Snapshot> future) {}
 
     private final Queue<PendingBackup> pendingBackups = new ConcurrentLinkedQueue<>();
     private final BooleanSupplier hasDiverged;
     private volatile long highestOwnTimestampMicros;
     private long watermarkMicros;
-    private @Nullable CompletableFuture<Backup> capturingFuture;
+    private @Nullable CompletableFuture<Snapshot> capturingFuture;
 
     BackupCapture(BooleanSupplier hasDiverged) {
         this.hasDiverged = hasDiverged;
     }
 
     /** Call this, from any thread, once the barrier command has executed. Completing {@code future} cancels it. */
-    void requestBackup(CompletableFuture<Backup> future) {
+    void requestBackup(CompletableFuture<Snapshot> future) {
         pendingBackups.add(new PendingBackup(highestOwnTimestampMicros + Proposal.STALENESS_BOUND_MICROS, future));
     }
 
     /** Requests the state as it is, at the executor's next turn with any state. */
-    void requestLocalBackup(CompletableFuture<Backup> future) {
+    void requestLocalBackup(CompletableFuture<Snapshot> future) {
         pendingBackups.add(new PendingBackup(Proposal.STALENESS_BOUND_MICROS + 1, future));
     }
 
@@ -48,7 +48,7 @@ final class BackupCapture {
         } else if (output instanceof ExecutorOutput.Progress progress) {
             watermarkMicros = progress.watermark();
         } else if (output instanceof ExecutorOutput.SnapshotCaptured(Snapshot snapshot) && capturingFuture != null) {
-            var _ = capturingFuture.completeAsync(() -> new Backup(snapshot.watermark(), snapshot.applierParts()));
+            var _ = capturingFuture.completeAsync(() -> snapshot);
             capturingFuture = null;
             return true;
         }

@@ -1,10 +1,11 @@
-package io.seatlog.replica;
+package io.seatlog.replica.pipeline;
 
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.ResultReport;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,11 +26,11 @@ final class IdleHeartbeats {
     }
 
     /** Returns false if the caller must deliver the envelope at once. */
-    boolean offerEnvelope(int peer, Envelope envelope) {
+    boolean offerEnvelope(int peer, Envelope envelope, Supplier<ClockReading> readClocks) {
         return isIdle
                 && envelope.messages().stream()
                         .allMatch(message -> message instanceof Heartbeat || message instanceof ResultReport)
-                && entries.offer(new Entry(peer, envelope, ClockReading.readClocks()));
+                && entries.offer(new Entry(peer, envelope, readClocks.get()));
     }
 
     @Nullable

@@ -1,4 +1,4 @@
-package io.seatlog.replica;
+package io.seatlog.replica.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

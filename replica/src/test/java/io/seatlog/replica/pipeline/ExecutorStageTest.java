@@ -1,4 +1,4 @@
-package io.seatlog.replica;
+package io.seatlog.replica.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,13 +12,13 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-class ExecutorRunnerTest {
+class ExecutorStageTest {
     @Test
     void backlogExcludesInputsThatFollowRestoredSnapshot() {
         var proposed = new ExecutorInput.Proposed(
                 new Proposal(new InstanceId(0, 1), 0, TimestampVector.createZero(1), new Batch(new byte[1_000], 1)));
         var restore = new ExecutorInput.RestoreSnapshot(new Snapshot(0, new TreeMap<>(), List.of()));
-        assertThat(ExecutorRunner.countBytes(List.of(proposed))).isGreaterThan(1_000);
-        assertThat(ExecutorRunner.countBytes(List.of(restore, proposed))).isZero();
+        assertThat(ExecutorStage.countProposalBytes(List.of(proposed))).isGreaterThan(1_000);
+        assertThat(ExecutorStage.countProposalBytes(List.of(restore, proposed))).isZero();
     }
 }

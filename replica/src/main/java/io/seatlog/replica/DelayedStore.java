@@ -1,0 +1,44 @@
+package io.seatlog.replica;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.model.LogPosition;
+import io.seatlog.core.protocol.Output;
+import io.seatlog.replica.pipeline.DurableStore;
+import java.time.Duration;
+
+/** Adds the injected delay to each sync of the log. */
+record DelayedStore(DurableStore store, ReplicaFaults faults) implements DurableStore {
+    @Override
+    public void syncLog() {
+        store.syncLog();
+        if (faults.getDiskDelayMillis() > 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(faults.getDiskDelayMillis()));
+        }
+    }
+
+    @Override
+    public void appendRecord(Output.LogRecord record, byte[] bytes) {
+        store.appendRecord(record, bytes);
+    }
+
+    @Override
+    public void truncateLog(long through) {
+        store.truncateLog(through);
+    }
+
+    @Override
+    public void writeMarker(LogPosition position) {
+        store.writeMarker(position);
+    }
+
+    @Override
+    public void saveSnapshot(Snapshot snapshot, Runnable throttle) {
+        store.saveSnapshot(snapshot, throttle);
+    }
+
+    @Override
+    public void saveSnapshotUrgently(Snapshot snapshot) {
+        store.saveSnapshotUrgently(snapshot);
+    }
+}

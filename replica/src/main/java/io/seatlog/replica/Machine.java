@@ -1,0 +1,64 @@
+package io.seatlog.replica;
+
+import io.seatlog.core.protocol.Output;
+import io.seatlog.replica.pipeline.Environment;
+import io.seatlog.replica.pipeline.Stage;
+import io.seatlog.replica.pipeline.StageQueue;
+import io.seatlog.transport.Transport;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The real environment of a pipeline, with one thread per stage. */
+final class Machine implements Environment {
+    // System.nanoTime() may be negative, and the protocol needs positive times that are not reused after a restart.
+    private static final long ORIGIN_NANOS = System.nanoTime();
+    private static final long ORIGIN_MICROS = System.currentTimeMillis() * 1000;
+
+    private final Transport transport;
+    private final InstantSource wallClock;
+    private final Consumer<Throwable> onFailure;
+    private final List<Worker<?>> workers = new ArrayList<>();
+
+    Machine(Transport transport, InstantSource wallClock, Consumer<Throwable> onFailure) {
+        this.transport = transport;
+        this.wallClock = wallClock;
+        this.onFailure = onFailure;
+    }
+
+    List<Worker<?>> getWorkers() {
+        return workers;
+    }
+
+    @Override
+    public <T> StageQueue<T> scheduleStage(Stage<T> stage) {
+        var worker = new Worker<>(stage, onFailure);
+        workers.add(worker);
+        return worker;
+    }
+
+    @Override
+    public Executor createDeduplicationExecutor() {
+        return DeduplicationThread.createExecutor();
+    }
+
+    @Override
+    public long readMonotonicMicros() {
+        return ORIGIN_MICROS + (System.nanoTime() - ORIGIN_NANOS) / 1000;
+    }
+
+    @Override
+    public long readWallMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, wallClock.instant());
+    }
+
+    @Override
+    public void sendMessage(Output.Transmission transmission, byte[] message) {
+        transport.send(
+                transmission.peer(), transmission.isBulk() ? Transport.Lane.BULK : Transport.Lane.CONSENSUS, message);
+    }
+}

@@ -1,0 +1,27 @@
+package io.seatlog.replica.pipeline;
+
+import io.seatlog.core.protocol.Output;
+import java.util.concurrent.Executor;
+
+/** The processors, clocks and links of a machine, real or simulated. */
+public interface Environment {
+    /** Arranges the steps of {@code stage}. None may run before the pipeline's constructor has returned. */
+    <T> StageQueue<T> scheduleStage(Stage<T> stage);
+
+    /** See {@link io.seatlog.applier.CommandApplier}. */
+    Executor createDeduplicationExecutor();
+
+    /** Returns a positive time that never decreases. */
+    long readMonotonicMicros();
+
+    long readWallMicros();
+
+    /** @param message the encoded envelope of {@code transmission} */
+    void sendMessage(Output.Transmission transmission, byte[] message);
+
+    /** Sees each output in the step that creates it. */
+    default void observeOutput(Output output) {}
+
+    /** Sees each output just before its release. */
+    default void observeDurableOutput(Output output) {}
+}

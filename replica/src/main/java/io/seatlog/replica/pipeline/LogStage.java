@@ -1,0 +1,108 @@
+package io.seatlog.replica.pipeline;
+
+import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.core.protocol.Output;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Group commit, and the one place that enforces the durability rule of {@link Output}. */
+final class LogStage implements Stage<EncodedOutput> {
+    private final Environment environment;
+    private final DurableStore store;
+    private final SyncMonitor syncMonitor;
+    private final AtomicLong backlogBytes;
+    private final Consumer<Output> onDurable;
+    private final EnvelopeEncoder encoder = new EnvelopeEncoder();
+    private final AtomicInteger unreleasedCount = new AtomicInteger();
+    private final StageQueue<EncodedOutput> queue;
+
+    /** The outputs of the current step that wait for its sync. */
+    private List<EncodedOutput> unsynced = List.of();
+
+    /** @param onDurable releases an output's executor inputs and snapshots */
+    LogStage(
+            Environment environment,
+            DurableStore store,
+            SyncMonitor syncMonitor,
+            AtomicLong backlogBytes,
+            Consumer<Output> onDurable) {
+        this.environment = environment;
+        this.store = store;
+        this.syncMonitor = syncMonitor;
+        this.backlogBytes = backlogBytes;
+        this.onDurable = onDurable;
+        queue = environment.scheduleStage(this);
+    }
+
+    /** Encodes in the calling stage, which overlaps with the sync in progress. Only one stage may call this. */
+    void addOutput(Output output) {
+        EncodedOutput encoded = EncodedOutput.encodeOutput(output, encoder);
+        backlogBytes.addAndGet(encoded.countAllBytes());
+        // An output that needs neither the log nor an earlier sync saves a thread wake-up; see journal/idle-cpu.md.
+        if (unreleasedCount.getAndIncrement() == 0 && output.records().isEmpty() && output.truncateLogThrough() == 0) {
+            releaseOutput(encoded);
+        } else {
+            queue.add(encoded);
+        }
+    }
+
+    @Override
+    public Kind getKind() {
+        return Kind.LOG;
+    }
+
+    @Override
+    public long countBytes(EncodedOutput encoded) {
+        return encoded.countRecordBytes();
+    }
+
+    @Override
+    public void beginStep(List<EncodedOutput> group) {
+        int releasedCount = 0;
+        while (releasedCount < group.size()
+                && group.get(releasedCount).records().isEmpty()) {
+            releaseOutput(group.get(releasedCount++));
+        }
+        unsynced = group.subList(releasedCount, group.size());
+        if (!unsynced.isEmpty()) {
+            unsynced.forEach(this::appendRecords);
+            syncMonitor.startSync();
+        }
+    }
+
+    @Override
+    public long step(List<EncodedOutput> group) {
+        if (!unsynced.isEmpty()) {
+            store.syncLog();
+            syncMonitor.finishSync();
+            unsynced.forEach(this::releaseOutput);
+        }
+        return NO_TIMEOUT;
+    }
+
+    private void appendRecords(EncodedOutput encoded) {
+        for (int index = 0; index < encoded.records().size(); index++) {
+            store.appendRecord(
+                    encoded.output().records().get(index), encoded.records().get(index));
+        }
+    }
+
+    private void releaseOutput(EncodedOutput encoded) {
+        Output output = encoded.output();
+        if (output.marker() != null) {
+            store.writeMarker(output.marker());
+        }
+        onDurable.accept(output);
+        for (int index = 0; index < encoded.messages().size(); index++) {
+            environment.sendMessage(
+                    output.transmissions().get(index), encoded.messages().get(index));
+        }
+        if (output.truncateLogThrough() > 0) {
+            store.truncateLog(output.truncateLogThrough());
+        }
+        backlogBytes.addAndGet(-encoded.countAllBytes());
+        unreleasedCount.decrementAndGet();
+    }
+}

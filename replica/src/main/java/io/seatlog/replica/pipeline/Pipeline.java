@@ -1,0 +1,138 @@
+package io.seatlog.replica.pipeline;
+
+import com.google.common.base.Ticker;
+import io.seatlog.command.Batch;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Results;
+import io.seatlog.command.StateMachine;
+import io.seatlog.core.execution.Executor;
+import io.seatlog.core.execution.ExecutorOutput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.ReplicaCore;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Connects the stages of one replica: protocol, log, executor and snapshots. Thread-safe. */
+public final class Pipeline implements CommandLog {
+    private final Environment environment;
+    private final BackupCapture backupCapture;
+    private final ProtocolStage protocol;
+    private final LogStage log;
+    private final ExecutorStage executor;
+    private final StageQueue<Snapshot> snapshots;
+    private volatile boolean isStopping;
+
+    /** @param core has replayed the log of {@code store}, and has not started */
+    public Pipeline(
+            Environment environment,
+            CoreConfig config,
+            ReplicaCore core,
+            DurableStore store,
+            StateMachine stateMachine,
+            ExecutionListener listener) {
+        this.environment = environment;
+        var backlogBytes = new AtomicLong();
+        var syncMonitor = new SyncMonitor(new Ticker() {
+            @Override
+            public long read() {
+                return environment.readMonotonicMicros() * 1000;
+            }
+        });
+        protocol = new ProtocolStage(environment, core, syncMonitor, backlogBytes, this::onOutput);
+        log = new LogStage(environment, store, syncMonitor, backlogBytes, this::onOutputDurable);
+        backupCapture = new BackupCapture(() -> getStatus().hasDiverged());
+        executor = new ExecutorStage(
+                environment,
+                new Executor(
+                        config,
+                        stateMachine,
+                        listener,
+                        this::onExecutorOutput,
+                        environment.createDeduplicationExecutor()),
+                backupCapture,
+                backlogBytes);
+        // Only a peer's snapshot is urgent. A congested disk also ends SERVING, and large steps would prolong that.
+        snapshots = environment.scheduleStage(new SnapshotStage(
+                store,
+                syncMonitor,
+                () -> isStopping || protocol.isInstallingSnapshot(),
+                snapshot -> protocol.addAction(_ -> core.onSnapshotSaved(snapshot))));
+    }
+
+    @Override
+    public void submit(Batch commands, Consumer<Results> listener) {
+        protocol.submitCommands(commands, listener);
+    }
+
+    @Override
+    public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
+        return !isStopping && protocol.refuseIfOverloaded(commandCount, requestMillis);
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        LogStatus status = protocol.getStatus();
+        return isStopping
+                ? new LogStatus(
+                        LogStatus.State.STOPPING, status.suspectedReplicas(), status.metrics(), status.notices())
+                : status;
+    }
+
+    /** @param byteCount the encoded size of {@code envelope} */
+    public void receiveEnvelope(int peer, Envelope envelope, int byteCount) {
+        protocol.receiveEnvelope(peer, envelope, byteCount);
+    }
+
+    /** See {@link ReplicaCore#startRecovery}. */
+    public void startRecovery(int coordinator, long through) {
+        protocol.addAction(core -> core.startRecovery(coordinator, through));
+    }
+
+    /** Captures a state with every command that was acknowledged before this replica's latest executed one existed. */
+    public void requestBackup(CompletableFuture<Snapshot> future) {
+        backupCapture.requestBackup(future);
+    }
+
+    /** Captures the state as it is, once there is any. */
+    public void requestLocalBackup(CompletableFuture<Snapshot> future) {
+        backupCapture.requestLocalBackup(future);
+        executor.requestStep();
+    }
+
+    /** Refuses all further commands. */
+    public void stopAdmission() {
+        isStopping = true;
+        protocol.stopAdmission();
+    }
+
+    /** Whether {@link #stopAdmission} has taken effect, and every admitted command has been answered. */
+    public boolean isDrained() {
+        LogStatus status = protocol.getStatus();
+        return status.state() == LogStatus.State.STOPPING
+                && status.metrics().getOrDefault(Metric.IN_FLIGHT_COMMANDS, 0L) == 0;
+    }
+
+    private void onOutput(Output output) {
+        environment.observeOutput(output);
+        log.addOutput(output);
+    }
+
+    private void onOutputDurable(Output output) {
+        environment.observeDurableOutput(output);
+        executor.addInputs(output.executorInputs());
+        output.snapshots().forEach(snapshots::add);
+    }
+
+    private void onExecutorOutput(ExecutorOutput output) {
+        if (!backupCapture.interceptOutput(output)) {
+            protocol.addExecutorOutput(output);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.seatlog.replica.pipeline;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.core.execution.ExecutorOutput;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.ReplicaCore;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Owns the {@link ReplicaCore}, and limits what enters the pipeline. Only {@link #step} is bound to the stage's thread. */
+final class ProtocolStage implements Stage<ProtocolStage.Input> {
+    /** While more than this waits between the stages, commands are refused and messages are dropped like lost ones. */
+    private static final long MAX_BACKLOG_BYTES = 256L << 20;
+
+    record Input(int byteCount, Consumer<ReplicaCore> action) {}
+
+    private final Environment environment;
+    private final ReplicaCore core;
+    private final SyncMonitor syncMonitor;
+    private final AtomicLong backlogBytes;
+    private final Consumer<Output> onOutput;
+    private final StatusPublisher publisher;
+    private final IdleHeartbeats idleHeartbeats = new IdleHeartbeats();
+    private final AtomicLong uncountedRefusals = new AtomicLong();
+    private final StageQueue<Input> queue;
+    private volatile long overloadCutoffMillis = Long.MAX_VALUE;
+    private volatile boolean isInstallingSnapshot;
+    private long coreMonotonicMicros;
+
+    ProtocolStage(
+            Environment environment,
+            ReplicaCore core,
+            SyncMonitor syncMonitor,
+            AtomicLong backlogBytes,
+            Consumer<Output> onOutput) {
+        this.environment = environment;
+        this.core = core;
+        this.syncMonitor = syncMonitor;
+        this.backlogBytes = backlogBytes;
+        this.onOutput = onOutput;
+        advanceTime(ClockReading.readClocks(environment));
+        core.start();
+        publisher = new StatusPublisher(core);
+        queue = environment.scheduleStage(this);
+    }
+
+    void submitCommands(Batch commands, Consumer<Results> listener) {
+        if (!offerInput(new Input(commands.getByteCount(), _ -> core.submit(commands, listener)))) {
+            uncountedRefusals.addAndGet(commands.commandCount());
+            listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.OVERLOADED));
+        }
+    }
+
+    boolean refuseIfOverloaded(int commandCount, long requestMillis) {
+        if (requestMillis < overloadCutoffMillis) {
+            return false;
+        }
+        uncountedRefusals.addAndGet(commandCount);
+        return true;
+    }
+
+    void receiveEnvelope(int peer, Envelope envelope, int byteCount) {
+        if (!idleHeartbeats.offerEnvelope(peer, envelope, () -> ClockReading.readClocks(environment))) {
+            offerInput(new Input(byteCount, _ -> core.receive(peer, envelope)));
+        }
+    }
+
+    void addExecutorOutput(ExecutorOutput output) {
+        var input = new Input(0, _ -> core.onExecutorOutput(output));
+        if (output instanceof ExecutorOutput.Progress) {
+            queue.addWithoutWakeup(input);
+        } else {
+            queue.add(input);
+        }
+    }
+
+    void addAction(Consumer<ReplicaCore> action) {
+        queue.add(new Input(0, action));
+    }
+
+    void stopAdmission() {
+        addAction(_ -> {
+            core.stopAdmission();
+            publisher.publishStatus();
+        });
+    }
+
+    LogStatus getStatus() {
+        return publisher.getStatus();
+    }
+
+    boolean isInstallingSnapshot() {
+        return isInstallingSnapshot;
+    }
+
+    @Override
+    public Kind getKind() {
+        return Kind.PROTOCOL;
+    }
+
+    @Override
+    public long countBytes(Input input) {
+        return input.byteCount;
+    }
+
+    @Override
+    public long step(List<Input> inputs) {
+        for (var entry = idleHeartbeats.pollEntry(); entry != null; entry = idleHeartbeats.pollEntry()) {
+            advanceTime(entry.arrival());
+            core.receive(entry.peer(), entry.envelope());
+        }
+        advanceTime(ClockReading.readClocks(environment));
+        for (Input input : inputs) {
+            backlogBytes.addAndGet(-input.byteCount);
+            input.action.accept(core);
+        }
+        core.countRefusedCommands(uncountedRefusals.getAndSet(0));
+        core.setLogStall(syncMonitor.sampleStallMicros());
+        core.runTimers();
+        isInstallingSnapshot = core.isInstallingSnapshot();
+        Output output = core.takeOutput();
+        if (!output.isEmpty()) {
+            onOutput.accept(output);
+        }
+        long now = environment.readMonotonicMicros();
+        overloadCutoffMillis = core.getOverloadCutoffMillis();
+        idleHeartbeats.setIdle(core.isIdle());
+        publisher.publishIfDue(now);
+        return core.getNextDeadline() - now;
+    }
+
+    private boolean offerInput(Input input) {
+        if (backlogBytes.get() > MAX_BACKLOG_BYTES) {
+            return false;
+        }
+        backlogBytes.addAndGet(input.byteCount);
+        queue.add(input);
+        return true;
+    }
+
+    /** Another thread's reading can precede the last step's. */
+    private void advanceTime(ClockReading reading) {
+        if (reading.monotonicMicros() >= coreMonotonicMicros) {
+            coreMonotonicMicros = reading.monotonicMicros();
+            core.setTime(coreMonotonicMicros, reading.wallMicros());
+        }
+    }
+}

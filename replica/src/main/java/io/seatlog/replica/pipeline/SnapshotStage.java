@@ -1,0 +1,44 @@
+package io.seatlog.replica.pipeline;
+
+import io.seatlog.core.execution.Snapshot;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Writes snapshots, which yield the disk to the log unless they are urgent. */
+final class SnapshotStage implements Stage<Snapshot> {
+    private final DurableStore store;
+    private final SyncMonitor syncMonitor;
+    private final BooleanSupplier isUrgent;
+    private final Consumer<Snapshot> onSaved;
+
+    SnapshotStage(DurableStore store, SyncMonitor syncMonitor, BooleanSupplier isUrgent, Consumer<Snapshot> onSaved) {
+        this.store = store;
+        this.syncMonitor = syncMonitor;
+        this.isUrgent = isUrgent;
+        this.onSaved = onSaved;
+    }
+
+    @Override
+    public Kind getKind() {
+        return Kind.SNAPSHOT;
+    }
+
+    @Override
+    public long countBytes(Snapshot snapshot) {
+        return snapshot.applierParts().stream().mapToLong(part -> part.length).sum();
+    }
+
+    @Override
+    public long step(List<Snapshot> snapshots) {
+        for (Snapshot snapshot : snapshots) {
+            if (isUrgent.getAsBoolean()) {
+                store.saveSnapshotUrgently(snapshot);
+            } else {
+                store.saveSnapshot(snapshot, syncMonitor.createSnapshotThrottle(() -> !isUrgent.getAsBoolean()));
+            }
+            onSaved.accept(snapshot);
+        }
+        return NO_TIMEOUT;
+    }
+}

@@ -1,0 +1,9 @@
+package io.seatlog.replica.pipeline;
+
+/** The input of a {@link Stage}. Thread-safe. {@link Pipeline} bounds the bytes in all queues together. */
+public interface StageQueue<T> {
+    void add(T item);
+
+    /** Adds an item that can wait for the next step. */
+    void addWithoutWakeup(T item);
+}

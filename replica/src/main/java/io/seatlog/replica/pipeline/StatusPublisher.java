@@ -1,0 +1,55 @@
+package io.seatlog.replica.pipeline;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.core.protocol.ReplicaCore;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies the protocol's status for other threads, and logs its changes. */
+final class StatusPublisher {
+    /** The name of the public class, by which applications configure their logging. */
+    private static final Logger LOGGER = LoggerFactory.getLogger("io.seatlog.replica.Replica");
+
+    private static final long INTERVAL_MICROS = 20_000;
+
+    private final ReplicaCore core;
+    private volatile LogStatus status;
+    private long publishedAt;
+    private List<String> loggedNotices = List.of();
+
+    StatusPublisher(ReplicaCore core) {
+        this.core = core;
+        status = core.getStatus();
+    }
+
+    LogStatus getStatus() {
+        return status;
+    }
+
+    void publishIfDue(long monotonicMicros) {
+        if (monotonicMicros - publishedAt >= INTERVAL_MICROS) {
+            publishedAt = monotonicMicros;
+            publishStatus();
+        }
+    }
+
+    void publishStatus() {
+        LogStatus previous = status;
+        LogStatus current = core.getStatus();
+        status = current;
+        // Under overload the state alternates many times a second.
+        if (current.state() != previous.state()
+                && current.state() != LogStatus.State.OVERLOADED
+                && previous.state() != LogStatus.State.OVERLOADED) {
+            LOGGER.info("State is {}", current.state());
+        }
+        if (!current.suspectedReplicas().equals(previous.suspectedReplicas())) {
+            LOGGER.info("Suspected replicas: {}", current.suspectedReplicas());
+        }
+        current.notices().stream()
+                .filter(notice -> !loggedNotices.contains(notice))
+                .forEach(LOGGER::warn);
+        loggedNotices = current.notices();
+    }
+}
