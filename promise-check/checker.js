@@ -7,20 +7,23 @@ import {
   createViolation,
   filterSuccessful,
   formatRequest,
+  getRequestTimeMs,
   groupByKeys,
   hasResult,
   isConflict,
   mayHaveExecuted,
   mergeCalls,
+  RETRY_WINDOW_MS,
 } from './history.js';
 import { findImpossibleReply } from './linearizability.js';
+import { checkCliCalls, checkSamples } from './operations-checker.js';
+import { checkRetryWindow } from './retry-window-checker.js';
 import { checkBackups, checkSeatMaps } from './state-checker.js';
 import { GROUP_SIZE } from './workload.js';
 
 /** @import {Attempt, Call, History, Interval, Request, Violation} from './history.js' */
 /** @typedef {Generator<Violation>} Violations */
 
-const RETRY_WINDOW_MS = 60_000;
 const MIN_SENT_RATIO = 0.9;
 
 /** @param {Request[]} requests @returns {Violations} */
@@ -96,7 +99,7 @@ function* checkRequestIds(requests) {
     );
     if (differing)
       yield createViolation('RETRY_DIFFERS', differing.sentMs, `two results for ${formatRequest(request)}`, request);
-    const createdMs = parseInt(request.requestId.replace('-', '').slice(0, 12), 16);
+    const createdMs = getRequestTimeMs(request.requestId);
     const isExpiredEarly = (/** @type {Attempt} */ { reply, endedMs }) =>
       reply?.status === 'REQUEST_EXPIRED' && Number(endedMs) + CLOCK_TOLERANCE_MS < createdMs + RETRY_WINDOW_MS;
     const expired = request.attempts.find(isExpiredEarly);
@@ -177,6 +180,22 @@ function* checkMinority(requests, intervals) {
   }
 }
 
+/** @param {Request[]} requests @param {Interval[]} intervals @returns {Violations} */
+function* checkQuorumService(requests, intervals) {
+  for (const { replicas, startMs, endMs } of intervals.filter(({ kind }) => kind === 'quorum')) {
+    const results = requests
+      .filter((request) => request.command.operation !== 'get' && request.startMs > startMs)
+      .flatMap(({ attempts }) => attempts.filter((attempt) => hasResult(attempt) && Number(attempt.endedMs) < endMs));
+    for (const replica of replicas.filter((replica) => !results.some((attempt) => attempt.replica === replica)))
+      yield createViolation(
+        'NO_PROGRESS',
+        startMs,
+        `${replica} acknowledged no new command while ${replicas} were up`,
+        replicas,
+      );
+  }
+}
+
 /** Rejects a run in which the other checks pass for lack of replies. @param {Request[]} requests @param {Interval[]} intervals @returns {Violations} */
 function* checkProgress(requests, intervals) {
   const sales = filterSuccessful(requests, 'purchase');
@@ -251,9 +270,11 @@ export function checkHistory(history) {
     ...checkSingleSale(requests),
     ...checkDurability(requests),
     ...checkRequestIds(requests),
+    ...checkRetryWindow(requests),
     ...checkRefusals(requests),
     ...checkAnswerBound(history),
     ...checkMinority(requests, history.intervals),
+    ...checkQuorumService(requests, history.intervals),
     ...checkProgress(requests, history.intervals),
     ...checkHttpStatuses(history.calls),
     ...checkRollingRestart(history),
@@ -261,5 +282,7 @@ export function checkHistory(history) {
     ...checkFeed(requests, history),
     ...checkSeatMaps(requests, history),
     ...checkBackups(requests, history),
+    ...checkCliCalls(history),
+    ...checkSamples(history),
   ];
 }

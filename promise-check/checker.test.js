@@ -141,3 +141,14 @@ testHistory('a low background rate without a quorum', [], {
   backgroundSeconds,
   intervals: [createInterval('no-quorum')],
 });
+
+const QUORUM = { ...createInterval('quorum'), replicas: ['tokyo'] };
+testHistory('a quorum whose members acknowledge commands', [], { calls: [recordHold(1, 0)], intervals: [QUORUM] });
+testHistory('a quorum in which one member acknowledges nothing', ['NO_PROGRESS'], {
+  calls: [recordHold(1, 0)],
+  intervals: [createInterval('quorum')],
+});
+testHistory('a quorum that acknowledges only after its interval', ['NO_PROGRESS'], {
+  calls: [recordHold(1, 2900)],
+  intervals: [QUORUM],
+});

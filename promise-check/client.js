@@ -15,7 +15,7 @@ export const RETRY_TIMEOUT_MS = 35_000;
 
 const agent = new http.Agent({ keepAlive: true, maxFreeSockets: 1024 });
 /** @type {Record<number, Attempt['outcome']>} */
-const OUTCOMES = { 200: 'executed', 429: 'refused', 503: 'refused', 504: 'unknown' };
+const OUTCOMES = { 200: 'executed', 400: 'invalid', 429: 'refused', 503: 'refused', 504: 'unknown' };
 
 export function createRequestId(timeMs = Date.now()) {
   const hex = timeMs.toString(16).padStart(12, '0');

@@ -8,9 +8,8 @@ import { getTimeMs } from './history.js';
 
 /** @import {ChildProcess} from 'node:child_process' */
 /** @import {Endpoint} from './client.js' */
-/** @typedef {{blockedSenders?: Endpoint[], lossRatio?: number, diskDelayMs?: number, clockOffsetMs?: number}} Faults */
+/** @typedef {{blockedSenders?: Endpoint[], lossRatio?: number, diskDelayMs?: number, clockOffsetMs?: number, bytesPerSecond?: number}} Faults */
 
-const LAUNCHER = path.join(import.meta.dirname, '../bin/seatlog');
 const BUILD_TIMEOUT_MS = 900_000;
 
 /** @param {string} description @param {() => boolean | Promise<boolean>} isSatisfied */
@@ -40,10 +39,15 @@ export class Cluster {
   #pids = new Map();
   /** @type {ChildProcess[]} */
   #children = [];
+  #markerRoot = fs.mkdtempSync('/dev/shm/promise-check-');
+  /** @type {Map<Endpoint, string>} Replaces `#markerRoot` for a replica that has rebooted. */
+  #rebootedMarkerRoots = new Map();
 
-  /** @param {string} directory */
-  constructor(directory) {
+  /** @param {string} directory @param {string} launcher The path of `bin/seatlog`. @param {number} heapMib Of each process. */
+  constructor(directory, launcher, heapMib) {
     this.directory = directory;
+    this.launcher = launcher;
+    this.heapMib = heapMib;
     this.configFile = path.join(directory, 'cluster.toml');
   }
 
@@ -77,9 +81,14 @@ export class Cluster {
     return path.join(this.directory, replica.name);
   }
 
+  /** Returns undefined for a stopped replica. @param {Endpoint} replica */
+  getPid(replica) {
+    return this.#pids.get(replica);
+  }
+
   /** @param {Endpoint[]} replicas @param {NodeJS.Signals} signal */
   signalReplicas(replicas, signal) {
-    this.#requireNoCrash();
+    this.requireNoCrash();
     for (const replica of replicas) signalProcess(Number(this.#pids.get(replica)), signal);
   }
 
@@ -97,27 +106,68 @@ export class Cluster {
       );
   }
 
-  /** @param {Endpoint[]} replicas */
-  startReplicas(replicas) {
+  /** Kills each replica and gives it an empty SEATLOG_MARKER_ROOT, as a reboot does. @param {Endpoint[]} replicas */
+  async powerOffReplicas(replicas) {
+    await this.stopReplicas(replicas);
+    for (const replica of replicas)
+      this.#rebootedMarkerRoots.set(replica, fs.mkdtempSync(path.join(this.#markerRoot, `${replica.name}-`)));
+  }
+
+  /** @param {Endpoint[]} replicas @param {string[]} serverOptions */
+  startReplicas(replicas, serverOptions = []) {
     for (const replica of replicas) {
-      const directory = this.getDataDirectory(replica);
-      const options = ['--config', this.configFile, '--name', replica.name, '--data-dir', directory];
-      this.#pids.set(replica, Number(this.spawnLauncher(['server', ...options], `${directory}.log`).pid));
+      const child = this.#spawnServer(replica, serverOptions, `${this.getDataDirectory(replica)}.log`);
+      this.#pids.set(replica, Number(child.pid));
+    }
+  }
+
+  /**
+   * Runs a `server` that is expected to refuse its start. One that opens its HTTP port is killed, and has no exit code.
+   * @param {Endpoint} replica @param {string[]} serverOptions
+   */
+  async attemptStart(replica, serverOptions) {
+    const logFile = `${this.getDataDirectory(replica)}-attempt-${this.#children.length}.log`;
+    const child = this.#spawnServer(replica, serverOptions, logFile);
+    await waitUntil(`${replica.name} exits or opens its HTTP port`, async () => {
+      if ((await sendHttpRequest(replica, '/health/ready')).httpStatus !== 0) child.kill('SIGKILL');
+      return (child.exitCode ?? child.signalCode) !== null;
+    });
+    return { exitCode: child.exitCode, output: fs.readFileSync(logFile, 'utf8') };
+  }
+
+  /** Returns the output of `seatlog status`. */
+  async readStatus() {
+    const logFile = path.join(this.directory, `status-${this.#children.length}.log`);
+    await this.runCommand(['status', '--config', this.configFile], logFile);
+    return fs.readFileSync(logFile, 'utf8');
+  }
+
+  /** Waits until each replica answers, in any state. @param {Endpoint[]} replicas */
+  async awaitOpenPorts(replicas) {
+    for (const replica of replicas) {
+      await waitUntil(`${replica.name} opens its HTTP port`, async () => {
+        this.requireNoCrash();
+        return (await sendHttpRequest(replica, '/health/ready')).httpStatus !== 0;
+      });
     }
   }
 
   async awaitReadiness(readyCount = this.endpoints.length) {
     await waitUntil(`${readyCount} replicas are ready`, async () => {
-      this.#requireNoCrash();
+      this.requireNoCrash();
       const responses = await Promise.all(this.endpoints.map((replica) => sendHttpRequest(replica, '/health/ready')));
       return responses.filter((response) => response.httpStatus === 200).length >= readyCount;
     });
   }
 
   /** Replaces the fault state of each replica. @param {Endpoint[]} replicas @param {Faults} faults */
-  async setFaults(replicas, { blockedSenders = [], lossRatio = 0, diskDelayMs = 0, clockOffsetMs = 0 }) {
+  async setFaults(
+    replicas,
+    { blockedSenders = [], lossRatio = 0, diskDelayMs = 0, clockOffsetMs = 0, bytesPerSecond = 0 },
+  ) {
     const fields = blockedSenders.map((sender) => encodeBytes(1, Buffer.from(sender.name)));
     fields.push(encodeDouble(2, lossRatio), encodeInteger(3, diskDelayMs), encodeInteger(4, clockOffsetMs));
+    fields.push(encodeInteger(5, bytesPerSecond));
     await Promise.all(replicas.map((replica) => callUnary(replica.grpcPort, 'FaultInjection/SetFaults', fields)));
   }
 
@@ -138,7 +188,11 @@ export class Cluster {
     this.#pids.clear();
   }
 
-  #requireNoCrash() {
+  deleteMarkers() {
+    fs.rmSync(this.#markerRoot, { recursive: true, force: true, maxRetries: 5 });
+  }
+
+  requireNoCrash() {
     for (const [replica, pid] of this.#pids) {
       if (signalProcess(pid, 0)) continue;
       this.#pids.delete(replica);
@@ -146,10 +200,25 @@ export class Cluster {
     }
   }
 
+  /** @param {Endpoint} replica @param {string[]} serverOptions @param {string} logFile */
+  #spawnServer(replica, serverOptions, logFile) {
+    const options = ['--config', this.configFile, '--name', replica.name, '--data-dir', this.getDataDirectory(replica)];
+    return this.spawnLauncher(
+      ['server', ...options, ...serverOptions],
+      logFile,
+      this.#rebootedMarkerRoots.get(replica),
+    );
+  }
+
   /** @param {string[]} launcherArguments @param {string} logFile */
-  spawnLauncher(launcherArguments, logFile) {
+  spawnLauncher(launcherArguments, logFile, markerRoot = this.#markerRoot) {
+    const env = {
+      ...process.env,
+      SEATLOG_MARKER_ROOT: markerRoot,
+      SEATLOG_JAVA_OPTS: `${process.env.SEATLOG_JAVA_OPTS ?? ''} -Xmx${this.heapMib}m`.trim(),
+    };
     const descriptor = fs.openSync(logFile, 'a');
-    const child = spawn(LAUNCHER, launcherArguments, { stdio: ['ignore', descriptor, descriptor] });
+    const child = spawn(this.launcher, launcherArguments, { env, stdio: ['ignore', descriptor, descriptor] });
     fs.closeSync(descriptor);
     this.#children.push(child);
     return child;

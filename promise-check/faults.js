@@ -1,73 +1,27 @@
-import fs from 'node:fs/promises';
-import os from 'node:os';
-import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { createBackup } from './backup.js';
-import { ANSWER_BOUND_MS, getTimeMs } from './history.js';
+import { createOutdatedCopy, emptyDirectory, expectService, flipBits, recordInterval } from './fault-steps.js';
+import { ANSWER_BOUND_MS } from './history.js';
+import { REBOOT_FAULTS } from './reboot-faults.js';
+import { throttleLaggard } from './slow-laggard.js';
 
 /** @import {Endpoint} from './client.js' */
-/** @import {Cluster} from './cluster.js' */
-/** @import {Backup, Interval} from './history.js' */
-/** @import {Random} from './random.js' */
-/** @typedef {{cluster: Cluster, random: Random, intervals: Interval[], backups: Backup[], concentrateLoad: (replica?: Endpoint) => void}} Context */
+/** @import {Context, Fault} from './fault-steps.js' */
 
 const HOUR_MS = 3_600_000;
+const DAY_MS = 24 * HOUR_MS;
 const SETTLING_TIME_MS = 1500;
 
-/**
- * Records the time that `action` takes, also if it fails.
- * @param {Interval[]} intervals @param {Interval['kind']} kind @param {string} name @param {Endpoint[]} replicas
- * @param {() => Promise<unknown>} action
- */
-export async function recordInterval(intervals, kind, name, replicas, action) {
-  const startMs = getTimeMs();
-  try {
-    await action();
-  } finally {
-    const names = replicas.map((replica) => replica.name);
-    intervals.push({ kind, name, replicas: names, startMs, endMs: getTimeMs(), loadAverage: os.loadavg()[0] });
-  }
-}
-
-/** Flips one bit among the non-zero bytes of the first MiB of each log segment and snapshot. @param {string} directory @param {Random} random */
-async function flipBits(directory, random) {
-  let flipCount = 0;
-  for (const name of (await fs.readdir(directory)).filter((name) => /^(wal-segment-|snapshot-data)/.test(name))) {
-    const file = await fs.open(path.join(directory, name), 'r+');
-    const { buffer } = await file.read(Buffer.alloc(1 << 20), 0, 1 << 20, 0);
-    const offset = buffer.findLastIndex((byte) => byte !== 0);
-    if (offset >= 0) {
-      const flipOffset = random.drawInteger(offset + 1);
-      await file.write(Buffer.of(buffer[flipOffset] ^ (1 << random.drawInteger(8))), 0, 1, flipOffset);
-      flipCount++;
-    }
-    await file.close();
-  }
-  if (flipCount === 0) throw new Error(`${directory} has no log segment or snapshot to corrupt`);
-}
-
-/** @param {string} directory */
-async function emptyDirectory(directory) {
-  await fs.rm(directory, { recursive: true });
-  await fs.mkdir(directory);
-}
-
-/**
- * Copies the directory of a paused replica, then lets it run for 3 s. Returns a function that restores the copy.
- * @param {Cluster} cluster @param {Endpoint} replica
- */
-async function copyDataDirectory(cluster, replica) {
-  const directory = cluster.getDataDirectory(replica);
-  cluster.signalReplicas([replica], 'SIGSTOP');
-  await sleep(200);
-  await fs.cp(directory, `${directory}-copy`, { recursive: true });
-  cluster.signalReplicas([replica], 'SIGCONT');
-  await cluster.awaitReadiness();
-  await sleep(3000);
-  return async () => {
-    await fs.rm(directory, { recursive: true });
-    await fs.rename(`${directory}-copy`, directory);
-  };
+/** Kills all replicas. The first three then have to serve without the others. @type {Fault} */
+async function killAllReplicas(context, replicas) {
+  const { cluster, intervals } = context;
+  await recordInterval(intervals, 'no-quorum', 'kill-all', replicas, async () => {
+    await cluster.stopReplicas(replicas);
+    cluster.startReplicas(replicas.slice(0, 3));
+    await cluster.awaitReadiness(3);
+  });
+  await expectService(context, replicas.slice(0, 3));
+  cluster.startReplicas(replicas.slice(3));
 }
 
 /** @param {Context} context @param {Endpoint[]} minority @param {Endpoint[]} majority @param {number} clockOffsetMs Of the first in `minority`. */
@@ -84,11 +38,8 @@ async function partitionReplicas({ cluster, intervals }, minority, majority, clo
   await sleep(2000);
 }
 
-/**
- * Each fault gets the five replicas in a random order, and ends with all processes started.
- * @type {Record<string, (context: Context, replicas: Endpoint[]) => Promise<void>>}
- */
-export const FAULTS = {
+/** @type {Record<string, Fault>} */
+export const SHORT_FAULTS = {
   async 'kill-one'({ cluster }, [a]) {
     await cluster.stopReplicas([a]);
     await sleep(2000);
@@ -101,15 +52,7 @@ export const FAULTS = {
     await sleep(3000);
     cluster.startReplicas([a, b]);
   },
-  async 'kill-all'({ cluster, intervals }, replicas) {
-    await recordInterval(intervals, 'no-quorum', 'kill-all', replicas, async () => {
-      await cluster.stopReplicas(replicas);
-      cluster.startReplicas(replicas.slice(0, 3));
-      await cluster.awaitReadiness(3);
-    });
-    await sleep(1000);
-    cluster.startReplicas(replicas.slice(3));
-  },
+  'kill-all': killAllReplicas,
   async 'recovery-storm'({ cluster, concentrateLoad }, [a, b, c, d, e]) {
     concentrateLoad(a);
     await sleep(1500);
@@ -165,13 +108,13 @@ export const FAULTS = {
     cluster.startReplicas([a, b]);
   },
   async 'roll-back'({ cluster }, [a]) {
-    const restoreCopy = await copyDataDirectory(cluster, a);
+    const restoreCopy = await createOutdatedCopy(cluster, a);
     await cluster.stopReplicas([a]);
     await restoreCopy();
     cluster.startReplicas([a]);
   },
   async 'kill-all-and-lose-disks'({ cluster, intervals }, replicas) {
-    const restoreCopy = await copyDataDirectory(cluster, replicas[0]);
+    const restoreCopy = await createOutdatedCopy(cluster, replicas[0]);
     await recordInterval(intervals, 'no-quorum', 'kill-all-and-lose-disks', replicas, async () => {
       await cluster.stopReplicas(replicas);
       await restoreCopy();
@@ -218,6 +161,50 @@ export const FAULTS = {
     await sleep(3000);
     cluster.startReplicas([b, c]);
   },
+  async 'two-wrong-clocks'(context, [a, b, c, d, e]) {
+    const { cluster } = context;
+    await cluster.setFaults([a, b], { clockOffsetMs: HOUR_MS });
+    await cluster.stopReplicas([c, d]);
+    // With d down, c finds as many wrong clocks as correct ones.
+    cluster.startReplicas([c]);
+    await cluster.awaitReadiness(4);
+    await cluster.stopReplicas([e]);
+    await expectService(context, [a, b, c]);
+    await recordInterval(context.intervals, 'no-quorum', 'two-wrong-clocks', [c, d, e], async () => {
+      await cluster.stopReplicas([c]);
+      // Now every peer that c finds has a wrong clock.
+      cluster.startReplicas([c]);
+      await cluster.awaitReadiness(3);
+    });
+    await expectService(context, [a, b, c]);
+    await cluster.setFaults([a, b], {});
+    // A limit from the wrong clocks would delay the rejoin of e by an hour.
+    await emptyDirectory(cluster.getDataDirectory(e));
+    cluster.startReplicas([d, e]);
+  },
+  async 'majority-clock-step'(context, replicas) {
+    const { cluster, random } = context;
+    const majority = replicas.slice(0, 3 + random.drawInteger(3));
+    for (const clockOffsetMs of [DAY_MS, 0, -DAY_MS, 0]) {
+      await cluster.setFaults(majority, { clockOffsetMs });
+      await sleep(1000 + random.drawInteger(1000));
+    }
+    await expectService(context, replicas);
+  },
+  ...REBOOT_FAULTS,
+};
+
+/** The additional faults take minutes each, and run only by name. @type {Record<string, Fault>} */
+export const FAULTS = {
+  ...SHORT_FAULTS,
+  async 'kill-all-for-each-quorum'(context, replicas) {
+    const pairs = replicas.flatMap((first, index) => replicas.slice(index + 1).map((second) => [first, second]));
+    for (const pair of pairs) {
+      await killAllReplicas(context, [...replicas.filter((replica) => !pair.includes(replica)), ...pair]);
+      await context.cluster.awaitReadiness();
+    }
+  },
+  'slow-laggard': throttleLaggard,
 };
 
 /** Applies one fault, then waits until all five replicas are ready. @param {Context} context @param {string} name */

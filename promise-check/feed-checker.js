@@ -85,7 +85,7 @@ function* checkAgreement(segments) {
 function* checkExpiry({ subscriber, ending, lastCursorMs }, intervals) {
   const isExcused = (/** @type {Interval} */ { kind, name, startMs, endMs }) =>
     kind === 'fault' &&
-    name.startsWith('kill-all') &&
+    /^(kill-all|reboot-all|unwitnessed-roll-back)/.test(name) &&
     startMs - CLOCK_TOLERANCE_MS < lastCursorMs &&
     lastCursorMs < endMs;
   if (ending === 'expired' && !intervals.some(isExcused))

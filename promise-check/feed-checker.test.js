@@ -47,6 +47,13 @@ const CASES = [
   ['a feed that starts late', [], [createSegment([FAILED_A, FAILED_B], { startMs: 1000 })]],
   ['a feed that ends early', [], [createSegment([HOLD, PURCHASE], { ending: 'aborted' })]],
   ['an expired cursor after all replicas restarted', [], [createSegment([HOLD], { ending: 'expired' })], 'kill-all'],
+  ['an expired cursor after all replicas rebooted', [], [createSegment([HOLD], { ending: 'expired' })], 'reboot-all'],
+  [
+    'an expired cursor after three replicas rebooted',
+    ['FEED_CURSOR_EXPIRED'],
+    [createSegment([HOLD], { ending: 'expired' })],
+    'reboot-three',
+  ],
   [
     'an expired cursor after one replica restarted',
     ['FEED_CURSOR_EXPIRED'],

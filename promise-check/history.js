@@ -22,7 +22,7 @@
  * @property {string} replica
  * @property {number} sentMs
  * @property {number} [endedMs]
- * @property {'executed' | 'refused' | 'unsent' | 'unknown' | 'unexpected'} outcome `unsent`: no connection.
+ * @property {'executed' | 'refused' | 'invalid' | 'unsent' | 'unknown' | 'unexpected'} outcome `unsent`: no connection.
  * @property {number} [httpStatus]
  * @property {Reply} [reply]
  *
@@ -34,7 +34,8 @@
  * @property {Attempt[]} attempts
  *
  * @typedef {object} Interval
- * @property {'fault' | 'no-quorum' | 'minority' | 'restarts' | 'final-reads'} kind
+ * @property {'fault' | 'no-quorum' | 'minority' | 'quorum' | 'laggard' | 'restarts' | 'final-reads'} kind `minority`: the replicas
+ *   must acknowledge no new command. `quorum`: each must. `laggard`: it is not healthy.
  * @property {string} name
  * @property {string[]} replicas
  * @property {number} startMs
@@ -75,6 +76,25 @@
  *
  * @typedef {{startMs: number, due: number, sent: number, executed: number}} BackgroundSecond
  *
+ * @typedef {object} CliCall One run of `bin/seatlog`, with its documented result.
+ * @property {string} command
+ * @property {number} atMs
+ * @property {string} output
+ * @property {string} expectedText
+ * @property {number | null} [exitCode]
+ * @property {number} [expectedExitCode]
+ *
+ * @typedef {{rssMib: number, diskMib: number, retainedMib: number}} Resources
+ *
+ * @typedef {object} Sample A running replica. A value is absent if the process or its metrics could not be read.
+ * @property {string} replica
+ * @property {number} atMs
+ * @property {number} [rssMib]
+ * @property {number} [diskMib]
+ * @property {number} [retainedMib]
+ * @property {number} [diverged]
+ * @property {number} [differingPeers]
+ *
  * @typedef {object} History
  * @property {Call[]} calls
  * @property {Interval[]} intervals
@@ -82,6 +102,9 @@
  * @property {SeatMap[]} [seatMaps]
  * @property {Backup[]} [backups]
  * @property {BackgroundSecond[]} [backgroundSeconds]
+ * @property {CliCall[]} [cliCalls]
+ * @property {Sample[]} [samples]
+ * @property {Resources} [resourceLimits]
  *
  * @typedef {{kind: string, atMs: number, message: string, evidence?: unknown}} Violation
  *
@@ -95,6 +118,9 @@
  */
 
 export const ANSWER_BOUND_MS = 5000;
+export const RETRY_WINDOW_MS = 60_000;
+/** How far a request ID may be ahead of the cluster's time. */
+export const MAX_ID_LEAD_MS = 10_000;
 /** How far a replica's timestamp may lie outside the time from a request to its response. */
 export const CLOCK_TOLERANCE_MS = 500;
 
@@ -106,6 +132,9 @@ export const createViolation = (kind, atMs, message, evidence) => ({ kind, atMs,
 /** @param {Request | Call | Change} request */
 export const formatRequest = ({ requestId, command }) => `${requestId} ${JSON.stringify(command)}`;
 
+/** @param {string} requestId */
+export const getRequestTimeMs = (requestId) => parseInt(requestId.replace('-', '').slice(0, 12), 16);
+
 /** @param {Request} request */
 export const isConflict = (request) => request.reply?.status === 'REQUEST_ID_CONFLICT';
 
@@ -114,7 +143,7 @@ export const filterSuccessful = (requests, operation) =>
   requests.filter(({ command, reply }) => command.operation === operation && reply?.status === 'OK');
 
 /** @param {Attempt} attempt */
-export const mayHaveExecuted = (attempt) => attempt.outcome !== 'refused' && attempt.outcome !== 'unsent';
+export const mayHaveExecuted = (attempt) => !['refused', 'invalid', 'unsent'].includes(attempt.outcome);
 
 /** @param {Attempt} attempt */
 export const hasResult = (attempt) => attempt.outcome === 'executed' && attempt.reply?.status !== 'REQUEST_EXPIRED';

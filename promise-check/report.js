@@ -1,5 +1,6 @@
 import { getAnswerDelayMs, isBoundApplicable } from './checker.js';
 import { groupByKeys } from './history.js';
+import { RESOURCE_FIELDS } from './operations-checker.js';
 
 /** @import {BackgroundSecond, History, Violation} from './history.js' */
 
@@ -8,7 +9,16 @@ const sumField = (seconds, field) => seconds.reduce((sum, second) => sum + secon
 
 /** @param {History} history @param {Violation[]} violations */
 export function printReport(
-  { calls, intervals, feedSegments = [], seatMaps = [], backups = [], backgroundSeconds = [] },
+  {
+    calls,
+    intervals,
+    feedSegments = [],
+    seatMaps = [],
+    backups = [],
+    backgroundSeconds = [],
+    samples = [],
+    resourceLimits,
+  },
   violations,
 ) {
   const faults = intervals.filter(({ kind }) => kind === 'fault');
@@ -50,6 +60,14 @@ export function printReport(
       `feed ${subscriber}: ${changes.length} recorded commands from ${streamCount} streams, ${ending}${cause}`,
     );
   }
+  for (const field of RESOURCE_FIELDS) {
+    const peaks = [...groupByKeys(samples, ({ replica }) => [replica])].map(
+      ([replica, group]) => `${replica} ${Math.max(...group.map((sample) => sample[field] ?? 0))}`,
+    );
+    if (resourceLimits) console.log(`peak ${field}, limit ${resourceLimits[field]}: ${peaks.join(', ')}`);
+  }
+  for (const { startMs } of intervals.filter(({ name }) => name === 'operator'))
+    console.log(`all replicas waited for the operator during ${findFault(startMs)?.name}`);
   console.log(`${seatMaps.length} seat maps, ${backups.length} backups or restored copies`);
   for (const [key, group] of groupByKeys(violations, ({ kind, atMs }) => [
     `${kind} during ${findFault(atMs)?.name ?? 'start-up'}`,

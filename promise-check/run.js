@@ -12,21 +12,29 @@ import { checkBadInput } from './bad-input.js';
 import { checkHistory } from './checker.js';
 import { Client } from './client.js';
 import { Cluster } from './cluster.js';
-import { applyFault, FAULTS, recordInterval } from './faults.js';
+import { recordInterval } from './fault-steps.js';
+import { applyFault, FAULTS, SHORT_FAULTS } from './faults.js';
 import { startSubscribers } from './feed.js';
 import { getTimeMs } from './history.js';
+import { getResourceLimits } from './operations-checker.js';
 import { Random } from './random.js';
 import { printReport } from './report.js';
+import { startSamplers } from './sampler.js';
 import { startSeatMapReaders } from './seat-map.js';
+import { MIN_RATE_PER_HEAP_MIB } from './slow-laggard.js';
 import { Workload } from './workload.js';
 
-/** @import {Backup, History, Interval, Violation} from './history.js' */
+/** @import {Backup, CliCall, History, Interval, Violation} from './history.js' */
 
+const DEFAULT_FAULT_COUNT = 10;
 const USAGE = `Usage: promise-check/run.js [OPTION]...
-  --seed TEXT           Fixes the order and targets of the faults, and the clients' choices (default 1)
+  --seed TEXT           Fixes the selection, order and targets of the faults, and the clients' choices (default 1)
   --background-rate N   Additional commands per second, on other seats (default 0)
   --lookahead MODE      auto, on or off (default auto)
   --faults A,B          Only these faults, in this order: ${Object.keys(FAULTS).join(', ')}
+  --faults all          All but the last two of those, in a random order (default: ${DEFAULT_FAULT_COUNT} of them)
+  --heap-mib N          Each replica's maximum heap, from which the memory limits follow (default 4096)
+  --launcher FILE       The bin/seatlog of another checkout or release
   --time-limit-s N      Starts no fault later than N seconds after the start, and fails if any remains
   --base-port P         The cluster's first port; P to P+204 must be outside the ephemeral range (default: any free ports)
   --history FILE        Checks the history.json of an earlier run, without a cluster`;
@@ -37,6 +45,12 @@ function exitWithUsage(message) {
   process.exit(2);
 }
 
+/** @param {string} seed @param {string} [faults] The value of --faults. */
+function selectFaults(seed, faults) {
+  const shuffled = new Random(seed).shuffleItems(Object.keys(SHORT_FAULTS));
+  return faults === 'all' ? shuffled : (faults?.split(',') ?? shuffled.slice(0, DEFAULT_FAULT_COUNT));
+}
+
 function parseOptions() {
   try {
     const { values } = parseArgs({
@@ -45,6 +59,8 @@ function parseOptions() {
         'background-rate': { type: 'string', default: '0' },
         lookahead: { type: 'string', default: 'auto' },
         faults: { type: 'string' },
+        'heap-mib': { type: 'string', default: '4096' },
+        launcher: { type: 'string', default: path.join(import.meta.dirname, '../bin/seatlog') },
         'time-limit-s': { type: 'string', default: '1500' },
         'base-port': { type: 'string' },
         history: { type: 'string' },
@@ -52,17 +68,24 @@ function parseOptions() {
       },
     });
     const { lookahead } = values;
-    const unknownFault = values.faults?.split(',').find((name) => !Object.hasOwn(FAULTS, name));
+    const unknownFault = selectFaults(values.seed, values.faults).find((name) => !Object.hasOwn(FAULTS, name));
     if (unknownFault !== undefined) exitWithUsage(`--faults has the unknown fault "${unknownFault}"`);
-    for (const [name, maximum] of /** @type {const} */ ([
-      ['background-rate', MAX_RATE_PER_SECOND],
-      ['time-limit-s', 1500],
+    for (const [name, minimum, maximum] of /** @type {const} */ ([
+      ['background-rate', 0, MAX_RATE_PER_SECOND],
+      ['time-limit-s', 0, 1500],
+      ['heap-mib', 256, 32_768],
     ])) {
-      if (!/^\d+$/.test(values[name]) || Number(values[name]) > maximum)
-        exitWithUsage(`--${name} is "${values[name]}"; expected an integer from 0 to ${maximum}`);
+      if (!/^\d+$/.test(values[name]) || Number(values[name]) < minimum || Number(values[name]) > maximum)
+        exitWithUsage(`--${name} is "${values[name]}"; expected an integer from ${minimum} to ${maximum}`);
     }
     if (!['auto', 'on', 'off'].includes(lookahead))
       exitWithUsage(`--lookahead is "${lookahead}"; expected auto, on or off`);
+    if (!fs.existsSync(values.launcher)) exitWithUsage(`--launcher is "${values.launcher}"; expected an existing file`);
+    const minRate = MIN_RATE_PER_HEAP_MIB * Number(values['heap-mib']);
+    if (values.faults?.includes('slow-laggard') && Number(values['background-rate']) < minRate)
+      exitWithUsage(
+        `--background-rate is ${values['background-rate']}; slow-laggard needs ${minRate}, or a lower --heap-mib`,
+      );
     return values;
   } catch (error) {
     return exitWithUsage(/** @type {Error} */ (error).message);
@@ -89,7 +112,8 @@ async function recordHistory(
   }
   const violations = await checkBadInput(cluster.endpoints[0]);
   const client = new Client(cluster.endpoints);
-  const [intervals, backups] = /** @type {[Interval[], Backup[]]} */ ([[], []]);
+  const [intervals, backups, cliCalls] = /** @type {[Interval[], Backup[], CliCall[]]} */ ([[], [], []]);
+  const stopSamplers = startSamplers(cluster);
   const stopSubscribers = await startSubscribers(cluster.endpoints, Number(backgroundRate));
   const workload = new Workload(client, seed);
   const stopSeatMapReaders = startSeatMapReaders(cluster.endpoints, () => workload.getSeatCount());
@@ -101,13 +125,14 @@ async function recordHistory(
     violations.push({ kind: 'RUN_ABORTED', atMs: getTimeMs(), message });
   try {
     await sleep(3000);
-    for (const name of faults?.split(',') ?? new Random(seed).shuffleItems(Object.keys(FAULTS))) {
+    for (const name of selectFaults(seed, faults)) {
       if (process.uptime() > Number(timeLimitSeconds)) {
         violations.push({ kind: 'FAULT_SKIPPED', atMs: getTimeMs(), message: `${name}: --time-limit-s has passed` });
         continue;
       }
       console.error(`${new Date().toISOString()} ${name}`);
-      await applyFault({ cluster, random: new Random(`${seed}/${name}`), intervals, backups, concentrateLoad }, name);
+      const random = new Random(`${seed}/${name}`);
+      await applyFault({ cluster, workload, random, intervals, backups, cliCalls, concentrateLoad }, name);
     }
   } catch (error) {
     recordAbort(/** @type {Error} */ (error));
@@ -120,6 +145,12 @@ async function recordHistory(
     lastRequestId = await workload.submitLastCommand();
   }
   const subscriptions = await stopSubscribers(lastRequestId);
+  const samples = await stopSamplers();
+  try {
+    cluster.requireNoCrash();
+  } catch (error) {
+    recordAbort(/** @type {Error} */ (error));
+  }
   cluster.killProcesses();
   if (backups.length > 0)
     await restoreBackup(cluster, backups[0]).then((restored) => backups.push(restored), recordAbort);
@@ -127,7 +158,17 @@ async function recordHistory(
   const feedSegments = subscriptions.flatMap(({ segments }) => segments);
   const backgroundSeconds = summarizeBackgroundLoad(background);
   /** @type {History} */
-  const history = { calls: client.calls, intervals, feedSegments, seatMaps, backups, backgroundSeconds };
+  const history = {
+    calls: client.calls,
+    intervals,
+    feedSegments,
+    seatMaps,
+    backups,
+    backgroundSeconds,
+    cliCalls,
+    samples,
+    resourceLimits: getResourceLimits(cluster.heapMib, Number(backgroundRate)),
+  };
   return { history, violations };
 }
 
@@ -135,12 +176,19 @@ async function recordHistory(
 async function runCheck(options) {
   const outputDirectory = fs.mkdtempSync(path.join(os.tmpdir(), 'promise-check-'));
   const commit = spawnSync('git', ['describe', '--always', '--dirty'], {
-    cwd: import.meta.dirname,
+    cwd: path.dirname(options.launcher),
     encoding: 'utf8',
   }).stdout?.trim();
   console.log(`seed ${options.seed}, commit ${commit}, output directory ${outputDirectory}`);
-  const cluster = new Cluster(path.join(outputDirectory, 'cluster'));
-  process.on('exit', () => cluster.killProcesses());
+  const cluster = new Cluster(
+    path.join(outputDirectory, 'cluster'),
+    path.resolve(options.launcher),
+    Number(options['heap-mib']),
+  );
+  process.on('exit', () => {
+    cluster.killProcesses();
+    cluster.deleteMarkers();
+  });
   for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(1));
 
   const { history, violations: runViolations } = await recordHistory(cluster, options);

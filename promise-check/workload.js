@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { createRequestId } from './client.js';
-import { getTimeMs } from './history.js';
+import { getTimeMs, MAX_ID_LEAD_MS, RETRY_WINDOW_MS } from './history.js';
 import { Random } from './random.js';
 
 /** @import {Client, Endpoint} from './client.js' */
@@ -9,11 +9,13 @@ import { Random } from './random.js';
 /** A command stays within one aligned group of seats, so that the checker can treat each group by itself. */
 export const GROUP_SIZE = 3;
 const CONTENDED_GROUP_COUNT = 30;
-/** From here on, a seat gets at most one hold, which does not expire, and one purchase. */
+/** From here on, a seat gets at most one successful hold, which does not expire, and one purchase. */
 export const FIRST_PROBE_SEAT = CONTENDED_GROUP_COUNT * GROUP_SIZE;
 /** The recorded seats are below this one. */
 export const RECORDED_SEAT_LIMIT = 900_000;
 const PROBE_INTERVAL_MS = 80;
+const WINDOW_PROBE_INTERVAL_MS = 500;
+const CONTESTED_SALE_COUNT = 40;
 const DAY_MS = 86_400_000;
 const MAX_REPLAY_AGE_MS = 30_000;
 
@@ -24,6 +26,8 @@ export class Workload {
   #nextGroup = CONTENDED_GROUP_COUNT;
   /** @type {Promise<unknown>[]} */
   #tasks = [];
+  /** @type {number[]} The probes' seats, in the order of their acknowledged purchases. */
+  #soldSeats = [];
 
   /** @param {Client} client @param {string} seed */
   constructor(client, seed) {
@@ -36,6 +40,17 @@ export class Workload {
       }
     }
     this.#tasks.push(this.#runProbes(new Random(`${seed}/probes`)));
+    this.#tasks.push(this.#runWindowProbes(new Random(`${seed}/window-probes`)));
+  }
+
+  /** Other owners try to buy the latest sold seats, which succeeds if `replicas` have lost a sale. @param {Endpoint[]} replicas */
+  contestRecentSales(replicas) {
+    const purchases = this.#soldSeats.slice(-CONTESTED_SALE_COUNT).map(async (seat, index) => {
+      const [seats, owner, replica] = [[seat], this.#nextOwner++, replicas[index % replicas.length]];
+      const { reply } = await this.client.submitOnce({ operation: 'hold', seats, owner, ttlMs: DAY_MS }, replica);
+      if (reply?.status === 'OK') await this.client.submitOnce({ operation: 'purchase', seats, owner }, replica);
+    });
+    this.#tasks.push(...purchases);
   }
 
   async stopLoad() {
@@ -147,12 +162,15 @@ export class Workload {
       if (action < 4) {
         probes.push(client.submitOnce(hold, replica));
       } else if (action < 9) {
-        const purchase = () =>
-          client.submitWithFailover({ operation: 'purchase', seats: hold.seats, owner: hold.owner }, otherReplica);
+        const purchase = async () => {
+          const { seats, owner } = hold;
+          const { reply } = await client.submitWithFailover({ operation: 'purchase', seats, owner }, otherReplica);
+          if (reply?.status === 'OK') this.#soldSeats.push(...seats);
+        };
         probes.push(
           client
             .submitWithFailover(hold, replica)
-            .then((attempt) => (attempt.reply?.status === 'OK' ? purchase() : attempt)),
+            .then((attempt) => (attempt.reply?.status === 'OK' ? purchase() : undefined)),
         );
       } else {
         // Two regions race for one request ID, with commands that share no seat.
@@ -162,6 +180,27 @@ export class Workload {
       // Fans avoid a replica in a minority, so its reads come from here.
       probes.push(client.submitOnce({ operation: 'get', seats: hold.seats }, otherReplica));
       await sleep(PROBE_INTERVAL_MS);
+    }
+    await Promise.all(probes);
+  }
+
+  /** Repeats holds while their request IDs enter or leave the retry window. @param {Random} random */
+  async #runWindowProbes(random) {
+    const repeatHold = async (/** @type {number} */ offsetMs, /** @type {Endpoint[]} */ replicas) => {
+      const [hold, requestId] = [this.#createHoldOnNewSeat(), createRequestId(Date.now() + offsetMs)];
+      for (const replica of replicas) {
+        await this.client.submitOnce(hold, replica, requestId);
+        if (offsetMs > 0) await sleep(500);
+      }
+    };
+    const probes = [];
+    while (this.#isRunning) {
+      const offsetsMs = [
+        MAX_ID_LEAD_MS - 500 + random.drawInteger(2500),
+        -RETRY_WINDOW_MS - 200 + random.drawInteger(800),
+      ];
+      probes.push(repeatHold(random.drawItem(offsetsMs), random.shuffleItems(this.client.endpoints)));
+      await sleep(WINDOW_PROBE_INTERVAL_MS);
     }
     await Promise.all(probes);
   }
