@@ -1,10 +1,12 @@
 // A replica that needs a snapshot, behind a link that carries little more than the load.
-import fs from 'node:fs/promises';
+import { execFile } from 'node:child_process';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
 import { waitUntil } from './cluster.js';
 import { expectService, expectStatusText, recordInterval } from './fault-steps.js';
 import { getTimeMs } from './history.js';
 
+/** @import {Endpoint} from './client.js' */
 /** @import {Fault} from './fault-steps.js' */
 
 /** Below this many commands/s per MiB of heap, the fault ends before its commands fill a quarter of the heap. */
@@ -12,13 +14,19 @@ export const MIN_RATE_PER_HEAP_MIB = 50;
 /** Peers keep the commands of 30 s. */
 const OUTAGE_MS = 36_000;
 const THROTTLING_MS = 120_000;
-const MEASUREMENT_MS = 3000;
+const MEASUREMENT_MS = 20_000;
+const PEER_PORT_OFFSET = 200;
 /** Leaves about 700 KB/s for the snapshot at 400,000 commands/s. */
 const BANDWIDTH_RATIO = 1.05;
 
-/** Measures what a process reads, from sockets too. @param {number | undefined} pid */
-async function measureBytesPerSecond(pid) {
-  const readByteCount = async () => Number((await fs.readFile(`/proc/${pid}/io`, 'utf8')).match(/rchar: (\d+)/)?.[1]);
+/** Measures the traffic on all links between the replicas. @param {Endpoint[]} replicas */
+async function measurePeerBytesPerSecond(replicas) {
+  const ports = replicas.map(({ httpPort }) => httpPort + PEER_PORT_OFFSET);
+  const filter = ports.map((port) => `sport = :${port} or dport = :${port}`).join(' or ');
+  const readByteCount = async () => {
+    const { stdout } = await promisify(execFile)('ss', ['--tcp', '--info', '--numeric', filter]);
+    return [...stdout.matchAll(/bytes_received:(\d+)/g)].reduce((sum, match) => sum + Number(match[1]), 0);
+  };
   const [firstByteCount, startMs] = [await readByteCount(), getTimeMs()];
   await sleep(MEASUREMENT_MS);
   return (1000 * ((await readByteCount()) - firstByteCount)) / (getTimeMs() - startMs);
@@ -26,15 +34,15 @@ async function measureBytesPerSecond(pid) {
 
 /** @type {Fault} */
 export async function throttleLaggard(context, [laggard, ...healthy]) {
-  const { cluster, intervals, concentrateLoad } = context;
-  // As later, the laggard then receives every command from a peer.
-  concentrateLoad(healthy[0]);
-  await sleep(1000);
-  const bytesPerSecond = Math.round(BANDWIDTH_RATIO * (await measureBytesPerSecond(cluster.getPid(laggard))));
-  concentrateLoad();
-  console.error(`${laggard.name} will be limited to ${bytesPerSecond} bytes/s`);
+  const { cluster, intervals } = context;
   await cluster.stopReplicas([laggard]);
-  await sleep(OUTAGE_MS);
+  await sleep(OUTAGE_MS - MEASUREMENT_MS);
+  // Each message now has three receivers. The laggard will be the fourth.
+  const consensusBytesPerSecond = (await measurePeerBytesPerSecond(healthy)) / (healthy.length - 1);
+  if (consensusBytesPerSecond <= 0)
+    throw new Error(`ss reports ${consensusBytesPerSecond} bytes/s between the replicas`);
+  const bytesPerSecond = Math.ceil(BANDWIDTH_RATIO * consensusBytesPerSecond);
+  console.error(`${laggard.name} is limited to ${bytesPerSecond} bytes/s`);
   await recordInterval(intervals, 'laggard', 'slow-laggard', [laggard], async () => {
     // A restart clears faults. Its requests are therefore dropped until the limit applies.
     await cluster.setFaults(healthy, { blockedSenders: [laggard] });
