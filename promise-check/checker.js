@@ -16,7 +16,7 @@ import {
   RETRY_WINDOW_MS,
 } from './history.js';
 import { findImpossibleReply } from './linearizability.js';
-import { checkCliCalls, checkSamples } from './operations-checker.js';
+import { checkCliCalls, checkSamples, checkSlowLinkEffect } from './operations-checker.js';
 import { checkRetryWindow } from './retry-window-checker.js';
 import { checkBackups, checkSeatMaps } from './state-checker.js';
 import { GROUP_SIZE } from './workload.js';
@@ -284,5 +284,6 @@ export function checkHistory(history) {
     ...checkBackups(requests, history),
     ...checkCliCalls(history),
     ...checkSamples(history),
+    ...checkSlowLinkEffect(history),
   ];
 }

@@ -34,8 +34,8 @@
  * @property {Attempt[]} attempts
  *
  * @typedef {object} Interval
- * @property {'fault' | 'no-quorum' | 'minority' | 'quorum' | 'laggard' | 'restarts' | 'final-reads'} kind `minority`: the replicas
- *   must acknowledge no new command. `quorum`: each must. `laggard`: it is not healthy.
+ * @property {'fault' | 'no-quorum' | 'minority' | 'quorum' | 'slow-link' | 'catch-up' | 'restarts' | 'final-reads'} kind `minority`: the replicas
+ *   must acknowledge no new command. `quorum`: each must.
  * @property {string} name
  * @property {string[]} replicas
  * @property {number} startMs

@@ -12,6 +12,7 @@ const IDLE_DISK_MIB = 512;
 /** Twice the 1.5 GB at 400,000 commands/s in docs/sizing.md. */
 const DISK_BYTES_PER_RATE = 7500;
 const COMMAND_BYTES = 38;
+const MIN_SOURCE_RETENTION_RATIO = 0.6;
 
 /** @param {number} heapMib @param {number} ratePerSecond @returns {Resources} */
 export const getResourceLimits = (heapMib, ratePerSecond) => ({
@@ -24,17 +25,17 @@ export const getResourceLimits = (heapMib, ratePerSecond) => ({
 /** Reports the first violation per replica and field. @param {History} history @returns {Violations} */
 export function* checkSamples({ samples = [], resourceLimits, intervals }) {
   if (!resourceLimits) return;
-  const isLaggard = (/** @type {Sample} */ { replica, atMs }) =>
+  const isCatchingUp = (/** @type {Sample} */ { replica, atMs }) =>
     intervals.some(
       ({ kind, replicas, startMs, endMs }) =>
-        kind === 'laggard' && replicas.includes(replica) && startMs <= atMs && atMs <= endMs,
+        kind === 'catch-up' && replicas.includes(replica) && startMs <= atMs && atMs <= endMs,
     );
   for (const [replica, group] of groupByKeys(samples, (sample) => [sample.replica])) {
     for (const field of RESOURCE_FIELDS) {
       const limit = resourceLimits[field];
       // The instances that a laggard has queued for its executor have no stated limit.
       const sample = group.find(
-        (sample) => Number(sample[field]) > limit && !(field === 'retainedMib' && isLaggard(sample)),
+        (sample) => Number(sample[field]) > limit && !(field === 'retainedMib' && isCatchingUp(sample)),
       );
       if (!sample) continue;
       const message = `${replica} has ${field} ${sample[field]}; expected at most ${limit}`;
@@ -49,6 +50,22 @@ export function* checkSamples({ samples = [], resourceLimits, intervals }) {
       if (!group.some((sample) => Number.isFinite(sample[field])))
         yield createViolation('NOT_MEASURED', group[0].atMs, `no sample of ${replica} has ${field}`, undefined);
     }
+  }
+}
+
+/** Rejects a run in which the memory limits hold because no source kept commands for the laggard. @param {History} history @returns {Violations} */
+export function* checkSlowLinkEffect({ samples = [], resourceLimits, intervals }) {
+  for (const { replicas, startMs, endMs } of intervals.filter(({ kind }) => kind === 'slow-link')) {
+    const expectedMib = Math.floor(MIN_SOURCE_RETENTION_RATIO * Number(resourceLimits?.retainedMib));
+    const isSource = (/** @type {Sample} */ { replica, atMs, retainedMib = 0 }) =>
+      !replicas.includes(replica) && startMs <= atMs && atMs <= endMs && retainedMib >= expectedMib;
+    if (!samples.some(isSource))
+      yield createViolation(
+        'FAULT_WITHOUT_EFFECT',
+        startMs,
+        `no peer of ${replicas} retained ${expectedMib} MiB`,
+        undefined,
+      );
   }
 }
 

@@ -14,7 +14,7 @@ const HEALTHY = {
   differingPeers: 0,
 };
 
-/** @type {[string, string[], Partial<Sample>][]} Tokyo is a laggard until 3000 ms. */
+/** @type {[string, string[], Partial<Sample>][]} Tokyo catches up until 3000 ms. */
 const SAMPLE_CASES = [
   ['the documented memory and disk use', [], {}],
   ['an RSS above the limit', ['MEMORY_LIMIT'], { rssMib: 4700 }],
@@ -34,7 +34,18 @@ const SAMPLE_CASES = [
 ];
 for (const [name, expectedKinds, fields] of SAMPLE_CASES) {
   const samples = [HEALTHY, { ...HEALTHY, atMs: 4000, ...fields }];
-  testHistory(name, expectedKinds, { samples, resourceLimits, intervals: [createInterval('laggard')] });
+  testHistory(name, expectedKinds, { samples, resourceLimits, intervals: [createInterval('catch-up')] });
+}
+
+/** @type {[string, string[], Partial<Sample>][]} Tokyo has a slow link until 3000 ms. */
+const SLOW_LINK_CASES = [
+  ['a slow link that fills the ledger of a source', [], {}],
+  ['a slow link that affects only the laggard', ['FAULT_WITHOUT_EFFECT'], { retainedMib: 256 }],
+  ['a ledger that fills only after the slow link', ['FAULT_WITHOUT_EFFECT'], { atMs: 4000 }],
+];
+for (const [name, expectedKinds, fields] of SLOW_LINK_CASES) {
+  const samples = [HEALTHY, { ...HEALTHY, replica: 'virginia', ...fields }];
+  testHistory(name, expectedKinds, { samples, resourceLimits, intervals: [createInterval('slow-link')] });
 }
 
 /** @type {[string, string[], Partial<CliCall>][]} */

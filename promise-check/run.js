@@ -21,7 +21,7 @@ import { Random } from './random.js';
 import { printReport } from './report.js';
 import { startSamplers } from './sampler.js';
 import { startSeatMapReaders } from './seat-map.js';
-import { MIN_RATE_PER_HEAP_MIB } from './slow-laggard.js';
+import { getMinLaggardRate } from './slow-laggard.js';
 import { Workload } from './workload.js';
 
 /** @import {Backup, CliCall, History, Interval, Violation} from './history.js' */
@@ -81,7 +81,7 @@ function parseOptions() {
     if (!['auto', 'on', 'off'].includes(lookahead))
       exitWithUsage(`--lookahead is "${lookahead}"; expected auto, on or off`);
     if (!fs.existsSync(values.launcher)) exitWithUsage(`--launcher is "${values.launcher}"; expected an existing file`);
-    const minRate = MIN_RATE_PER_HEAP_MIB * Number(values['heap-mib']);
+    const minRate = getMinLaggardRate(Number(values['heap-mib']));
     if (values.faults?.includes('slow-laggard') && Number(values['background-rate']) < minRate)
       exitWithUsage(
         `--background-rate is ${values['background-rate']}; slow-laggard needs ${minRate}, or a lower --heap-mib`,

@@ -9,15 +9,16 @@ import { getTimeMs } from './history.js';
 /** @import {Endpoint} from './client.js' */
 /** @import {Fault} from './fault-steps.js' */
 
-/** Below this many commands/s per MiB of heap, the fault ends before its commands fill a quarter of the heap. */
-export const MIN_RATE_PER_HEAP_MIB = 50;
+/** At a lower rate, the snapshot arrives during the fault, or its commands fit into a quarter of the heap. @param {number} heapMib */
+export const getMinLaggardRate = (heapMib) => Math.max(100_000, 75 * heapMib);
+
 /** Peers keep the commands of 30 s. */
 const OUTAGE_MS = 36_000;
 const THROTTLING_MS = 120_000;
 const MEASUREMENT_MS = 20_000;
 const PEER_PORT_OFFSET = 200;
-/** Leaves about 700 KB/s for the snapshot at 400,000 commands/s. */
-const BANDWIDTH_RATIO = 1.05;
+/** With much less, the transfer times out, and its source retains nothing. */
+const SNAPSHOT_BYTES_PER_SECOND = 600_000;
 
 /** Measures the traffic on all links between the replicas. @param {Endpoint[]} replicas */
 async function measurePeerBytesPerSecond(replicas) {
@@ -41,9 +42,9 @@ export async function throttleLaggard(context, [laggard, ...healthy]) {
   const consensusBytesPerSecond = (await measurePeerBytesPerSecond(healthy)) / (healthy.length - 1);
   if (consensusBytesPerSecond <= 0)
     throw new Error(`ss reports ${consensusBytesPerSecond} bytes/s between the replicas`);
-  const bytesPerSecond = Math.ceil(BANDWIDTH_RATIO * consensusBytesPerSecond);
+  const bytesPerSecond = Math.ceil(consensusBytesPerSecond + SNAPSHOT_BYTES_PER_SECOND);
   console.error(`${laggard.name} is limited to ${bytesPerSecond} bytes/s`);
-  await recordInterval(intervals, 'laggard', 'slow-laggard', [laggard], async () => {
+  await recordInterval(intervals, 'slow-link', 'slow-laggard', [laggard], async () => {
     // A restart clears faults. Its requests are therefore dropped until the limit applies.
     await cluster.setFaults(healthy, { blockedSenders: [laggard] });
     cluster.startReplicas([laggard]);
@@ -59,6 +60,8 @@ export async function throttleLaggard(context, [laggard, ...healthy]) {
       cluster.requireNoCrash();
     }
     await expectStatusText(context, 'link is too slow to catch up');
+  });
+  await recordInterval(intervals, 'catch-up', 'slow-laggard', [laggard], async () => {
     await cluster.setFaults([laggard], {});
     await cluster.awaitReadiness();
   });
