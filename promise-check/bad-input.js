@@ -61,7 +61,8 @@ export async function checkBadInput(replica) {
   }
   await expectResponse('/v1/commands', createBody({}).replace('{', '{"owner":1,'), 400, ['owner']);
   await expectResponse('/v1/commands', createBody({}) + ' '.repeat(17_000), 413, []);
-  const createDatedBody = (offsetMs) => createBody({ requestId: createRequestId(Date.now() + offsetMs) });
+  const createDatedBody = (/** @type {number} */ offsetMs) =>
+    createBody({ requestId: createRequestId(Date.now() + offsetMs) });
   await expectResponse('/v1/commands', createDatedBody(-120_000), 200, ['REQUEST_EXPIRED']);
   await expectResponse('/v1/commands', createDatedBody(120_000), 400, ['requestId', "the cluster's time"]);
   for (const seat of ['-1', '3000000', 'A12'])
