@@ -24,15 +24,19 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         ROLLING_RESTART,
         /** Kills the replica if it runs, and empties its directory. */
         WIPE,
+        /** Sends SIGKILL and deletes the position marker, as a reboot does. Unsynced writes survive. */
+        POWER_LOSS,
         /** Sends SIGSTOP. */
         PAUSE,
         /** Sends SIGCONT. */
         RESUME,
         /** Drops all messages between the targets and the other replicas. */
         PARTITION,
+        /** A partition that also separates the clients in each side's regions from the replicas of the other side. */
+        ISOLATE,
         /** Drops what the first target sends to the second. */
         CUT,
-        /** Ends the partitions and cuts that involve a target. */
+        /** Ends the partitions, isolations and cuts that involve a target. */
         HEAL,
         /** Sets the ratio of packets that are lost among those that the targets receive. */
         LOSS,
@@ -46,8 +50,8 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         /** Returns true if the action works through the OS, and false if through the replica's fault service. */
         boolean isProcessFault() {
             return switch (this) {
-                case KILL, RESTART, ROLLING_RESTART, WIPE, PAUSE, RESUME -> true;
-                case PARTITION, CUT, HEAL, LOSS, BANDWIDTH, DISK_DELAY, CLOCK_OFFSET -> false;
+                case KILL, POWER_LOSS, RESTART, ROLLING_RESTART, WIPE, PAUSE, RESUME -> true;
+                case PARTITION, ISOLATE, CUT, HEAL, LOSS, BANDWIDTH, DISK_DELAY, CLOCK_OFFSET -> false;
             };
         }
 
@@ -62,7 +66,7 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
                     targets.size() == 2 && !targets.get(0).equals(targets.get(1))
                             ? ""
                             : "two different replica names, as sender;receiver";
-                case KILL, RESTART, WIPE, PAUSE, RESUME, PARTITION ->
+                case KILL, POWER_LOSS, RESTART, WIPE, PAUSE, RESUME, PARTITION, ISOLATE ->
                     targets.isEmpty() ? "one or more replica names, joined by ;" : "";
                 case ROLLING_RESTART, HEAL, LOSS, BANDWIDTH, DISK_DELAY, CLOCK_OFFSET -> "";
             };
@@ -94,8 +98,16 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
     @Override
     public String toString() {
         String text = (action + " " + String.join(";", targets)).strip();
-        return action.hasValue()
-                ? text + " " + BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
-                : text;
+        return action.hasValue() ? text + " " + formatValue() : text;
+    }
+
+    /** Returns the row of a fault file. */
+    String formatRow() {
+        return offsetMs + "," + action + "," + String.join(";", targets) + ","
+                + (action.hasValue() ? formatValue() : "");
+    }
+
+    private String formatValue() {
+        return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
     }
 }

@@ -45,6 +45,21 @@ public final class FaultSchedule {
         return new FaultSchedule("fault schedule", CsvRowReader.fromText("fault schedule", text, COLUMNS));
     }
 
+    public static FaultSchedule fromFaults(List<Fault> faults) {
+        return parse(formatRows(faults));
+    }
+
+    /** Returns the content of an equivalent fault file. */
+    public String formatCsv() {
+        return formatRows(getFaults());
+    }
+
+    private static String formatRows(List<Fault> faults) {
+        var text = new StringBuilder(String.join(",", COLUMNS)).append('\n');
+        faults.forEach(fault -> text.append(fault.formatRow()).append('\n'));
+        return text.toString();
+    }
+
     /** Returns the faults by offset. Faults with equal offsets keep the order of their rows. */
     public List<Fault> getFaults() {
         return rows.stream().map(Row::fault).toList();

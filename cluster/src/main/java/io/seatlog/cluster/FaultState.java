@@ -10,10 +10,13 @@ final class FaultState {
     private final List<Faults.Builder> faultsByReplica = new ArrayList<>();
     /** Indexed by sender, then receiver. */
     private final boolean[][] isBlocked;
+    /** Indexed by the client's region, then the replica. Symmetric. */
+    private final boolean[][] isClientBlocked;
 
     FaultState(List<String> names) {
         this.names = names;
         this.isBlocked = new boolean[names.size()][names.size()];
+        this.isClientBlocked = new boolean[names.size()][names.size()];
         names.forEach(_ -> faultsByReplica.add(Faults.newBuilder()));
     }
 
@@ -24,11 +27,11 @@ final class FaultState {
             int index = names.indexOf(target);
             Faults.Builder faults = faultsByReplica.get(index);
             switch (fault.action()) {
-                case PARTITION ->
+                case PARTITION, ISOLATE ->
                     names.stream()
                             .filter(peer -> !targets.contains(peer))
-                            .forEach(peer -> setLinkBlocked(index, names.indexOf(peer), true));
-                case HEAL -> names.forEach(peer -> setLinkBlocked(index, names.indexOf(peer), false));
+                            .forEach(peer -> updateLink(index, names.indexOf(peer), fault.action()));
+                case HEAL -> names.forEach(peer -> updateLink(index, names.indexOf(peer), fault.action()));
                 case CUT -> isBlocked[names.indexOf(targets.get(0))][names.indexOf(targets.get(1))] = true;
                 case LOSS -> faults.setLossRatio(fault.value());
                 case BANDWIDTH -> faults.setBandwidthBytesPerSecond((long) fault.value());
@@ -39,9 +42,18 @@ final class FaultState {
         }
     }
 
-    private void setLinkBlocked(int firstIndex, int secondIndex, boolean blocked) {
+    private void updateLink(int firstIndex, int secondIndex, Fault.Action action) {
+        boolean blocked = action != Fault.Action.HEAL;
         isBlocked[firstIndex][secondIndex] = blocked;
         isBlocked[secondIndex][firstIndex] = blocked;
+        if (action != Fault.Action.PARTITION) {
+            isClientBlocked[firstIndex][secondIndex] = blocked;
+            isClientBlocked[secondIndex][firstIndex] = blocked;
+        }
+    }
+
+    boolean isClientLinkBlocked(int regionIndex, int replicaIndex) {
+        return isClientBlocked[regionIndex][replicaIndex];
     }
 
     Faults getFaults(String name) {

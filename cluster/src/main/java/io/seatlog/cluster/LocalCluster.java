@@ -8,6 +8,7 @@ import io.seatlog.api.ReplicaStatus;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
+import io.seatlog.replica.MarkerFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -283,12 +284,20 @@ public final class LocalCluster implements AutoCloseable {
             if (fault.action() == Fault.Action.WIPE) {
                 target.process().killAndAwaitExit();
                 directory.emptyReplicaDirectory(target.name());
+            } else if (fault.action() == Fault.Action.POWER_LOSS) {
+                target.process().killAndAwaitExit();
+                MarkerFile.deleteMarker(directory.getReplicaDirectory(target.name()));
             } else if (fault.action() == Fault.Action.RESTART) {
                 target.process().killAndAwaitExit();
                 target.faultSender().resendFaults();
                 target.process().start(launcher, configFile);
             }
         }
+    }
+
+    /** Returns whether an isolation separates a region's clients from a replica. The caller has to enforce that. */
+    public synchronized boolean isClientLinkBlocked(int regionIndex, int replicaIndex) {
+        return faultState.isClientLinkBlocked(regionIndex, replicaIndex);
     }
 
     /** Returns true once every running, unpaused replica has its current faults, or false after {@code timeout}. */

@@ -20,6 +20,16 @@ class FaultStateTest {
     }
 
     @Test
+    void onlyIsolationBlocksClients() {
+        state.applyFault(Fault.of(Action.ISOLATE, "a", "b"));
+        assertThat(getBlockedSenders()).containsExactly("cd", "cd", "ab", "ab");
+        state.applyFault(Fault.of(Action.PARTITION, "c"));
+        assertThat(getBlockedClients()).containsExactly("cd", "cd", "ab", "ab");
+        state.applyFault(Fault.of(Action.HEAL, "a"));
+        assertThat(getBlockedClients()).containsExactly("", "cd", "b", "b");
+    }
+
+    @Test
     void cutsBlockOneDirectionAndAccumulate() {
         state.applyFault(Fault.of(Action.CUT, "a", "b"));
         state.applyFault(Fault.of(Action.CUT, "c", "b"));
@@ -39,6 +49,14 @@ class FaultStateTest {
                         .build());
         assertThat(state.getFaults("b"))
                 .isEqualTo(Faults.newBuilder().setLossRatio(0.1).build());
+    }
+
+    private List<String> getBlockedClients() {
+        return NAMES.stream()
+                .map(replica -> NAMES.stream()
+                        .filter(region -> state.isClientLinkBlocked(NAMES.indexOf(region), NAMES.indexOf(replica)))
+                        .reduce("", String::concat))
+                .toList();
     }
 
     private List<String> getBlockedSenders() {
