@@ -42,7 +42,7 @@ class ArchitectureTest {
                     "server",
                     Set.of("api", "config", "command", "seats", "applier", "replica", "core", "storage", "transport")),
             entry("client", Set.of("api")),
-            entry("cluster", Set.of("api", "config", "client")),
+            entry("cluster", Set.of("api", "config", "client", "replica")),
             entry("bench", Set.of("api", "config", "client", "cluster", "command", "seats")),
             entry("cli", Set.of("api", "config", "client", "cluster", "bench", "server")));
     private static final String[] DETERMINISTIC_PACKAGES = {

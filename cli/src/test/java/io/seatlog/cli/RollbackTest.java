@@ -8,7 +8,6 @@ import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.Setting;
-import io.seatlog.replica.MarkerFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,8 +84,7 @@ class RollbackTest {
     void rebootedQuorumServesAfterOneConfirmation() throws Exception {
         cluster = LocalCluster.open(directory, OPTIONS.withReplicaCount(3));
         requireSuccess(runClient("hold", "sydney", 42, "60s"));
-        applyFault(Fault.Action.KILL, "tokyo", "frankfurt");
-        MarkerFile.deleteMarker(directory.resolve("tokyo"));
+        applyFault(Fault.Action.POWER_LOSS, "tokyo", "frankfurt");
         applyFault(Fault.Action.RESTART, "tokyo");
         waitForStatusText(
                 "no answer from frankfurt. If this disk was certainly not rolled back, restart once with --trust-disk.");
