@@ -1,6 +1,7 @@
 package io.seatlog.bench;
 
 import io.seatlog.bench.client.ClientSetup;
+import io.seatlog.bench.fault.FaultSource;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalClusterOptions;
 import java.time.Duration;
@@ -11,15 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param faults offsets count from the end of the warm-up
  * @param warmup load that is checked but not measured: it precedes a generated workload, or is the start of a trace
- * @param seed determines the arrivals and commands of a generated workload
+ * @param seed determines the arrivals and commands of a generated workload, and random faults
  */
 public record BenchOptions(
-        LoadSource load,
-        ClusterSource cluster,
-        @Nullable FaultSchedule faults,
-        Duration warmup,
-        long seed,
-        ClientSetup clients) {
+        LoadSource load, ClusterSource cluster, FaultSource faults, Duration warmup, long seed, ClientSetup clients) {
     public BenchOptions {
         if (warmup.isNegative() || warmup.compareTo(Duration.ofDays(1)) > 0) {
             throw new IllegalArgumentException("warmup is " + warmup.toMillis() + " ms; expected 0 to 24 h");
@@ -29,7 +25,13 @@ public record BenchOptions(
     /** Creates the options for load through the client library. */
     public BenchOptions(
             LoadSource load, ClusterSource cluster, @Nullable FaultSchedule faults, Duration warmup, long seed) {
-        this(load, cluster, faults, warmup, seed, ClientSetup.LIBRARY);
+        this(
+                load,
+                cluster,
+                faults == null ? FaultSource.Fixed.NONE : new FaultSource.Fixed(faults),
+                warmup,
+                seed,
+                ClientSetup.LIBRARY);
     }
 
     /** Creates the options for {@code load} on a temporary five-region cluster, without faults or warm-up. */
@@ -42,6 +44,6 @@ public record BenchOptions(
     }
 
     public BenchOptions withFaults(FaultSchedule newFaults) {
-        return new BenchOptions(load, cluster, newFaults, warmup, seed, clients);
+        return new BenchOptions(load, cluster, new FaultSource.Fixed(newFaults), warmup, seed, clients);
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.bench.check.CheckedRun;
 import io.seatlog.bench.check.OnlineChecker;
+import io.seatlog.bench.client.ClientNetwork;
 import io.seatlog.bench.client.ClientSetup;
 import io.seatlog.bench.client.CommandSender;
 import io.seatlog.bench.client.Connector;
@@ -15,6 +16,7 @@ import io.seatlog.bench.load.HeapReservation;
 import io.seatlog.bench.load.RegionLoad;
 import io.seatlog.bench.load.RunClock;
 import io.seatlog.bench.report.BenchReport;
+import io.seatlog.bench.report.Breakdown;
 import io.seatlog.bench.report.Disturbance;
 import io.seatlog.bench.report.Measurement;
 import io.seatlog.bench.workload.GeneratedWorkload;
@@ -24,9 +26,9 @@ import io.seatlog.bench.workload.Workload;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.ClientOptions;
-import io.seatlog.client.Endpoint;
 import io.seatlog.client.ResultHandler;
 import io.seatlog.cluster.ClusterCredentials;
+import io.seatlog.cluster.Fault;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.config.ClusterConfig;
@@ -35,15 +37,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run on a cluster that is up. */
@@ -58,25 +59,33 @@ final class BenchRun {
     private final LocalCluster cluster;
     private final ClusterConfig config;
     private final BenchListener listener;
+    private final Workload workload;
+    private final FaultSchedule faults;
+    private final Breakdown breakdown;
+    private final ClientNetwork clientNetwork;
     private final FaultInjector faultInjector;
     private final boolean ownsCluster;
 
-    BenchRun(BenchOptions options, LocalCluster cluster, BenchListener listener) {
+    BenchRun(BenchOptions options, LocalCluster cluster, BenchListener listener) throws IOException {
         this.options = options;
         this.cluster = cluster;
         this.listener = listener;
         config = cluster.getConfig();
         ownsCluster = options.cluster() instanceof ClusterSource.Owned;
-        FaultSchedule faults = options.faults();
-        if (faults != null) {
-            cluster.checkSchedule(faults);
-        }
-        faultInjector = new FaultInjector(cluster, faults == null ? List.of() : faults.getFaults());
+        workload = createWorkload(options, config, listener);
+        Duration loadDuration =
+                Duration.of(workload.getDurationMicros(), ChronoUnit.MICROS).minus(options.warmup());
+        faults = options.faults().createSchedule(config.getReplicaNames(), loadDuration, options.seed());
+        cluster.checkSchedule(faults);
+        breakdown = Breakdown.fromFaults(faults.getFaults(), options.warmup().toNanos() / 1_000);
+        clientNetwork = new ClientNetwork(
+                cluster, faults.getFaults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE));
+        faultInjector = new FaultInjector(cluster, clientNetwork, faults.getFaults());
     }
 
     BenchReport executeRun() throws IOException, InterruptedException {
         ClientCredentials credentials = ClusterCredentials.loadCredentials(config);
-        Workload workload = prepareWorkload();
+        warmUpGenerator();
         var requestIds = new RequestIds(new SecureRandom().nextLong());
         var checkedRun = new CheckedRun(
                 workload,
@@ -90,15 +99,22 @@ final class BenchRun {
                 .setNameFormat("load-%d")
                 .setDaemon(true)
                 .build());
-        try (var checker = new OnlineChecker(
-                checkedRun,
-                config.replicas().stream().map(ReplicaConfig::getGrpcAddress).toList(),
-                credentials,
-                options.cluster() instanceof ClusterSource.Existing existing
-                        ? existing.historyCount()
-                        : Integer.MAX_VALUE)) {
+        try (clientNetwork;
+                var checker = new OnlineChecker(
+                        checkedRun,
+                        config.replicas().stream()
+                                .map(ReplicaConfig::getGrpcAddress)
+                                .toList(),
+                        credentials,
+                        options.cluster() instanceof ClusterSource.Existing existing
+                                ? existing.historyCount()
+                                : Integer.MAX_VALUE)) {
             var plan = new RegionLoad.Plan(
-                    workload, requestIds, checker.getLedger(), options.warmup().toNanos() / 1_000);
+                    workload,
+                    requestIds,
+                    checker.getLedger(),
+                    options.warmup().toNanos() / 1_000,
+                    breakdown.listWindows());
             for (int region = 0; region < config.replicas().size(); region++) {
                 loads.add(new RegionLoad(plan, region, createSenderFactory(region, credentials)));
             }
@@ -114,7 +130,8 @@ final class BenchRun {
         }
     }
 
-    private Workload prepareWorkload() throws IOException, InterruptedException {
+    private static Workload createWorkload(BenchOptions options, ClusterConfig config, BenchListener listener)
+            throws IOException {
         return switch (options.load()) {
             case LoadSource.Generated(
                     WorkloadProfile profile,
@@ -134,8 +151,6 @@ final class BenchRun {
                         workload.streamBlockIndexes().count() << Workload.BLOCK_BITS,
                         rate,
                         Runtime.getRuntime().maxMemory());
-                listener.onPhase("Warming up the load generator");
-                GeneratorWarmup.warmUpGenerator(profile, rate, options.clients());
                 yield workload;
             }
             case LoadSource.Trace(Path file) -> {
@@ -145,10 +160,18 @@ final class BenchRun {
                     throw new IllegalArgumentException("warmup is %d ms, but the trace ends after %d ms"
                             .formatted(options.warmup().toMillis(), workload.getDurationMicros() / 1_000));
                 }
-                GeneratorWarmup.warmUpGenerator(WorkloadProfile.ONSALE, TRACE_WARMUP_RATE, options.clients());
                 yield workload;
             }
         };
+    }
+
+    private void warmUpGenerator() throws IOException, InterruptedException {
+        listener.onPhase("Warming up the load generator");
+        if (options.load() instanceof LoadSource.Generated load) {
+            GeneratorWarmup.warmUpGenerator(load.profile(), load.rate(), options.clients());
+        } else {
+            GeneratorWarmup.warmUpGenerator(WorkloadProfile.ONSALE, TRACE_WARMUP_RATE, options.clients());
+        }
     }
 
     private Function<ResultHandler, CommandSender> createSenderFactory(int region, ClientCredentials credentials)
@@ -159,25 +182,10 @@ final class BenchRun {
             var connector = new Connector(config, region);
             return handler -> new DirectSender(connector, clients.listInterfaces(region), connectionCount, handler);
         }
-        ClientOptions clientOptions = new ClientOptions(listEndpoints(region))
+        ClientOptions clientOptions = new ClientOptions(clientNetwork.createEndpoints(region))
                 .withCredentials(credentials)
                 .withEagerRetries(clients.stress() == ClientSetup.Stress.EAGER_RETRIES);
         return handler -> new LibrarySender(clientOptions, handler);
-    }
-
-    /** A client is in its replica's region, so another replica is one emulated round trip away. */
-    private List<Endpoint> listEndpoints(int region) {
-        int replicaCount = config.replicas().size();
-        return IntStream.range(0, replicaCount)
-                .map(distance -> (region + distance) % replicaCount)
-                .mapToObj(index -> new Endpoint(
-                        config.replicas().get(index).host(),
-                        config.replicas().get(index).grpcPort(),
-                        Duration.ofMillis(config.emulation()
-                                .map(wan -> wan.rttMillis()[region][index])
-                                .orElse(0))))
-                .sorted(Comparator.comparing(Endpoint::emulatedRoundTrip))
-                .toList();
     }
 
     private List<String> awaitReadyReplicas(List<RegionLoad> loads) throws IOException, InterruptedException {
@@ -216,7 +224,7 @@ final class BenchRun {
             return null;
         }));
         clock.sleepUntil(plan.warmupMicros() - START_DELAY.toNanos() / 1_000);
-        try (var measurement = new Measurement(cluster, loads);
+        try (var measurement = new Measurement(cluster, loads, breakdown);
                 NonReadingClient nonReader = options.clients().stress() == ClientSetup.Stress.NON_READING
                         ? new NonReadingClient(new Connector(config, 0))
                         : null) {
@@ -240,7 +248,11 @@ final class BenchRun {
                 case LoadSource.Trace trace -> trace.file().toString();
             };
             return measurement.createReport(
-                    workloadName, options.seed(), plan, checker.finishCheck(listLiveReplicas(checker)));
+                    workloadName,
+                    options.seed(),
+                    options.faults().dependsOnSeed() ? faults.formatCsv() : null,
+                    plan,
+                    checker.finishCheck(listLiveReplicas(checker)));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.seatlog.bench;
 
+import io.seatlog.bench.client.ClientNetwork;
 import io.seatlog.bench.load.RunClock;
 import io.seatlog.cluster.Fault;
 import io.seatlog.cluster.LocalCluster;
@@ -14,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 /** Applies a fault schedule during a run, and tracks the state in which it leaves each replica. */
 final class FaultInjector {
     private final LocalCluster cluster;
+    private final ClientNetwork clientNetwork;
     private final List<Fault> faults;
     private final BlockingQueue<String> appliedFaults = new LinkedBlockingQueue<>();
     private final Set<String> stoppedReplicas = new HashSet<>();
@@ -22,8 +24,9 @@ final class FaultInjector {
     private long firstKillUnixMillis;
     private long lastFaultUnixMillis;
 
-    FaultInjector(LocalCluster cluster, List<Fault> faults) {
+    FaultInjector(LocalCluster cluster, ClientNetwork clientNetwork, List<Fault> faults) {
         this.cluster = cluster;
+        this.clientNetwork = clientNetwork;
         this.faults = faults;
     }
 
@@ -32,17 +35,19 @@ final class FaultInjector {
             clock.sleepUntil(startMicros + fault.offsetMs() * 1_000);
             appliedFaults.add(fault.toString());
             lastFaultUnixMillis = System.currentTimeMillis();
-            if (firstKillUnixMillis == 0 && fault.action() == Fault.Action.KILL) {
+            if (firstKillUnixMillis == 0
+                    && (fault.action() == Fault.Action.KILL || fault.action() == Fault.Action.POWER_LOSS)) {
                 firstKillUnixMillis = lastFaultUnixMillis;
             }
             cluster.applyFault(fault);
+            clientNetwork.updateLinks();
             trackFault(fault.action(), fault.targets());
         }
     }
 
     private void trackFault(Fault.Action action, List<String> targets) {
         switch (action) {
-            case KILL, WIPE -> stoppedReplicas.addAll(targets);
+            case KILL, POWER_LOSS, WIPE -> stoppedReplicas.addAll(targets);
             case RESTART -> {
                 targets.forEach(stoppedReplicas::remove);
                 restartedReplicas.addAll(targets);
@@ -79,7 +84,7 @@ final class FaultInjector {
         }
         for (Fault fault : faults) {
             switch (fault.action()) {
-                case PARTITION, CUT -> cluster.applyFault(Fault.of(Fault.Action.HEAL));
+                case PARTITION, ISOLATE, CUT -> cluster.applyFault(Fault.of(Fault.Action.HEAL));
                 case LOSS, BANDWIDTH -> cluster.applyFault(new Fault(0, fault.action(), fault.targets(), 0));
                 default -> {}
             }

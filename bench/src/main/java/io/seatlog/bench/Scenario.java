@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import io.seatlog.bench.client.ClientSetup;
+import io.seatlog.bench.fault.FaultSource;
+import io.seatlog.bench.fault.Stutter;
 import io.seatlog.bench.report.Measure;
 import io.seatlog.bench.report.Requirement;
 import io.seatlog.bench.workload.WorkloadProfile;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param batchLimit null for the cluster's default
  * @param lookahead null for the cluster's default
  * @param heapMib the maximum heap of each replica; null for the default
- * @param faultsName empty for a scenario without faults
+ * @param faultsName a file name, {@code stutter}, or empty for a scenario without faults
  */
 public record Scenario(
         String name,
@@ -85,8 +87,12 @@ public record Scenario(
                         + scenarios.stream().map(Scenario::name).toList()));
     }
 
-    public @Nullable FaultSchedule loadFaults() throws IOException {
-        return faultsName.isEmpty() ? null : FaultSchedule.parse(readResource("faults/" + faultsName));
+    public FaultSource loadFaults() throws IOException {
+        return switch (faultsName) {
+            case "" -> FaultSource.Fixed.NONE;
+            case "stutter" -> new Stutter();
+            default -> new FaultSource.Fixed(FaultSchedule.parse(readResource("faults/" + faultsName)));
+        };
     }
 
     public List<Requirement> loadRequirements() throws IOException {

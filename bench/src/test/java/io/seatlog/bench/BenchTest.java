@@ -6,10 +6,15 @@ import io.seatlog.bench.check.CheckReport.Verdict;
 import io.seatlog.bench.check.ViolationKind;
 import io.seatlog.bench.client.ClientInterface;
 import io.seatlog.bench.client.ClientSetup;
+import io.seatlog.bench.fault.FaultSource;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
 import io.seatlog.bench.workload.WorkloadProfile;
+import io.seatlog.cluster.FaultSchedule;
+import io.seatlog.command.LogStatus;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.EmulationConfig;
 import io.seatlog.seats.SeatInventory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,11 +97,49 @@ class BenchTest {
                 .containsExactly("mean", "p50", "p99", "p999", "max");
     }
 
+    /** Sydney's replica is never ready, so its client depends on the links to the other regions. */
+    @Test
+    void failoverCostsTheRoundTripAndStopsDuringAnIsolation() throws Exception {
+        cluster.members.getFirst().state = LogStatus.State.NO_QUORUM;
+        cluster.members.getFirst().isSilent = true;
+        Path configFile = directory.resolve("cluster.toml");
+        int[][] rttMillis = {{0, 200, 300}, {200, 0, 100}, {300, 100, 0}};
+        ClusterConfig.load(configFile)
+                .withEmulation(new EmulationConfig(rttMillis, 0, 0))
+                .save(configFile);
+        Path trace = Files.writeString(directory.resolve("trace.csv"), """
+                offset_us,region,request_id,operation,seats,owner,ttl_ms
+                500000,sydney,a,hold,1,7,60000
+                500000,tokyo,b,hold,2,7,60000
+                2100000,frankfurt,c,hold,3,7,60000
+                5100000,sydney,d,hold,4,7,60000
+                """);
+        var options = new BenchOptions(new LoadSource.Trace(trace))
+                .withCluster(new ClusterSource.Existing(configFile))
+                .withFaults(FaultSchedule.parse("offset_ms,action,target,value\n0,isolate,sydney,\n2000,heal,,\n"));
+
+        BenchReport report = Bench.runBenchmark(options, new BenchListener() {});
+
+        String text = TextReport.formatReport(report);
+        assertThat(report.check().verdict()).as(text).isEqualTo(Verdict.CLEAN);
+        assertThat(report.executed()).as(text).isEqualTo(4);
+        assertThat(report.regions().get("sydney").slowestAnswerMs()).isGreaterThanOrEqualTo(1_500);
+        JsonNode json = JsonMapper.shared().readTree(report.formatJson());
+        assertThat(json.at("/afterHeal/regions/sydney/slowestAnswerMs").doubleValue())
+                .isGreaterThanOrEqualTo(200);
+        assertThat(json.at("/afterHeal/regions/sydney/offered").longValue()).isEqualTo(1);
+        assertThat(json.at("/afterHeal/otherRegions/executed").longValue()).isEqualTo(1);
+        assertThat(json.at("/otherRegions/executed").longValue()).isEqualTo(2);
+        assertThat(json.at("/firstFiveSeconds/allRegions/executed").longValue()).isEqualTo(3);
+        assertThat(text).contains("After heal", "all regions except sydney");
+    }
+
     private BenchReport runClients(ClientSetup clients) throws Exception {
         var source = new ClusterSource.Existing(directory.resolve("cluster.toml"));
         var load = new LoadSource.Generated(WorkloadProfile.ONSALE, 600, Duration.ofSeconds(1));
         BenchReport report = Bench.runBenchmark(
-                new BenchOptions(load, source, null, Duration.ZERO, 1, clients), new BenchListener() {});
+                new BenchOptions(load, source, FaultSource.Fixed.NONE, Duration.ZERO, 1, clients),
+                new BenchListener() {});
         assertThat(report.check().verdict()).as(TextReport.formatReport(report)).isEqualTo(Verdict.CLEAN);
         assertThat(report.executed())
                 .isEqualTo(report.offered())

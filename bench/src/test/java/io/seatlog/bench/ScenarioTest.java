@@ -16,6 +16,10 @@ class ScenarioTest {
     private static final String ACKNOWLEDGED_STORM = "recovery-storm-acknowledged";
     private static final long MAX_RECOVERY_MILLIS = 2_000;
 
+    private static FaultSchedule createSchedule(Scenario scenario) throws IOException {
+        return scenario.loadFaults().createSchedule(REGIONS, scenario.load().duration(), 1);
+    }
+
     @Test
     void everyScenarioLoadsAndHasItsFaultsDuringTheLoad() throws IOException {
         assertThat(Scenario.listScenarios())
@@ -24,8 +28,8 @@ class ScenarioTest {
                 .doesNotHaveDuplicates();
         for (Scenario scenario : Scenario.listScenarios()) {
             assertThat(scenario.loadRequirements()).as(scenario.name()).isNotEmpty();
-            FaultSchedule faults = scenario.loadFaults();
-            if (faults != null) {
+            FaultSchedule faults = createSchedule(scenario);
+            if (!scenario.faultsName().isEmpty()) {
                 faults.checkTargets(REGIONS);
                 if (!scenario.name().equals(ACKNOWLEDGED_STORM)) {
                     assertThat(faults.getFaults().getLast().offsetMs())
@@ -43,7 +47,7 @@ class ScenarioTest {
                 .filter(candidate -> candidate.name().equals(ACKNOWLEDGED_STORM))
                 .collect(MoreCollectors.onlyElement());
         long loadEndMillis = scenario.load().duration().toMillis();
-        List<Fault> faults = scenario.loadFaults().getFaults();
+        List<Fault> faults = createSchedule(scenario).getFaults();
         Fault kill = faults.getLast();
 
         assertThat(kill.action()).isEqualTo(Fault.Action.KILL);

@@ -1,5 +1,9 @@
 package io.seatlog.bench;
 
+import io.grpc.stub.StreamObserver;
+import io.seatlog.api.FaultInjectionGrpc;
+import io.seatlog.api.Faults;
+import io.seatlog.api.SetFaultsResponse;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
@@ -41,6 +45,8 @@ final class SequencedCluster implements AutoCloseable {
         final HistoryRecorder recorder;
         final CommandApplier applier;
         final FrontEnd frontEnd;
+        volatile LogStatus.State state = LogStatus.State.SERVING;
+        volatile boolean isSilent;
 
         Member(String name, int seatCount) throws IOException {
             inventory = new SeatInventory(seatCount);
@@ -50,17 +56,33 @@ final class SequencedCluster implements AutoCloseable {
             frontEnd = FrontEnd.start(
                     this,
                     new FrontEndOptions(
-                            name, NAMES, seatCount, address, address, List.of(new HistoryService(recorder))));
+                            name,
+                            NAMES,
+                            seatCount,
+                            address,
+                            address,
+                            List.of(new HistoryService(recorder), new FaultService())));
         }
 
         @Override
         public void submit(Batch commands, Consumer<Results> listener) {
-            orderBatch(this, commands, listener);
+            if (!isSilent) {
+                orderBatch(this, commands, listener);
+            }
         }
 
         @Override
         public LogStatus getStatus() {
-            return new LogStatus(LogStatus.State.SERVING, List.of(), Map.of());
+            return new LogStatus(state, List.of(), Map.of());
+        }
+    }
+
+    /** Confirms faults, which have no effect without peer links. */
+    private static final class FaultService extends FaultInjectionGrpc.FaultInjectionImplBase {
+        @Override
+        public void setFaults(Faults request, StreamObserver<SetFaultsResponse> response) {
+            response.onNext(SetFaultsResponse.getDefaultInstance());
+            response.onCompleted();
         }
     }
 

@@ -8,6 +8,9 @@ import io.seatlog.bench.LoadSource;
 import io.seatlog.bench.Scenario;
 import io.seatlog.bench.client.ClientInterface;
 import io.seatlog.bench.client.ClientSetup;
+import io.seatlog.bench.fault.FaultKind;
+import io.seatlog.bench.fault.FaultSource;
+import io.seatlog.bench.fault.RandomFaults;
 import io.seatlog.bench.load.HeapReservation;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.Requirement;
@@ -91,6 +94,29 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--faults", paramLabel = "F", description = "CSV: offset_ms,action,target,value.")
     private @Nullable Path faultFile;
 
+    @Option(names = "--random-faults", paramLabel = "N", description = "Draw N faults, which can overlap, from --seed.")
+    private @Nullable Integer randomFaultCount;
+
+    @Option(
+            names = "--fault-kinds",
+            paramLabel = "KIND",
+            split = ",",
+            description = "For --random-faults: ${COMPLETION-CANDIDATES}. Default: all but wipe and isolate.")
+    private @Nullable List<FaultKind> faultKinds;
+
+    @Option(
+            names = "--fault-duration",
+            paramLabel = "T",
+            converter = DurationConverter.class,
+            description = "For --random-faults: the duration of each. Default: random, from 100ms to 10s.")
+    private @Nullable Duration faultDuration;
+
+    @Option(
+            names = "--max-faulty",
+            paramLabel = "N",
+            description = "For --random-faults: the most replicas that are faulty at once. Default: a minority.")
+    private @Nullable Integer maxFaultyCount;
+
     @Option(
             names = "--scenario",
             paramLabel = "NAME",
@@ -107,7 +133,10 @@ final class BenchCommand implements Callable<Integer> {
             description = "First send load that is checked but not measured. Default: 0s.")
     private Duration warmup = Duration.ZERO;
 
-    @Option(names = "--seed", paramLabel = "N", description = "Determines the generated commands. Default: 1.")
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            description = "Determines the generated commands and random faults. Default: 1.")
     private long seed = 1;
 
     @Option(names = "--json", description = "Print one JSON object.")
@@ -166,8 +195,6 @@ final class BenchCommand implements Callable<Integer> {
         Scenario scenario = scenarioName == null
                 ? new Scenario("", DEFAULT_LOAD, null, null, null, ClientSetup.Stress.NONE, "", "")
                 : Scenario.findScenario(scenarioName);
-        // The requirements describe the scenario's own faults.
-        List<Requirement> requirements = faultFile == null ? scenario.loadRequirements() : List.of();
         BenchOptions options = createOptions(scenario);
         if (!allowsInventoryChanges) {
             requireTestCluster();
@@ -179,14 +206,43 @@ final class BenchCommand implements Callable<Integer> {
 
         BenchReport report = Bench.runBenchmark(
                 options, new ProgressPrinter(spec.commandLine().getErr()));
-        List<Requirement.Result> results = requirements.stream()
-                .map(requirement -> requirement.evaluateReport(report))
-                .toList();
+        List<Requirement.Result> results =
+                selectRequirements(scenario, options.faults(), report.regions().size()).stream()
+                        .map(requirement -> requirement.evaluateReport(report))
+                        .toList();
         output.println(
                 isJson
                         ? report.formatJson(results)
                         : (TextReport.formatReport(report) + TextReport.formatRequirements(results)).stripTrailing());
         return report.isClean() && results.stream().allMatch(Requirement.Result::passed) ? ExitCode.OK : ExitCode.ERROR;
+    }
+
+    private List<Requirement> selectRequirements(Scenario scenario, FaultSource faults, int replicaCount)
+            throws IOException {
+        if (faults instanceof RandomFaults random) {
+            return random.keepsMajorityReachable(replicaCount) ? Requirement.ANSWER_PROMISE : List.of();
+        }
+        // The requirements describe the scenario's own faults.
+        return faultFile == null ? scenario.loadRequirements() : List.of();
+    }
+
+    private FaultSource selectFaults(Scenario scenario) throws IOException {
+        FaultSource.Fixed fileFaults =
+                faultFile == null ? FaultSource.Fixed.NONE : new FaultSource.Fixed(FaultSchedule.load(faultFile));
+        if (randomFaultCount != null) {
+            return new RandomFaults(
+                    randomFaultCount,
+                    Objects.requireNonNullElse(faultKinds, RandomFaults.DEFAULT_KINDS),
+                    faultDuration,
+                    maxFaultyCount,
+                    fileFaults.schedule());
+        }
+        for (String option : List.of("--fault-kinds", "--fault-duration", "--max-faulty")) {
+            if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+                throw new ParameterException(spec.commandLine(), option + " requires --random-faults");
+            }
+        }
+        return faultFile == null ? scenario.loadFaults() : fileFaults;
     }
 
     private void requireTestCluster() throws IOException {
@@ -203,7 +259,11 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private BenchOptions createOptions(Scenario scenario) throws IOException {
-        rejectCombination("--trace", "--workload", "--rate", "--duration", "--seed");
+        rejectCombination("--trace", "--workload", "--rate", "--duration");
+        FaultSource faults = selectFaults(scenario);
+        if (!faults.dependsOnSeed()) {
+            rejectCombination("--trace", "--seed");
+        }
         rejectCombination("--config", "--data-dir", "--replicas", "--wan", "--loss", "--batch-limit", "--lookahead");
         LoadSource load = traceFile != null
                 ? new LoadSource.Trace(traceFile)
@@ -212,7 +272,6 @@ final class BenchCommand implements Callable<Integer> {
                         Objects.requireNonNullElse(rate, scenario.load().rate()),
                         Objects.requireNonNullElse(duration, scenario.load().duration()),
                         scenario.load().recoveryDuration());
-        FaultSchedule faults = faultFile == null ? scenario.loadFaults() : FaultSchedule.load(faultFile);
         int defaultCount = clientInterface == ClientInterface.STREAM ? 0 : DEFAULT_CONNECTION_COUNT;
         var clients = new ClientSetup(
                 clientInterface, Objects.requireNonNullElse(connectionCount, defaultCount), scenario.stress());

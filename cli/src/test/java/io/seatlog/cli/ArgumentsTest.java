@@ -29,6 +29,9 @@ class ArgumentsTest {
                     cluster --data-dir DIR --loss 5              | 2 | loss_ratio = 5.0
                     cluster --data-dir DIR --wan five            | 2 | wan is "five"
                     cluster --data-dir DIR --seats 0             | 2 | seat_count = 0
+                    bench --fault-kinds kill                     | 2 | --fault-kinds requires --random-faults
+                    bench --random-faults 0 --fault-kinds cut    | 2 | --random-faults is 0; expected 1 to 1000
+                    bench --random-faults 1 --fault-kinds crash  | 2 | 'crash'
                     """)
     void namesTheCauseWithoutAStackTrace(
             String commandLine, int expectedExitCode, String expectedMessage, @TempDir Path directory) {

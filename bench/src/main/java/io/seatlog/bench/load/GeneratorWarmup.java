@@ -69,7 +69,8 @@ public final class GeneratorWarmup {
             throws InterruptedException {
         var workload =
                 new GeneratedWorkload(profile, 0, rate, Duration.ZERO, ROUND_DURATION, Duration.ZERO, 1, SEAT_COUNT);
-        var plan = new RegionLoad.Plan(workload, new RequestIds(0), new RequestLedger(), 0);
+        var firstHalf = new TimeWindow(0, workload.getDurationMicros() / 2);
+        var plan = new RegionLoad.Plan(workload, new RequestIds(0), new RequestLedger(), 0, List.of(firstHalf));
         for (int round = 0; round < roundCount; round++) {
             try (var load = new RegionLoad(plan, 0, senderFactory)) {
                 if (load.awaitConnected(Duration.ofSeconds(10))) {

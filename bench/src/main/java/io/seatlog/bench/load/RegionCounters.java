@@ -1,8 +1,10 @@
 package io.seatlog.bench.load;
 
 import io.seatlog.api.Status;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
@@ -27,6 +29,7 @@ public final class RegionCounters {
     }
 
     private final AtomicLongArray values = new AtomicLongArray(STATUS_NUMBER_LIMIT + Counter.values().length);
+    private final AtomicLong offeredCount = new AtomicLong();
     private final AtomicLong unsentCount = new AtomicLong();
     private final AtomicLong slowestUnsentMicros = new AtomicLong();
     private final SingleWriterRecorder latencies = new SingleWriterRecorder(MAX_LATENCY_MICROS, SIGNIFICANT_DIGITS);
@@ -37,6 +40,15 @@ public final class RegionCounters {
 
     void countStatus(Status status) {
         values.setOpaque(status.getNumber(), values.getPlain(status.getNumber()) + 1);
+    }
+
+    /** Any thread may call this. */
+    void countOfferedRequests(int requestCount) {
+        offeredCount.addAndGet(requestCount);
+    }
+
+    public long getOfferedCount() {
+        return offeredCount.get();
     }
 
     /** Counts requests for which the client had no capacity as OVERLOADED. Any thread may call this. */
@@ -63,7 +75,14 @@ public final class RegionCounters {
         latencies.recordValue(latencyMicros);
     }
 
-    public long getCount(Status status) {
+    public long countResults(Predicate<Status> filter) {
+        return Arrays.stream(Status.values())
+                .filter(filter)
+                .mapToLong(this::getCount)
+                .sum();
+    }
+
+    private long getCount(Status status) {
         long count = status == Status.UNRECOGNIZED ? 0 : values.getOpaque(status.getNumber());
         return status == Status.OVERLOADED ? count + unsentCount.get() : count;
     }

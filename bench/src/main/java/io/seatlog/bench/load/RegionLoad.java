@@ -11,7 +11,9 @@ import io.seatlog.bench.workload.Workload;
 import io.seatlog.client.ResultHandler;
 import io.seatlog.client.Statuses;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** The client of one region. It submits each request at its scheduled time, whatever has been answered. */
@@ -38,19 +40,33 @@ public final class RegionLoad implements AutoCloseable {
     private final Plan plan;
     private final int region;
     private final CommandSender client;
-    private final RegionCounters counters = new RegionCounters();
+    /** The first is the whole run after the warm-up. */
+    private final TimeWindow[] windows;
+
+    private final RegionCounters[] windowCounters;
     private final Histogram submitDelays = RegionCounters.createHistogram();
     private volatile RunClock clock = RunClock.startAfter(Duration.ZERO);
     private long dueCount;
-    private long offeredCount;
     private int openConnectionCount;
 
-    /** What all regions of a run share. Requests scheduled before {@code warmupMicros} are checked but not counted. */
-    public record Plan(Workload workload, RequestIds requestIds, RequestLedger ledger, long warmupMicros) {}
+    /**
+     * What all regions of a run share. Requests scheduled before {@code warmupMicros} are checked but not counted.
+     *
+     * @param windows parts of the run that are also counted separately
+     */
+    public record Plan(
+            Workload workload,
+            RequestIds requestIds,
+            RequestLedger ledger,
+            long warmupMicros,
+            List<TimeWindow> windows) {}
 
     public RegionLoad(Plan plan, int region, Function<ResultHandler, CommandSender> senderFactory) {
         this.plan = plan;
         this.region = region;
+        windows = Stream.concat(Stream.of(TimeWindow.startAt(plan.warmupMicros)), plan.windows.stream())
+                .toArray(TimeWindow[]::new);
+        windowCounters = Stream.of(windows).map(_ -> new RegionCounters()).toArray(RegionCounters[]::new);
         client = senderFactory.apply(new ResultRecorder());
     }
 
@@ -59,12 +75,12 @@ public final class RegionLoad implements AutoCloseable {
     }
 
     public RegionCounters getCounters() {
-        return counters;
+        return windowCounters[0];
     }
 
-    /** Valid after {@link #runLoad}. */
-    public long getOfferedCount() {
-        return offeredCount;
+    /** @param window one of the plan's windows */
+    public RegionCounters getCounters(TimeWindow window) {
+        return windowCounters[List.of(windows).lastIndexOf(window)];
     }
 
     /** Returns the direct connections that were open after the last reply. Valid after {@link #runLoad}. */
@@ -111,26 +127,34 @@ public final class RegionLoad implements AutoCloseable {
     /** Returns false after the last arrival. It counts in local variables, because the I/O thread reads this object. */
     private boolean submitDueRequests(Workload.Arrivals arrivals, long nowMicros, RunClock runClock) {
         var request = new SeatRequest();
-        int measuredCount = 0;
-        int unsentCount = 0;
-        long firstUnsentMicros = Long.MAX_VALUE;
+        int[] offeredCounts = new int[windows.length];
+        int[] unsentCounts = new int[windows.length];
+        long[] firstUnsentMicros = new long[windows.length];
         boolean hasArrival = true;
         int count = 0;
         for (; hasArrival && count < MAX_REQUESTS_PER_FLUSH && arrivals.getOffsetMicros() <= nowMicros; count++) {
-            boolean isMeasured = arrivals.getOffsetMicros() >= plan.warmupMicros;
-            measuredCount += isMeasured ? 1 : 0;
-            if (client.hasCapacity()) {
+            long offsetMicros = arrivals.getOffsetMicros();
+            boolean hasCapacity = client.hasCapacity();
+            if (hasCapacity) {
                 submitRequest(arrivals, request, runClock.startUnixMillis());
-            } else if (isMeasured) {
-                unsentCount++;
-                firstUnsentMicros = Math.min(firstUnsentMicros, arrivals.getOffsetMicros());
+            }
+            for (int index = 0; index < windows.length; index++) {
+                if (windows[index].containsOffset(offsetMicros)) {
+                    offeredCounts[index]++;
+                    if (!hasCapacity && unsentCounts[index]++ == 0) {
+                        firstUnsentMicros[index] = offsetMicros;
+                    }
+                }
             }
             hasArrival = arrivals.advanceCursor();
         }
         dueCount += count;
-        offeredCount += measuredCount;
-        if (unsentCount > 0) {
-            counters.countUnsentRequests(unsentCount, runClock.getOffsetMicros() - firstUnsentMicros);
+        for (int index = 0; index < windows.length; index++) {
+            windowCounters[index].countOfferedRequests(offeredCounts[index]);
+            if (unsentCounts[index] > 0) {
+                windowCounters[index].countUnsentRequests(
+                        unsentCounts[index], runClock.getOffsetMicros() - firstUnsentMicros[index]);
+            }
         }
         return hasArrival;
     }
@@ -165,6 +189,22 @@ public final class RegionLoad implements AutoCloseable {
             if (nowMicros - latencyMicros < plan.warmupMicros) {
                 return;
             }
+            for (int windowIndex = 0; windowIndex < windows.length; windowIndex++) {
+                if (windows[windowIndex].containsOffset(nowMicros - latencyMicros)) {
+                    countResult(windowCounters[windowIndex], status, latencyMicros, attemptCount);
+                }
+            }
+            if (status == Status.OK && plan.workload.getOriginal(index) == index) {
+                plan.workload.loadRequest(index, answeredRequest);
+                if (answeredRequest.operation == Operation.HOLD) {
+                    getCounters().incrementCounter(Counter.SUCCESSFUL_HOLDS);
+                } else if (answeredRequest.operation == Operation.PURCHASE) {
+                    getCounters().incrementCounter(Counter.SUCCESSFUL_PURCHASES);
+                }
+            }
+        }
+
+        private void countResult(RegionCounters counters, Status status, long latencyMicros, int attemptCount) {
             counters.countStatus(status);
             counters.raiseCounter(Counter.SLOWEST_ANSWER_MICROS, latencyMicros);
             counters.addToCounter(Counter.ATTEMPTS, attemptCount);
@@ -176,14 +216,6 @@ public final class RegionLoad implements AutoCloseable {
                 counters.raiseCounter(Counter.LAST_EXECUTION_OFFSET_MICROS, nowMicros);
             } else if (Statuses.isRefused(status)) {
                 counters.raiseCounter(Counter.SLOWEST_REFUSAL_MICROS, latencyMicros);
-            }
-            if (status == Status.OK && plan.workload.getOriginal(index) == index) {
-                plan.workload.loadRequest(index, answeredRequest);
-                if (answeredRequest.operation == Operation.HOLD) {
-                    counters.incrementCounter(Counter.SUCCESSFUL_HOLDS);
-                } else if (answeredRequest.operation == Operation.PURCHASE) {
-                    counters.incrementCounter(Counter.SUCCESSFUL_PURCHASES);
-                }
             }
         }
     }

@@ -12,6 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
 public record BenchReport(
         String workload,
         long seed,
+        @Nullable String drawnFaults,
         double durationSeconds,
         long offered,
         long executed,
@@ -35,6 +36,10 @@ public record BenchReport(
         LatencySummary submitDelayMs,
         Map<String, Long> statusCounts,
         Map<String, Region> regions,
+        List<String> faultedRegions,
+        @Nullable Region otherRegions,
+        Window firstFiveSeconds,
+        @Nullable Window afterHeal,
         long peakRssMib,
         double replicaCpuSeconds,
         double generatorCpuSeconds,
@@ -42,6 +47,7 @@ public record BenchReport(
         CheckReport check,
         List<TimelineSecond> timeline) {
 
+    /** The requests of one region, or of several together. */
     public record Region(
             long offered,
             long executed,
@@ -50,6 +56,9 @@ public record BenchReport(
             long retried,
             LatencySummary latencyMs,
             double slowestAnswerMs) {}
+
+    /** The requests that were scheduled in a part of the run, whenever they were answered. */
+    public record Window(Region allRegions, @Nullable Region otherRegions, Map<String, Region> regions) {}
 
     /**
      * @param state null if the replica did not answer at the end; its metrics are then the last that it sent

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link Requirement} can limit. docs/bench.md defines each. */
 public enum Measure {
     SLOWEST_ANSWER_MS,
+    SLOWEST_ANSWER_AFTER_HEAL_MS,
     SLOWEST_REFUSAL_MS,
     UNEXECUTED_COMMANDS,
     UNKNOWN_COMMANDS,
@@ -32,13 +33,19 @@ public enum Measure {
     private static final int MAX_SETTLED_P99_MILLIS = 500;
 
     /** A report, with those of its regions and replicas that count. */
-    record Scope(BenchReport report, List<BenchReport.Region> regions, List<BenchReport.Replica> replicas) {}
+    record Scope(
+            BenchReport report,
+            List<BenchReport.Region> regions,
+            List<BenchReport.Region> regionsAfterHeal,
+            List<BenchReport.Replica> replicas) {}
 
     /** Returns NaN if the run gave no value. */
     double computeValue(Scope scope) {
         BenchReport report = scope.report;
         return switch (this) {
             case SLOWEST_ANSWER_MS -> findMaximum(scope.regions, BenchReport.Region::slowestAnswerMs);
+            case SLOWEST_ANSWER_AFTER_HEAL_MS ->
+                findMaximum(scope.regionsAfterHeal, region -> region.offered() == 0 ? null : region.slowestAnswerMs());
             case SLOWEST_REFUSAL_MS -> report.slowestRefusalMs();
             case UNEXECUTED_COMMANDS -> sumValues(scope.regions, region -> region.offered() - region.executed());
             case UNKNOWN_COMMANDS ->

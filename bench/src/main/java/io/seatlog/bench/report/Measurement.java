@@ -5,18 +5,19 @@ import io.seatlog.bench.check.CheckReport;
 import io.seatlog.bench.load.RegionCounters;
 import io.seatlog.bench.load.RegionCounters.Counter;
 import io.seatlog.bench.load.RegionLoad;
+import io.seatlog.bench.load.TimeWindow;
 import io.seatlog.client.Statuses;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.command.Metric;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the measurements of a run from the end of its warm-up, second by second. One thread uses it. */
 public final class Measurement implements AutoCloseable {
@@ -26,6 +27,7 @@ public final class Measurement implements AutoCloseable {
     private final LocalCluster cluster;
     private final List<String> names;
     private final List<RegionLoad> loads;
+    private final Breakdown breakdown;
     private final List<ReplicaMonitor> monitors;
     private final List<Histogram> regionLatencies;
     private final List<TimelineSecond> timeline = new ArrayList<>();
@@ -37,9 +39,10 @@ public final class Measurement implements AutoCloseable {
     private long previousUnknownCount;
 
     /** @param loads one per replica, in the order of the cluster's configuration */
-    public Measurement(LocalCluster cluster, List<RegionLoad> loads) {
+    public Measurement(LocalCluster cluster, List<RegionLoad> loads, Breakdown breakdown) {
         this.cluster = cluster;
         this.loads = loads;
+        this.breakdown = breakdown;
         names = cluster.getConfig().getReplicaNames();
         monitors = names.stream().map(name -> new ReplicaMonitor(cluster, name)).toList();
         regionLatencies =
@@ -56,8 +59,8 @@ public final class Measurement implements AutoCloseable {
             regionLatencies.get(region).add(interval);
             regionMaximums.put(names.get(region), interval.getMaxValue() / 1e3);
         }
-        long refusedCount = countResults(loads, Statuses::isRefused);
-        long unknownCount = countResults(loads, Status.OUTCOME_UNKNOWN::equals);
+        long refusedCount = countResults(Statuses::isRefused);
+        long unknownCount = countResults(Status.OUTCOME_UNKNOWN::equals);
         LatencySummary summary = LatencySummary.summarizeMicros(latencies);
         timeline.add(new TimelineSecond(
                 timeline.size() + 1,
@@ -87,26 +90,29 @@ public final class Measurement implements AutoCloseable {
         monitors.forEach(monitor -> replicas.put(monitor.name, monitor.finishMonitoring(disturbance)));
     }
 
-    public BenchReport createReport(String workloadName, long seed, RegionLoad.Plan plan, CheckReport check) {
-        Histogram latencies = RegionCounters.createHistogram();
+    public BenchReport createReport(
+            String workloadName, long seed, @Nullable String drawnFaults, RegionLoad.Plan plan, CheckReport check) {
         Histogram submitDelays = RegionCounters.createHistogram();
-        regionLatencies.forEach(latencies::add);
         loads.forEach(load -> submitDelays.add(load.getSubmitDelays()));
         long endMicros = Math.max(
                 plan.workload().getDurationMicros(),
                 findLargestValue(Counter.LAST_EXECUTION_OFFSET_MICROS) - DRAIN_ALLOWANCE_MICROS);
         double seconds = (endMicros - plan.warmupMicros()) / 1e6;
-        long executedCount = countResults(loads, Statuses::isExecuted);
+        long executedCount = countResults(Statuses::isExecuted);
         long fastCount = sumIncreases(Metric.FAST_PATH_COMMANDS_TOTAL);
+        BenchReport.Window wholeRun = new RegionResults(
+                        names, loads.stream().map(RegionLoad::getCounters).toList(), regionLatencies)
+                .summarizeWindow(breakdown.faultedRegions());
         return new BenchReport(
                 workloadName,
                 seed,
+                drawnFaults,
                 seconds,
-                loads.stream().mapToLong(RegionLoad::getOfferedCount).sum(),
+                wholeRun.allRegions().offered(),
                 executedCount,
-                countResults(loads, Statuses::isRefused),
-                countResults(loads, Status.OUTCOME_UNKNOWN::equals),
-                countResults(loads, Status.INVALID::equals),
+                countResults(Statuses::isRefused),
+                countResults(Status.OUTCOME_UNKNOWN::equals),
+                countResults(Status.INVALID::equals),
                 sumValues(Counter.RETRIED),
                 sumValues(Counter.ATTEMPTS),
                 check.countViolations(),
@@ -114,7 +120,7 @@ public final class Measurement implements AutoCloseable {
                 sumValues(Counter.SUCCESSFUL_HOLDS) / seconds,
                 sumValues(Counter.SUCCESSFUL_PURCHASES) / seconds,
                 (double) fastCount / Math.max(1, fastCount + sumIncreases(Metric.SLOW_PATH_COMMANDS_TOTAL)),
-                LatencySummary.summarizeMicros(latencies),
+                wholeRun.allRegions().latencyMs(),
                 timeline.stream().mapToDouble(TimelineSecond::p99Ms).max().orElse(0),
                 findLargestValue(Counter.SLOWEST_ANSWER_MICROS) / 1e3,
                 findLargestValue(Counter.SLOWEST_REFUSAL_MICROS) / 1e3,
@@ -123,7 +129,11 @@ public final class Measurement implements AutoCloseable {
                 disturbance.disconnectedReaderCount(),
                 LatencySummary.summarizeMicros(submitDelays),
                 countByStatus(),
-                summarizeRegions(),
+                wholeRun.regions(),
+                breakdown.faultedRegions(),
+                wholeRun.otherRegions(),
+                summarizeWindow(breakdown.firstFiveSeconds()),
+                breakdown.afterHeal() == null ? null : summarizeWindow(breakdown.afterHeal()),
                 replicas.values().stream()
                         .mapToLong(BenchReport.Replica::peakRssMib)
                         .max()
@@ -141,35 +151,25 @@ public final class Measurement implements AutoCloseable {
         Map<String, Long> counts = new LinkedHashMap<>();
         for (Status status : Status.values()) {
             if (status != Status.STATUS_UNSPECIFIED && status != Status.UNRECOGNIZED) {
-                counts.put(status.name(), countResults(loads, status::equals));
+                counts.put(status.name(), countResults(status::equals));
             }
         }
         return counts;
     }
 
-    private Map<String, BenchReport.Region> summarizeRegions() {
-        Map<String, BenchReport.Region> regions = new LinkedHashMap<>();
-        for (int region = 0; region < loads.size(); region++) {
-            RegionLoad load = loads.get(region);
-            regions.put(
-                    names.get(region),
-                    new BenchReport.Region(
-                            load.getOfferedCount(),
-                            countResults(List.of(load), Statuses::isExecuted),
-                            countResults(List.of(load), Statuses::isRefused),
-                            load.getCounters().getCount(Status.OUTCOME_UNKNOWN),
-                            load.getCounters().getValue(Counter.RETRIED),
-                            LatencySummary.summarizeMicros(regionLatencies.get(region)),
-                            load.getCounters().getValue(Counter.SLOWEST_ANSWER_MICROS) / 1e3));
-        }
-        return regions;
+    private BenchReport.Window summarizeWindow(TimeWindow window) {
+        List<RegionCounters> counters =
+                loads.stream().map(load -> load.getCounters(window)).toList();
+        return new RegionResults(
+                        names,
+                        counters,
+                        counters.stream().map(RegionCounters::takeLatencies).toList())
+                .summarizeWindow(breakdown.faultedRegions());
     }
 
-    private static long countResults(List<RegionLoad> regions, Predicate<Status> filter) {
-        return Arrays.stream(Status.values())
-                .filter(filter)
-                .flatMapToLong(status ->
-                        regions.stream().mapToLong(load -> load.getCounters().getCount(status)))
+    private long countResults(Predicate<Status> filter) {
+        return loads.stream()
+                .mapToLong(load -> load.getCounters().countResults(filter))
                 .sum();
     }
 

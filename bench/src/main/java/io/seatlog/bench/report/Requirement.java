@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param exceptedRegions the measure omits the clients and replicas of these regions
  */
 public record Requirement(Measure measure, Bound bound, long limit, List<String> exceptedRegions) {
+    /** What the system promises while the clients reach a connected majority. */
+    public static final List<Requirement> ANSWER_PROMISE = List.of(
+            new Requirement(Measure.SLOWEST_ANSWER_MS, Bound.AT_MOST, 5_000, List.of()),
+            new Requirement(Measure.UNKNOWN_COMMANDS, Bound.AT_MOST, 0, List.of()));
+
     public enum Bound {
         AT_MOST,
         AT_LEAST
@@ -20,8 +25,13 @@ public record Requirement(Measure measure, Bound bound, long limit, List<String>
     public record Result(String requirement, @Nullable Double measured, boolean passed) {}
 
     public Result evaluateReport(BenchReport report) {
-        double value = measure.computeValue(
-                new Measure.Scope(report, selectValues(report.regions()), selectValues(report.replicas())));
+        double value = measure.computeValue(new Measure.Scope(
+                report,
+                selectValues(report.regions()),
+                report.afterHeal() == null
+                        ? List.of()
+                        : selectValues(report.afterHeal().regions()),
+                selectValues(report.replicas())));
         boolean isMet = bound == Bound.AT_MOST ? value <= limit : value >= limit;
         return new Result(toString(), Double.isNaN(value) ? null : value, isMet);
     }

@@ -34,18 +34,32 @@ public final class TextReport {
     public static String formatReport(BenchReport report) {
         var output = new TextReport();
         output.appendTotals(report);
+        var allRegions = new BenchReport.Region(
+                report.offered(),
+                report.executed(),
+                report.refused(),
+                report.unknown(),
+                report.retried(),
+                report.latencyMs(),
+                report.slowestAnswerMs());
+        output.appendLatencyTable(
+                "Latency, ms", new BenchReport.Window(allRegions, report.otherRegions(), report.regions()));
+        if (report.afterHeal() != null) {
+            output.appendLatencyTable("After heal", report.afterHeal());
+        }
+        if (report.otherRegions() != null) {
+            output.appendText("The others are all regions except %s%n", String.join(", ", report.faultedRegions()));
+        }
         output.appendText(
-                "%n%-12s %8s %8s %8s %8s %8s %10s %10s %10s%n",
-                "Latency, ms", "mean", "p50", "p99", "p99.9", "max", "refused", "unknown", "retried");
-        report.regions()
-                .forEach((name, region) -> output.appendLatencyRow(
-                        name, region.latencyMs(), region.refused(), region.unknown(), region.retried()));
-        output.appendLatencyRow("all", report.latencyMs(), report.refused(), report.unknown(), report.retried());
-        output.appendText(
-                "Worst second's p99 %.1f ms; slowest answer %.1f ms; generator's p99 delay %.2f ms%n%n",
+                "Worst second's p99 %.1f ms; p99 of the first 5 s %.1f ms; slowest answer %.1f ms; generator's p99 delay %.2f ms%n%n",
                 report.worstSecondP99Ms(),
+                report.firstFiveSeconds().allRegions().latencyMs().p99(),
                 report.slowestAnswerMs(),
                 report.submitDelayMs().p99());
+        if (report.drawnFaults() != null) {
+            output.appendText(
+                    "Faults drawn from seed %d, as a file for --faults:%n%s%n", report.seed(), report.drawnFaults());
+        }
         output.appendCheck(report.check());
         return output.text.toString();
     }
@@ -86,18 +100,31 @@ public final class TextReport {
                 report.generatorCpuSeconds() / report.durationSeconds());
     }
 
-    private void appendLatencyRow(String name, LatencySummary latency, long refused, long unknown, long retried) {
+    private void appendLatencyTable(String title, BenchReport.Window window) {
         appendText(
-                "%-12s %8.1f %8.1f %8.1f %8.1f %8.1f %,10d %,10d %,10d%n",
+                "%n%-12s %8s %8s %8s %8s %8s %10s %10s %10s %15s%n",
+                title, "mean", "p50", "p99", "p99.9", "max", "refused", "unknown", "retried", "slowest answer");
+        window.regions().forEach(this::appendLatencyRow);
+        if (window.otherRegions() != null) {
+            appendLatencyRow("others", window.otherRegions());
+        }
+        appendLatencyRow("all", window.allRegions());
+    }
+
+    private void appendLatencyRow(String name, BenchReport.Region region) {
+        LatencySummary latency = region.latencyMs();
+        appendText(
+                "%-12s %8.1f %8.1f %8.1f %8.1f %8.1f %,10d %,10d %,10d %15.1f%n",
                 name,
                 latency.mean(),
                 latency.p50(),
                 latency.p99(),
                 latency.p999(),
                 latency.max(),
-                refused,
-                unknown,
-                retried);
+                region.refused(),
+                region.unknown(),
+                region.retried(),
+                region.slowestAnswerMs());
     }
 
     private void appendCheck(CheckReport check) {

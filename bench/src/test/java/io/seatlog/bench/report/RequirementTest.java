@@ -42,9 +42,12 @@ class RequirementTest {
         var sydney =
                 new BenchReport.Replica("SERVING", 2_000, 200, 0, 0L, 700L, Map.of("recovered_commands_total", 55L));
         var check = new CheckReport(CheckReport.Verdict.CLEAN, 0, List.of(), Map.of(), List.of(), List.of(), List.of());
+        var windowRegion = new BenchReport.Region(50, 50, 0, 0, 0, LATENCY, 250);
+        var window = new BenchReport.Window(windowRegion, null, Map.of("tokyo", windowRegion));
         return new BenchReport(
                 "onsale",
                 1,
+                null,
                 9,
                 200,
                 190,
@@ -68,6 +71,10 @@ class RequirementTest {
                 LATENCY,
                 Map.of(),
                 regions,
+                List.of("tokyo"),
+                regions.get("sydney"),
+                window,
+                window,
                 0,
                 0,
                 0,
@@ -90,6 +97,7 @@ class RequirementTest {
     void eachMeasurePassesAtItsValueAndFailsBeyondIt(Measure measure) {
         long expectedValue = switch (measure) {
             case SLOWEST_ANSWER_MS -> 900;
+            case SLOWEST_ANSWER_AFTER_HEAL_MS -> 250;
             case SLOWEST_REFUSAL_MS -> 150;
             case UNEXECUTED_COMMANDS -> 10;
             case UNKNOWN_COMMANDS -> 4;
