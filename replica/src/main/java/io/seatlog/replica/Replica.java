@@ -231,6 +231,11 @@ public final class Replica implements CommandLog, AutoCloseable {
         return pipeline.getStatus();
     }
 
+    /** Returns the time from which timestamps are taken, which a wrong local clock does not affect. */
+    public long readClusterMicros() {
+        return pipeline.readClusterMicros();
+    }
+
     public ReplicaFaults getFaults() {
         return faults;
     }

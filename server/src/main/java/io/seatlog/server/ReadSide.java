@@ -4,9 +4,9 @@ import io.grpc.BindableService;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
-import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
+import io.seatlog.replica.Replica;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.feed.ChangeFeedService;
 import io.seatlog.server.feed.CursorCodec;
@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -37,8 +38,7 @@ final class ReadSide implements AutoCloseable {
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("overview-sampler").factory());
     private volatile Supplier<LogStatus> getStatus = () -> new LogStatus(LogStatus.State.STARTING, List.of(), Map.of());
-    /** How far the cluster's time is ahead of this machine's clock, so that a wrong clock does not affect staleness. */
-    private volatile long clusterTimeLeadMicros;
+    private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
     ReadSide(ClusterConfig config, String name, SeatInventory inventory) {
         replicaCount = config.replicas().size();
@@ -52,7 +52,7 @@ final class ReadSide implements AutoCloseable {
         mapReader = new SeatMapReader(
                 inventory,
                 executionLog::getWatermarkMicros,
-                () -> System.currentTimeMillis() * 1000 + clusterTimeLeadMicros,
+                () -> readClusterMicros.getAsLong(),
                 cursors,
                 () -> getStatus.get().hasDiverged() || getStatus.get().state() == LogStatus.State.REJOINING);
         overview = new Overview(name, config.getReplicaNames(), config.getSeatCount());
@@ -85,7 +85,8 @@ final class ReadSide implements AutoCloseable {
                 executionLog::getRetainedMicros);
     }
 
-    void startSampling(CommandLog log, FrontEnd frontEnd) {
+    void startSampling(Replica log, FrontEnd frontEnd) {
+        readClusterMicros = log::readClusterMicros;
         getStatus = log::getStatus;
         var _ = sampler.scheduleWithFixedDelay(
                 () -> takeSample(log, frontEnd), 0, Overview.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -101,7 +102,6 @@ final class ReadSide implements AutoCloseable {
                         .toList(),
                 frontEnd.collectExecutedLatencies());
         overview.addReading(reading);
-        clusterTimeLeadMicros = -reading.status().metrics().getOrDefault(Metric.CLOCK_OFFSET_MICROS, 0L);
     }
 
     @Override

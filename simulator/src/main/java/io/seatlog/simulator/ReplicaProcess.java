@@ -95,7 +95,7 @@ final class ReplicaProcess implements Environment {
     }
 
     long getClusterMicros() {
-        return core.computeClusterMicros(readMonotonicMicros());
+        return pipeline.readClusterMicros();
     }
 
     void submitCommands(Batch commands, Consumer<Results> listener) {

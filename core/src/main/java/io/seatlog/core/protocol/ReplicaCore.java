@@ -185,9 +185,9 @@ public final class ReplicaCore {
         clock.setTime(monotonicMicros, wallMicros);
     }
 
-    /** Returns the cluster time at a reading of the monotonic clock. */
-    public long computeClusterMicros(long monotonicMicros) {
-        return clock.getClusterMicros() + monotonicMicros - clock.getMonotonicMicros();
+    /** Returns cluster time minus monotonic time. */
+    public long getClusterOffsetMicros() {
+        return clock.getClusterMicros() - clock.getMonotonicMicros();
     }
 
     /** Reports how much longer than usual log syncs take. This delays suspicions, and can reduce admission. */

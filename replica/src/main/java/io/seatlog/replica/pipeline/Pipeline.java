@@ -85,6 +85,10 @@ public final class Pipeline implements CommandLog {
                 : status;
     }
 
+    public long readClusterMicros() {
+        return protocol.readClusterMicros();
+    }
+
     /** @param byteCount the encoded size of {@code envelope} */
     public void receiveEnvelope(int peer, Envelope envelope, int byteCount) {
         protocol.receiveEnvelope(peer, envelope, byteCount);

@@ -31,6 +31,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private final StageQueue<Input> queue;
     private volatile long overloadCutoffMillis = Long.MAX_VALUE;
     private volatile boolean isInstallingSnapshot;
+    private volatile long clusterOffsetMicros;
     private long coreMonotonicMicros;
 
     ProtocolStage(
@@ -46,6 +47,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         this.onOutput = onOutput;
         advanceTime(ClockReading.readClocks(environment));
         core.start();
+        clusterOffsetMicros = core.getClusterOffsetMicros();
         publisher = new StatusPublisher(core);
         queue = environment.scheduleStage(this);
     }
@@ -95,6 +97,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         return publisher.getStatus();
     }
 
+    long readClusterMicros() {
+        return environment.readMonotonicMicros() + clusterOffsetMicros;
+    }
+
     boolean isInstallingSnapshot() {
         return isInstallingSnapshot;
     }
@@ -130,6 +136,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
         long now = environment.readMonotonicMicros();
         overloadCutoffMillis = core.getOverloadCutoffMillis();
+        clusterOffsetMicros = core.getClusterOffsetMicros();
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);
         return core.getNextDeadline() - now;
