@@ -26,6 +26,7 @@ final class ClusterTimeChecker {
             FaultKind.PAUSE,
             FaultKind.THREAD_STALL,
             FaultKind.SLOW_DISK,
+            FaultKind.SLOW_LINK,
             FaultKind.MACHINE_SUSPEND);
 
     private final Context context;

@@ -28,6 +28,7 @@ final class StateBoundsChecker {
     private static final long ARRIVAL_MICROS = 500 * MILLISECOND;
 
     private static final long MAX_INSTANCE_OVERHEAD_BYTES = 400;
+    private static final long MAX_COMMAND_BYTES = 64;
 
     private static final long SAMPLE_INTERVAL_MICROS = 250 * MILLISECOND;
 
@@ -41,7 +42,10 @@ final class StateBoundsChecker {
         cluster.hosts.forEach(host -> sampleLedger(cluster, host, new Sample(null, 0, 0), peakExcessBytes));
     }
 
-    /** @param peakExcessBytes the largest legal excess so far: a stuck replica cannot drop it, and its peers may pull it */
+    /**
+     * @param peakExcessBytes the largest exemption so far. Exempt instances can arrive after other replicas have dropped
+     *     them, a stuck replica cannot drop them, and its peers may pull them.
+     */
     private static void sampleLedger(Cluster cluster, Host host, Sample previous, LongAccumulator peakExcessBytes) {
         long maxBytes = cluster.context.scenario().getMaxLedgerBytes();
         ReplicaProcess process = host.getProcess();
@@ -49,8 +53,8 @@ final class StateBoundsChecker {
             // A new process holds its whole log, whose size follows the snapshot interval.
             if (process.equals(previous.process)) {
                 cluster.coverage.addCount(Coverage.Event.FULL_LEDGER, 1);
-                long exemptBytes = Math.max(peakExcessBytes.get(), countExemptBytes(cluster, process, previous));
-                requireAtMost(host, getRetainedBytes(host), maxBytes + exemptBytes);
+                peakExcessBytes.accumulate(countExemptBytes(cluster, process, previous));
+                requireAtMost(host, getRetainedBytes(host), maxBytes + peakExcessBytes.get());
             }
             peakExcessBytes.accumulate(getRetainedBytes(host) - maxBytes);
         }
@@ -66,15 +70,19 @@ final class StateBoundsChecker {
 
     /**
      * Counts the instances that no replica could drop at the previous sample, which admission bounds, and those that only
-     * waited for the executor of {@code process}, which the queue limit of the real driver bounds.
+     * waited for the executor of {@code process}, which the queue limit of the real driver bounds. Its commands in flight
+     * stand for the proposals that it has not synced, which the checker has not seen.
      */
     private static long countExemptBytes(Cluster cluster, ReplicaProcess process, Sample previous) {
         long margin = Proposal.STALENESS_BOUND_MICROS + ARRIVAL_MICROS;
         long decided = process.getMetric(Metric.DECIDED_WATERMARK_MICROS);
-        return countBytes(
-                cluster,
-                timestamp -> timestamp > previous.highestWatermark - margin
-                        || (timestamp > previous.watermark - margin && timestamp <= decided));
+        long unsyncedBytes =
+                process.getMetric(Metric.IN_FLIGHT_COMMANDS) * (MAX_INSTANCE_OVERHEAD_BYTES + MAX_COMMAND_BYTES);
+        return unsyncedBytes
+                + countBytes(
+                        cluster,
+                        timestamp -> timestamp > previous.highestWatermark - margin
+                                || (timestamp > previous.watermark - margin && timestamp <= decided));
     }
 
     private static long getWatermark(Host host) {
