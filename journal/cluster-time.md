@@ -50,6 +50,15 @@ Each was removed in turn.
 Two guesses were wrong. The first version took an established time at once, without the 400 ms, and four restarting replicas followed the
 one whose monotonic clock had jumped. It also kept its samples across a suspend, which set the whole cluster back by 0.3 s.
 
+A sweep of 60,000 seeds then found four more faults. In the first three, a replica ignored a time that its peer kept.
+
+| Fault | Rule | Test |
+|---|---|---|
+| A replica whose monotonic clock had jumped took only an established time. Its peers could establish none, so the quorum never served. | A replica applies to its own time the test by which peers ignore it. | `replicaWithJumpedMonotonicClockTakesProvisionalTime` |
+| One member of a quorum had a later stored time. Only a new limit would have told the others, and that needed their confirmation. | Heartbeats carry the stored time. | `quorumTakesStoredTimeThatOnlyOneMemberHas` |
+| With a majority behind, time went back to the stored time, and commands waited 3 s for used timestamps to pass. | Continue from the latest running time, up to the highest limit. Always taking that limit would expire holds early. | `repeatsNoTimestampsOfOnlyRunningReplicaWhileMajorityIsBehind` |
+| A late heartbeat echoed a monotonic time of the previous process, and passed as a fresh sample. | An echo must equal a time that this process has sent. | `ignoresHeartbeatsThatAnswerPreviousProcess` |
+
 ## Cost in availability
 
 | Situation | Cost |

@@ -142,6 +142,7 @@ public sealed interface Message {
 
     /**
      * @param isEstablished whether other replicas may adopt {@code clusterMicros}
+     * @param storedMicros the latest cluster time that the sender knows from any replica's durable state
      * @param echoedMicros {@code monotonicMicros} of the receiver's last heartbeat, or 0
      * @param echoDelayMicros the time since the sender received that heartbeat
      */
@@ -149,6 +150,7 @@ public sealed interface Message {
             long wallMicros,
             long clusterMicros,
             boolean isEstablished,
+            long storedMicros,
             long monotonicMicros,
             long echoedMicros,
             long echoDelayMicros) {}

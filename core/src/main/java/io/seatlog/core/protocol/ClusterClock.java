@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 
 /**
@@ -43,6 +45,7 @@ final class ClusterClock {
     private final int majoritySize;
     private final Map<Integer, Sample> samplesByPeer = new TreeMap<>();
     private final long[] reportedMicrosByPeer;
+    private final NavigableSet<Long> recentSendTimes = new TreeSet<>();
 
     private Phase phase = Phase.UNSET;
     private long monotonicMicros;
@@ -113,13 +116,21 @@ final class ClusterClock {
     }
 
     ClockSample createSample(long echoedMicros, long echoDelayMicros) {
+        recentSendTimes.add(monotonicMicros);
+        recentSendTimes.headSet(monotonicMicros - MAX_UNCONFIRMED_LEAD).clear();
         return new ClockSample(
                 monotonicMicros + wallOffset,
                 getClusterMicros(),
                 phase == Phase.ESTABLISHED,
+                lastKnownMicros,
                 monotonicMicros,
                 echoedMicros,
                 echoDelayMicros);
+    }
+
+    /** The monotonic times of two processes can overlap, so an echo in the right range may be for an earlier one. */
+    boolean hasSentSample(long echoedMicros) {
+        return recentSendTimes.contains(echoedMicros);
     }
 
     /** Takes the cluster time of any heartbeat, even one without a measured round trip. */
@@ -155,12 +166,15 @@ final class ClusterClock {
             lackedMajorityAt = monotonicMicros;
             return;
         }
-        if (phase != Phase.ESTABLISHED
-                && walls.size() < replicaCount
-                && monotonicMicros - lackedMajorityAt < SAMPLE_GRACE) {
+        boolean isAwaitingPeers = walls.size() < replicaCount && monotonicMicros - lackedMajorityAt < SAMPLE_GRACE;
+        if (phase != Phase.ESTABLISHED && isAwaitingPeers) {
             return;
         }
         long[] estimates = sortOffsets(walls, wall -> wall.estimateOffset(wallOffset));
+        if (!isAwaitingPeers && offset > getLatestPossibleOffset(estimates) && !isSynchronized()) {
+            // The peers ignore this time, so they would never confirm it.
+            phase = Phase.PROVISIONAL;
+        }
         adoptEstablishedTime(estimates);
         if (phase != Phase.ESTABLISHED) {
             raiseProvisionalTime(walls, estimates);
@@ -177,8 +191,7 @@ final class ClusterClock {
      */
     private void adoptEstablishedTime(long[] estimates) {
         long median = estimates[(estimates.length - 1) / 2];
-        long latestPossible =
-                Math.max(lastKnownMicros - monotonicMicros, estimates[majoritySize - 1]) + MAX_UNCONFIRMED_LEAD;
+        long latestPossible = getLatestPossibleOffset(estimates);
         for (Sample sample : samplesByPeer.values()) {
             OffsetBounds peer = sample.cluster;
             if (!sample.isEstablished || peer.upper() < getEarliestPossibleOffset() || peer.lower() > latestPossible) {
@@ -207,9 +220,19 @@ final class ClusterClock {
         long proven = lastKnownMicros - monotonicMicros;
         if (wrongCount < majoritySize) {
             proven = Math.max(proven, lowerBounds[Math.max(lowerBounds.length - majoritySize, wrongCount)]);
+        } else {
+            // Timestamps up to the highest limit may be used up, and commands would wait until they have passed again.
+            proven = Math.clamp(findLatestRunningOffset(), proven, proven + Timeouts.LIMIT_LEAD);
         }
         offset = isSynchronized() ? Math.max(offset, proven) : proven;
         phase = estimates[majoritySize - 1] <= offset + OffsetBounds.TOLERANCE ? Phase.ESTABLISHED : Phase.PROVISIONAL;
+    }
+
+    private long findLatestRunningOffset() {
+        return samplesByPeer.values().stream()
+                .filter(Sample::isEstablished)
+                .mapToLong(sample -> sample.cluster.lower())
+                .reduce(phase == Phase.UNSET ? Long.MIN_VALUE : offset, Math::max);
     }
 
     private void slewOffset(long[] midpoints, long maxChange) {
@@ -226,6 +249,11 @@ final class ClusterClock {
     /** A majority has reported this time, so any clock before it is wrong or has stood still. */
     private long getEarliestPossibleOffset() {
         return lastKnownMicros - MAX_UNCONFIRMED_LEAD - monotonicMicros;
+    }
+
+    /** A later time is after both the stored time and a majority of the wall clocks. */
+    private long getLatestPossibleOffset(long[] estimates) {
+        return Math.max(lastKnownMicros - monotonicMicros, estimates[majoritySize - 1]) + MAX_UNCONFIRMED_LEAD;
     }
 
     private static long[] sortOffsets(List<OffsetBounds> bounds, ToLongFunction<OffsetBounds> getOffset) {

@@ -58,6 +58,7 @@ final class FailureDetector {
         peer.heartbeatReceivedAt = now;
         peer.truncatedThrough = heartbeat.truncatedThrough();
         ClockSample sample = heartbeat.clock();
+        clock.setLastKnownMicros(sample.storedMicros());
         clock.recordReport(sender, sample.clusterMicros());
         long roundTrip = now - sample.echoedMicros() - sample.echoDelayMicros();
         if (sample.echoedMicros() >= Math.max(startedAt, peer.echoSentAt) && roundTrip >= 0) {
@@ -65,7 +66,7 @@ final class FailureDetector {
             peer.roundTripMicros = peer.echoSentAt == 0 ? bounded : (7 * peer.roundTripMicros + bounded) / 8;
             peer.echoSentAt = sample.echoedMicros();
             // After a pause on either side the delay is in one direction only, which would distort the estimate.
-            if (roundTrip == bounded) {
+            if (roundTrip == bounded && clock.hasSentSample(sample.echoedMicros())) {
                 clock.addSample(sender, sample, roundTrip);
             }
         }

@@ -1,5 +1,6 @@
 package io.seatlog.core.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
@@ -156,6 +157,69 @@ class ClockTest extends Scenario {
         runFor(3 * SECOND);
 
         requireProgressAtTrueTime(ALL);
+    }
+
+    @Test
+    void replicaWithJumpedMonotonicClockTakesProvisionalTime() {
+        startWideAreaCluster();
+        crashReplicas(R1, R2, R3, R4);
+        getReplica(R0).monotonicOffsetMicros = HOUR;
+        setClockOffsets(SECOND, R0);
+        runFor(SECOND);
+        startProcesses(R1, R2);
+
+        requireProgressAtTrueTime(R0, R1, R2);
+    }
+
+    @Test
+    void quorumTakesStoredTimeThatOnlyOneMemberHas() {
+        startWideAreaCluster();
+        // R0 stores the limit of R3, but hears no majority, and so requests none itself.
+        cluster.addDropRule(packet -> packet.sender() == R4 && packet.receiver() == R0);
+        setClockOffsets(30 * SECOND, R0, R3, R4);
+        restartAfterDowntime(SECOND, R0, R3, R4);
+        runFor(2 * SECOND);
+        cluster.clearDropRules();
+        setClockOffsets(0, ALL);
+        setClockOffsets(SECOND, R1);
+        restartAfterDowntime(SECOND, R0, R1, R2);
+
+        requireProgress(R0, R1, R2);
+    }
+
+    @Test
+    void repeatsNoTimestampsOfOnlyRunningReplicaWhileMajorityIsBehind() {
+        startWideAreaCluster();
+        setClockOffsets(-DAY, ALL);
+        crashReplicas(R1, R2, R3, R4);
+        runFor(4 * SECOND);
+        long announcedThrough = requireNonNull(
+                        listSent(Heartbeat.class, R0).getLast().announcement())
+                .unused()
+                .through();
+        startProcesses(R1, R2);
+        runFor(1500 * MILLISECOND);
+
+        assertThat(cluster.getTime() + getTimeError(R1)).isBetween(announcedThrough, cluster.getTime());
+        requireProgress(R0, R1, R2);
+    }
+
+    @Test
+    void ignoresHeartbeatsThatAnswerPreviousProcess() {
+        startWideAreaCluster();
+        List<Packet> latePackets = cluster.sentPackets.stream()
+                .filter(packet -> packet.receiver() == R0 && packet.hasType(Heartbeat.class))
+                .toList()
+                .reversed();
+        partitionReplicas(R0);
+        runFor(SECOND);
+        getReplica(R0).monotonicOffsetMicros = -1500 * MILLISECOND;
+        startProcesses(R0);
+        runFor(650 * MILLISECOND);
+        latePackets.forEach(cluster::deliverPacket);
+        runFor(100 * MILLISECOND);
+
+        assertThat(getTimeError(R0)).isZero();
     }
 
     /** A time daemon that corrects a large error changes the rate of both clocks. */
