@@ -114,7 +114,7 @@ final class SnapshotFetcher {
 
     /**
      * Restarts a transfer that has received little, if its source has missed a retransmission timeout and another
-     * candidate is unsuspected and has not failed. Each faulty peer would otherwise cost a {@link #TRANSFER_TIMEOUT}.
+     * candidate is unsuspected and has not failed recently. Each faulty peer would otherwise cost a {@link #TRANSFER_TIMEOUT}.
      * If all sources are merely slow, all soon count as failed, and the full timeout applies.
      */
     void replaceOverdueSource(int candidateMask) {
@@ -124,9 +124,11 @@ final class SnapshotFetcher {
         // A local stall that delays the answer must be detected before the source is blamed.
         long timeout = LOCAL_STALL
                 + Math.min(detector.getPeer(source).getRetransmissionTimeout(), detector.getRetransmissionTimeout());
+        long recentSince = clock.getMonotonicMicros() - 2 * TRANSFER_TIMEOUT;
         int replacementMask = candidateMask
-                & detector.getPeerMask(
-                        peer -> peer.index != source && !peer.isSuspected && !failureTimes.containsKey(peer.index));
+                & detector.getPeerMask(peer -> peer.index != source
+                        && !peer.isSuspected
+                        && failureTimes.getOrDefault(peer.index, 0L) < recentSince);
         if (replacementMask != 0 && clock.getMonotonicMicros() - progressAt > timeout) {
             abandonTransfer();
             startTransfer(replacementMask);
@@ -201,7 +203,7 @@ final class SnapshotFetcher {
             return;
         }
         // After a silence the parts may be lost or only queued. The answer to the last request shows which, without
-        // doubling the queue. Repeating the first request would replace the snapshot at the source.
+        // doubling the queue.
         Map.Entry<Integer, Long> last = requestTimes.lastEntry();
         if (snapshotId != 0 && now - progressAt > PART_TIMEOUT / 2 && now - last.getValue() > PART_TIMEOUT) {
             boolean isSmall = receivedBytes < (long) SMALL_PART_BYTES * parts.size();

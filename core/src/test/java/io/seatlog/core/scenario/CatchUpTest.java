@@ -189,6 +189,19 @@ class CatchUpTest extends Scenario {
     }
 
     @Test
+    void triesEverySourceWithinThreeSecondsAlthoughAllHaveFailedBefore() {
+        requestSmallSnapshot();
+        runFor(6 * SECOND, IS_PART);
+        dropHeldMessages();
+        cluster.sentPackets.clear();
+
+        runFor(3 * SECOND, IS_PART);
+
+        assertThat(listSnapshotSources()).contains(R0, R1, R2, R3);
+        settleCluster();
+    }
+
+    @Test
     void installsSnapshotIfEverySourceIsSlow() {
         requestSmallSnapshot();
         runUntil(() -> listSnapshotSources().size() == 4, IS_PART);
