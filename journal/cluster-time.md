@@ -59,6 +59,9 @@ A sweep of 60,000 seeds then found four more faults. In the first three, a repli
 | With a majority behind, time went back to the stored time, and commands waited 3 s for used timestamps to pass. | Continue from the latest running time, up to the highest limit. Always taking that limit would expire holds early. | `repeatsNoTimestampsOfOnlyRunningReplicaWhileMajorityIsBehind` |
 | A late heartbeat echoed a monotonic time of the previous process, and passed as a fresh sample. | An echo must equal a time that this process has sent. | `ignoresHeartbeatsThatAnswerPreviousProcess` |
 
+A sweep with frequent suspends found a fifth. While time was ahead of the wall clocks, all replicas followed each short suspend of one
+machine back. The time that a majority has reached now outranks an earlier median (`resumedMachineMovesNoTimeBackWhileMajorityIsBehind`).
+
 ## Cost in availability
 
 | Situation | Cost |

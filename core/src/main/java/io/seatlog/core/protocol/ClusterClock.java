@@ -10,6 +10,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 
 /**
  * Cluster time: the monotonic clock plus an offset, in microseconds. See journal/cluster-time.md.
@@ -190,7 +191,7 @@ final class ClusterClock {
      * Ignores one that is before the stored time, or after both that and a majority of the wall clocks.
      */
     private void adoptEstablishedTime(long[] estimates) {
-        long median = estimates[(estimates.length - 1) / 2];
+        long median = Math.max(estimates[(estimates.length - 1) / 2], findMajorityOffset());
         long latestPossible = getLatestPossibleOffset(estimates);
         for (Sample sample : samplesByPeer.values()) {
             OffsetBounds peer = sample.cluster;
@@ -226,6 +227,19 @@ final class ClusterClock {
         }
         offset = isSynchronized() ? Math.max(offset, proven) : proven;
         phase = estimates[majoritySize - 1] <= offset + OffsetBounds.TOLERANCE ? Phase.ESTABLISHED : Phase.PROVISIONAL;
+    }
+
+    /** Returns the established time that a majority has reached. A suspended minority must not move it back. */
+    private long findMajorityOffset() {
+        long[] offsets = LongStream.concat(
+                        LongStream.of(offset),
+                        samplesByPeer.values().stream()
+                                .filter(Sample::isEstablished)
+                                .map(Sample::cluster)
+                                .mapToLong(peer -> Math.clamp(offset, peer.lower(), peer.upper())))
+                .sorted()
+                .toArray();
+        return offsets.length < majoritySize ? Long.MIN_VALUE : offsets[offsets.length - majoritySize];
     }
 
     private long findLatestRunningOffset() {

@@ -126,11 +126,12 @@ class ClockTest extends Scenario {
         requireProgressAtTrueTime(ALL);
     }
 
-    @Test
-    void resumedMachineMovesNoTimeBackWhileMajorityIsBehind() {
+    @ParameterizedTest(name = "suspended for {0} s")
+    @ValueSource(longs = {1, 20})
+    void resumedMachineMovesNoTimeBackWhileMajorityIsBehind(long durationSeconds) {
         startWideAreaCluster();
         setClockOffsets(-DAY, ALL);
-        suspendMachines(20 * SECOND, R0);
+        suspendMachines(durationSeconds * SECOND, R0);
         runFor(SECOND);
 
         requireProgressAtTrueTime(ALL);
