@@ -172,7 +172,10 @@ final class ClusterClock {
             return;
         }
         long[] estimates = sortOffsets(walls, wall -> wall.estimateOffset(wallOffset));
-        if (!isAwaitingPeers && offset > getLatestPossibleOffset(estimates) && !isSynchronized()) {
+        if (phase == Phase.ESTABLISHED
+                && !isAwaitingPeers
+                && offset > getLatestPossibleOffset(estimates)
+                && !isSynchronized()) {
             // The peers ignore this time, so they would never confirm it.
             phase = Phase.PROVISIONAL;
         }

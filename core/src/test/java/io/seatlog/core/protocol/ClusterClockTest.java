@@ -113,6 +113,14 @@ class ClusterClockTest {
         assertThat(clock.getClusterMicros()).isBetween(EPOCH + HOUR - MILLISECOND, EPOCH + HOUR);
     }
 
+    @Test
+    void takesNoRunningTimeFromOwnWallClockAtStart() {
+        long storedMicros = EPOCH + monotonicMicros;
+        clock.setLastKnownMicros(storedMicros);
+        runFor(STEP, HOUR, -HOUR, -HOUR, -HOUR, -HOUR);
+        assertThat(clock.getClusterMicros()).isBetween(storedMicros - MILLISECOND, storedMicros);
+    }
+
     private long getError() {
         return clock.getClusterMicros() - EPOCH - monotonicMicros;
     }
