@@ -46,11 +46,15 @@ class ArchitectureTest {
             entry("bench", Set.of("api", "config", "client", "cluster", "command", "seats")),
             entry("cli", Set.of("api", "config", "client", "cluster", "bench", "server")));
     private static final String[] DETERMINISTIC_PACKAGES = {
-        "io.seatlog.command..", "io.seatlog.seats..", "io.seatlog.applier..", "io.seatlog.core.."
+        "io.seatlog.command..",
+        "io.seatlog.seats..",
+        "io.seatlog.applier..",
+        "io.seatlog.core..",
+        "io.seatlog.client.internal.."
     };
     private static final Pattern NONDETERMINISTIC_MEMBER = Pattern.compile(String.join(
             "|",
-            "java\\.lang\\.System\\.(?!arraycopy).*",
+            "java\\.lang\\.System\\.(?!arraycopy|getLogger).*",
             "java\\.lang\\.(Strict)?Math\\.random\\(\\)",
             "java\\.time\\..*\\.(now|system\\w*)\\(.*",
             "java\\.util\\.(Random|SplittableRandom|Date)\\.<init>\\(\\)",

@@ -4,9 +4,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
 import io.seatlog.api.Operation;
-import io.seatlog.api.Status;
+import io.seatlog.client.internal.ClientCore;
+import io.seatlog.client.internal.CommandBuffer;
+import io.seatlog.client.internal.ReplicaSet;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,16 +21,12 @@ import java.util.concurrent.TimeUnit;
  */
 public final class BatchClient implements AutoCloseable {
     /** The most seats that one command may name. */
-    public static final int MAX_SEATS_PER_COMMAND = 64;
+    public static final int MAX_SEATS_PER_COMMAND = CommandBuffer.MAX_SEATS_PER_COMMAND;
 
-    private final ClientOptions options;
-    private final ResultHandler handler;
-    private final InFlightLimit inFlightLimit;
-    private final CommandBuffer buffer = new CommandBuffer();
     private final EventLoopGroup loopGroup = ChannelFactory.createEventLoopGroup();
     private final EventLoop loop = loopGroup.next();
-    private final Dispatcher dispatcher;
-    private final Future<?> ticker;
+    private final List<GrpcChannel> channels;
+    private final ClientCore core;
     private boolean closed;
 
     /** Starts to connect to all endpoints and returns at once. */
@@ -36,11 +35,10 @@ public final class BatchClient implements AutoCloseable {
     }
 
     BatchClient(ClientOptions options, ResultHandler handler, ReplicaSet.Order order) {
-        this.options = options;
-        this.handler = new GuardedHandler(handler);
-        inFlightLimit = new InFlightLimit(options.maxInFlight());
-        dispatcher = new Dispatcher(options, order, loop, this.handler, inFlightLimit);
-        ticker = loop.scheduleWithFixedDelay(dispatcher::runTick, 0, Dispatcher.TICK_NANOS, TimeUnit.NANOSECONDS);
+        channels = options.endpoints().stream()
+                .map(endpoint -> new GrpcChannel(endpoint, options.credentials(), loop))
+                .toList();
+        core = new ClientCore(options, order, new EventLoopScheduler(loop), new SplittableRandom(), channels, handler);
     }
 
     /**
@@ -50,23 +48,22 @@ public final class BatchClient implements AutoCloseable {
      * @return false if no replica is ready after {@code timeout}
      */
     public boolean awaitConnected(Duration timeout) throws InterruptedException {
-        return dispatcher.connected.await(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS)
-                || dispatcher.isAnyReplicaReady();
+        return core.awaitConnected(TimeUnit.NANOSECONDS.convert(timeout));
     }
 
     /** Returns true if the next {@link #submit} stays within {@link ClientOptions#maxInFlight}. */
     public boolean hasCapacity() {
-        return inFlightLimit.hasCapacity();
+        return core.hasCapacity();
     }
 
     /** Waits until {@link #hasCapacity}, or returns false after {@code timeout}. Call {@link #flush} first. */
     public boolean awaitCapacity(Duration timeout) throws InterruptedException {
-        return inFlightLimit.awaitCapacity(TimeUnit.NANOSECONDS.convert(timeout));
+        return core.awaitCapacity(TimeUnit.NANOSECONDS.convert(timeout));
     }
 
     /** Returns the number of commands that count against {@link ClientOptions#maxInFlight}. */
     public int getInFlightCount() {
-        return inFlightLimit.getCount();
+        return core.getInFlightCount();
     }
 
     /**
@@ -91,37 +88,12 @@ public final class BatchClient implements AutoCloseable {
         if (closed) {
             throw new IllegalStateException("the client is closed");
         }
-        Objects.checkFromIndexSize(0, seatCount, seats.length);
-        int operationNumber = operation.getNumber();
-        // The replica validates the rest. An oversized batch would end the stream for all its commands.
-        if (seatCount > MAX_SEATS_PER_COMMAND) {
-            synchronized (handler) {
-                handler.onGroupStart();
-                handler.onInvalid(
-                        tag, "seats must name at most " + MAX_SEATS_PER_COMMAND + " seats, got " + seatCount, 0);
-            }
-            return;
-        }
-        if (!inFlightLimit.hasCapacity()) {
-            synchronized (handler) {
-                handler.onGroupStart();
-                handler.onResult(tag, Status.OVERLOADED, PendingBatch.LOCAL_RETRY_DELAY_MILLIS, 0);
-            }
-            return;
-        }
-        inFlightLimit.acquirePermit();
-        buffer.addCommand(tag, requestIdHigh, requestIdLow, operationNumber, seats, seatCount, owner, ttlMillis);
-        if (buffer.getCommandCount() == CommandBuffer.MAX_COMMANDS) {
-            flush();
-        }
+        core.submitCommand(tag, requestIdHigh, requestIdLow, operation, seats, seatCount, owner, ttlMillis);
     }
 
     /** Sends the buffered commands without blocking, and starts their {@link ClientOptions#requestTimeout}. */
     public void flush() {
-        if (buffer.getCommandCount() > 0) {
-            PendingBatch batch = takeBatch();
-            loop.execute(() -> dispatcher.submitBatch(batch));
-        }
+        core.flushCommands();
     }
 
     /**
@@ -134,13 +106,10 @@ public final class BatchClient implements AutoCloseable {
             return;
         }
         closed = true;
-        PendingBatch unsent = takeBatch();
+        Runnable stopTask = core.createStopTask();
         Future<?> stopped = loop.submit(() -> {
-            ticker.cancel(false);
-            dispatcher.failAllBatches();
-            dispatcher.failBatch(unsent);
-            dispatcher.replicas.connections.forEach(
-                    replica -> replica.getChannel().shutdownNow());
+            stopTask.run();
+            channels.forEach(GrpcChannel::closeChannel);
             // The quiet period lets the channels run their last callbacks.
             Future<?> unused = loopGroup.shutdownGracefully(500, 5_000, TimeUnit.MILLISECONDS);
         });
@@ -154,10 +123,10 @@ public final class BatchClient implements AutoCloseable {
     }
 
     ReplicaSet getReplicas() {
-        return dispatcher.replicas;
+        return core.getReplicas();
     }
 
-    private PendingBatch takeBatch() {
-        return buffer.takeBatch(System.nanoTime() + options.requestTimeout().toNanos());
+    List<GrpcChannel> getChannels() {
+        return channels;
     }
 }

@@ -8,10 +8,12 @@ import io.netty.channel.EventLoopGroup;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFeedGrpc;
 import io.seatlog.api.WatchRequest;
+import io.seatlog.client.internal.Backoff;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +154,8 @@ public final class FeedSubscription implements AutoCloseable {
         endpointIndex = (endpointIndex + 1) % endpointCount;
         failureCount++;
         if (failureCount % endpointCount == 0) {
-            retryAtNanos = System.nanoTime() + Backoff.computeDelayNanos(failureCount / endpointCount, 0);
+            retryAtNanos = System.nanoTime()
+                    + Backoff.computeDelayNanos(failureCount / endpointCount, 0, ThreadLocalRandom.current());
             // Replicas retain different amounts, so the cursor has expired only if none of them serves it.
             String message = expiryMessage;
             expiryMessage = null;

@@ -8,6 +8,8 @@ import io.seatlog.api.Seat;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.SeatMapsGrpc;
 import io.seatlog.api.Status;
+import io.seatlog.client.internal.PendingBatch;
+import io.seatlog.client.internal.ReplicaSet;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -50,7 +52,8 @@ public final class SeatClient implements AutoCloseable {
     public SeatClient(ClientOptions options) {
         requestTimeout = options.requestTimeout();
         batchClient = new BatchClient(options, new FutureCompleter(), ReplicaSet.Order.MEASURED_ROUND_TRIP);
-        reader = new SeatReader(options, batchClient.getReplicas(), batchClient.getEventLoop());
+        reader = new SeatReader(
+                options, batchClient.getReplicas(), batchClient.getChannels(), batchClient.getEventLoop());
     }
 
     /**

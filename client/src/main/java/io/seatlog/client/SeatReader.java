@@ -3,9 +3,15 @@ package io.seatlog.client;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
+import io.seatlog.client.internal.Backoff;
+import io.seatlog.client.internal.Dispatcher;
+import io.seatlog.client.internal.ReplicaConnection;
+import io.seatlog.client.internal.ReplicaSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** Runs unary reads with failover. A read changes nothing, so any attempt can be repeated. */
@@ -16,12 +22,14 @@ final class SeatReader {
 
     private final ClientOptions options;
     private final ReplicaSet replicas;
+    private final List<GrpcChannel> channels;
     private final EventLoop loop;
     private final Set<Read<?, ?>> pendingReads = ConcurrentHashMap.newKeySet();
 
-    SeatReader(ClientOptions options, ReplicaSet replicas, EventLoop loop) {
+    SeatReader(ClientOptions options, ReplicaSet replicas, List<GrpcChannel> channels, EventLoop loop) {
         this.options = options;
         this.replicas = replicas;
+        this.channels = channels;
         this.loop = loop;
     }
 
@@ -75,7 +83,8 @@ final class SeatReader {
             } else {
                 attemptCount++;
                 triedReplicas |= replica.bit;
-                replica.callUnary(
+                GrpcChannel channel = channels.get(replica.index);
+                channel.callUnary(
                         method,
                         request,
                         Math.min(remainingNanos, options.attemptTimeout().toNanos()),
@@ -91,7 +100,7 @@ final class SeatReader {
             } else if (PERMANENT_FAILURES.contains(status.getCode()) || attemptCount >= options.maxAttempts()) {
                 future.completeExceptionally(status.asRuntimeException());
             } else {
-                scheduleAttempt(Backoff.computeDelayNanos(attemptCount, 0));
+                scheduleAttempt(Backoff.computeDelayNanos(attemptCount, 0, ThreadLocalRandom.current()));
             }
         }
 

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientFixture.Result;
+import io.seatlog.client.internal.ReplicaConnection;
+import io.seatlog.client.internal.SendQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;

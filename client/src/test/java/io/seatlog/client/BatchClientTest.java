@@ -9,6 +9,7 @@ import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientFixture.Result;
 import io.seatlog.client.ScriptedReplica.Payload;
+import io.seatlog.client.internal.CommandBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;

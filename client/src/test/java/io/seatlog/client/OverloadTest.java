@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientFixture.Result;
+import io.seatlog.client.internal.Dispatcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,6 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
-import static io.seatlog.client.CommandBuffer.REQUEST_ID_BYTES;
+import static io.seatlog.client.internal.CommandBuffer.REQUEST_ID_BYTES;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The commands of one flush, and what is known about the attempts of each, until all have a final status. */
-final class PendingBatch {
+public final class PendingBatch {
     /** The retry delay that goes with a refusal by the client itself. */
-    static final int LOCAL_RETRY_DELAY_MILLIS = 100;
+    public static final int LOCAL_RETRY_DELAY_MILLIS = 100;
 
     final long deadlineNanos;
     final List<Attempt> attempts = new ArrayList<>(1);

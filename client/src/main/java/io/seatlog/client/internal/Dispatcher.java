@@ -1,11 +1,15 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 import com.google.protobuf.ByteString;
-import io.netty.channel.EventLoop;
 import io.seatlog.api.Status;
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.ResultHandler;
+import io.seatlog.client.Statuses;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An incomplete command belongs to at most one queued {@link Transmission} or one {@link Attempt} that is not
  * superseded. Only that owner starts its next attempt, so retries never multiply.
  */
-final class Dispatcher implements ReplicaConnection.Listener {
-    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+public final class Dispatcher implements ReplicaConnection.Listener {
+    public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     static final long LOCAL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** Gives 400 ms, so that an unresolved command is settled soon after an overload ends. */
@@ -25,7 +29,8 @@ final class Dispatcher implements ReplicaConnection.Listener {
     final CountDownLatch connected = new CountDownLatch(1);
 
     private final ClientOptions options;
-    private final EventLoop loop;
+    private final TaskScheduler scheduler;
+    private final RandomGenerator random;
     private final ResultHandler handler;
     private final InFlightLimit inFlightLimit;
     private final long requestTimeoutNanos;
@@ -34,10 +39,10 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private final ResultColumns results = new ResultColumns();
     private final RetryBudget retryBudget = new RetryBudget();
     private final RefusalDelay refusalDelay = new RefusalDelay();
-    private final DeadlineQueue deadlines = new DeadlineQueue(System.nanoTime());
+    private final DeadlineQueue deadlines;
     private final SendQueue sendQueue;
     private boolean continuationScheduled;
-    private long lastTickNanos = System.nanoTime();
+    private long lastTickNanos;
     private boolean skippedFailureDetection;
     private volatile boolean anyReplicaReady;
 
@@ -49,17 +54,22 @@ final class Dispatcher implements ReplicaConnection.Listener {
     Dispatcher(
             ClientOptions options,
             ReplicaSet.Order order,
-            EventLoop loop,
+            TaskScheduler scheduler,
+            RandomGenerator random,
+            List<? extends ReplicaChannel> channels,
             ResultHandler handler,
             InFlightLimit inFlightLimit) {
         this.options = options;
-        this.loop = loop;
+        this.scheduler = scheduler;
+        this.random = random;
         this.handler = handler;
         this.inFlightLimit = inFlightLimit;
         requestTimeoutNanos = options.requestTimeout().toNanos();
         attemptTimeoutNanos = options.attemptTimeout().toNanos();
         maxSendDelayNanos = options.silenceTimeout().toNanos() / 4;
-        replicas = new ReplicaSet(options, order, loop, this);
+        lastTickNanos = scheduler.getTimeNanos();
+        deadlines = new DeadlineQueue(lastTickNanos);
+        replicas = new ReplicaSet(options, order, scheduler, channels, this);
         sendQueue = new SendQueue(replicas, maxSendDelayNanos, this::isLoopSaturated, this::refuseResolvedCommands);
     }
 
@@ -74,11 +84,11 @@ final class Dispatcher implements ReplicaConnection.Listener {
         Transmission transmission = new Transmission(batch, 0, getFlushNanos(batch));
         transmission.indexes.set(0, batch.getCommandCount());
         sendQueue.addTransmission(transmission);
-        processDueWork(System.nanoTime());
+        processDueWork(scheduler.getTimeNanos());
     }
 
     void runTick() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = scheduler.getTimeNanos();
         // After a pause of this process the answers are still in the socket, and every replica looks silent.
         skippedFailureDetection = !skippedFailureDetection && nowNanos - lastTickNanos > LOCAL_PAUSE_NANOS;
         lastTickNanos = nowNanos;
@@ -103,12 +113,12 @@ final class Dispatcher implements ReplicaConnection.Listener {
         if (replicas.isNearestReplicaKnown()) {
             connected.countDown();
         }
-        processDueWork(System.nanoTime());
+        processDueWork(scheduler.getTimeNanos());
     }
 
     @Override
     public void onStreamClosed(ReplicaConnection replica) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = scheduler.getTimeNanos();
         for (Attempt attempt = replica.attempts.findOldestActiveAttempt();
                 attempt != null;
                 attempt = replica.attempts.findOldestActiveAttempt()) {
@@ -126,7 +136,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
             replica.closeStream(exception.toString());
             return;
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = scheduler.getTimeNanos();
         synchronized (handler) {
             handler.onGroupStart();
             handleAnswers(replica, nowNanos);
@@ -232,7 +242,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     /** On an idle event loop too, the last tick can be a whole tick interval ago. */
-    static long computeMaxTickGapNanos(long attemptTimeoutNanos) {
+    public static long computeMaxTickGapNanos(long attemptTimeoutNanos) {
         return Math.max(attemptTimeoutNanos / 20, 2 * TICK_NANOS);
     }
 
@@ -257,7 +267,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 int backoffCount = attempt.batch.isUnresolved(index)
                         ? Math.min(attemptCount, MAX_UNRESOLVED_BACKOFF_COUNT)
                         : attemptCount;
-                retry.dueNanos = nowNanos + Backoff.computeDelayNanos(backoffCount, delayMillis);
+                retry.dueNanos = nowNanos + Backoff.computeDelayNanos(backoffCount, delayMillis, random);
             }
         }
         retry.indexes.set(index);
@@ -312,9 +322,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
         deadlines.expireBatches(nowNanos, this::failBatch);
         if (sendQueue.sendDueTransmissions(nowNanos) && !continuationScheduled) {
             continuationScheduled = true;
-            loop.execute(() -> {
+            scheduler.executeTask(() -> {
                 continuationScheduled = false;
-                processDueWork(System.nanoTime());
+                processDueWork(scheduler.getTimeNanos());
             });
         }
     }

@@ -1,4 +1,4 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 /** One transmission of some commands of a batch to one replica. */
 final class Attempt {

@@ -1,14 +1,14 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
-import io.netty.channel.EventLoop;
+import io.seatlog.client.ClientOptions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The connections of one client, and the choice among them. Confined to the event loop. */
-final class ReplicaSet {
-    enum Order {
+public final class ReplicaSet {
+    public enum Order {
         LISTED,
         MEASURED_ROUND_TRIP
     }
@@ -16,20 +16,24 @@ final class ReplicaSet {
     /** A smaller difference is measurement noise, and the listed order decides. */
     private static final long ROUND_TRIP_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    final List<ReplicaConnection> connections;
+    public final List<ReplicaConnection> connections;
 
     private final Order order;
 
-    ReplicaSet(ClientOptions options, Order order, EventLoop loop, ReplicaConnection.Listener listener) {
+    ReplicaSet(
+            ClientOptions options,
+            Order order,
+            TaskScheduler scheduler,
+            List<? extends ReplicaChannel> channels,
+            ReplicaConnection.Listener listener) {
         this.order = order;
         connections = IntStream.range(0, options.endpoints().size())
-                .mapToObj(index -> new ReplicaConnection(index, options, loop, listener))
+                .mapToObj(index -> new ReplicaConnection(index, options, scheduler, channels.get(index), listener))
                 .toList();
     }
 
     /** Returns the nearest reachable replica of the best rank, or null if none is reachable. */
-    @Nullable
-    ReplicaConnection selectReplica(long triedReplicas) {
+    public @Nullable ReplicaConnection selectReplica(long triedReplicas) {
         return selectBestReplica(triedReplicas, false);
     }
 

@@ -1,4 +1,4 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,4 +1,4 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -13,9 +13,11 @@ import java.util.List;
  * Encodes commands directly into the packed columns of one {@link CommandBatch}. The generated builder would grow new
  * lists for each batch and leave the encoding to the I/O thread; see journal/client-encoding.md.
  */
-final class CommandBuffer {
+public final class CommandBuffer {
+    public static final int MAX_SEATS_PER_COMMAND = 64;
+
     /** With 64 seats per command, a full batch stays under 1 MiB. */
-    static final int MAX_COMMANDS = 2_048;
+    public static final int MAX_COMMANDS = 2_048;
 
     static final int REQUEST_ID_BYTES = 16;
     private static final int MAX_VARINT32_BYTES = 5;
@@ -26,7 +28,7 @@ final class CommandBuffer {
     private final Column operations = new Column(CommandBatch.OPERATIONS_FIELD_NUMBER, MAX_VARINT32_BYTES);
     private final Column seatCounts = new Column(CommandBatch.SEAT_COUNTS_FIELD_NUMBER, MAX_VARINT32_BYTES);
     private final Column allSeats =
-            new Column(CommandBatch.SEATS_FIELD_NUMBER, BatchClient.MAX_SEATS_PER_COMMAND * MAX_VARINT32_BYTES);
+            new Column(CommandBatch.SEATS_FIELD_NUMBER, MAX_SEATS_PER_COMMAND * MAX_VARINT32_BYTES);
     private final Column owners = new Column(CommandBatch.OWNERS_FIELD_NUMBER, MAX_VARINT64_BYTES);
     private final Column ttls = new Column(CommandBatch.TTLS_MS_FIELD_NUMBER, MAX_VARINT64_BYTES);
     private final List<Column> columns = List.of(requestIds, operations, seatCounts, allSeats, owners, ttls);

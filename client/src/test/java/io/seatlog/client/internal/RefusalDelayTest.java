@@ -1,4 +1,4 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,8 +1,8 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seatlog.client.ReplicaHealth.State;
+import io.seatlog.client.internal.ReplicaHealth.State;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 

@@ -1,4 +1,4 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;

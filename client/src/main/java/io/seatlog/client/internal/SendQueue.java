@@ -1,4 +1,4 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -14,9 +14,9 @@ import java.util.function.LongPredicate;
  * Holds transmissions until they are due and a replica can take them. Confined to the event loop. The work of one call
  * does not depend on the size of the backlog; see journal/request-timeout.md.
  */
-final class SendQueue {
+public final class SendQueue {
     /** Between two calls, the event loop writes to the sockets, reads answers and expires batches. */
-    static final int MAX_TRANSMISSIONS_PER_CALL = 256;
+    public static final int MAX_TRANSMISSIONS_PER_CALL = 256;
 
     private static final long CONGESTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 

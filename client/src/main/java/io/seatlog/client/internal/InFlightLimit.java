@@ -1,4 +1,4 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -35,10 +35,10 @@ final class InFlightLimit {
         notifyAll();
     }
 
-    synchronized boolean awaitCapacity(long timeoutNanos) throws InterruptedException {
-        long startNanos = System.nanoTime();
+    synchronized boolean awaitCapacity(long timeoutNanos, TaskScheduler scheduler) throws InterruptedException {
+        long startNanos = scheduler.getTimeNanos();
         while (!hasCapacity()) {
-            long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
+            long remainingNanos = timeoutNanos - (scheduler.getTimeNanos() - startNanos);
             if (remainingNanos <= 0) {
                 return false;
             }

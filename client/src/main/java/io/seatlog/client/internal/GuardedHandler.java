@@ -1,11 +1,12 @@
-package io.seatlog.client;
+package io.seatlog.client.internal;
 
 import io.seatlog.api.Status;
+import io.seatlog.client.ResultHandler;
 import java.lang.System.Logger.Level;
 
 /** Keeps the application's exceptions from the client. Callers hold this monitor for a whole group of results. */
 final class GuardedHandler implements ResultHandler {
-    private static final System.Logger LOGGER = System.getLogger(BatchClient.class.getName());
+    private static final System.Logger LOGGER = System.getLogger("io.seatlog.client.BatchClient");
 
     private final ResultHandler delegate;
 

@@ -1,0 +1,187 @@
+package io.seatlog.client;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoop;
+import io.seatlog.api.GetStatusRequest;
+import io.seatlog.api.ReplicaStatus;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.client.internal.ReplicaChannel;
+import java.lang.System.Logger.Level;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The gRPC channel to one replica, with the emulated delay of its endpoint. Confined to the event loop. */
+final class GrpcChannel implements ReplicaChannel {
+    private static final System.Logger LOGGER = System.getLogger("io.seatlog.client.BatchClient");
+    private static final MethodDescriptor<ByteString, ByteString> SUBMIT_STREAM =
+            SeatLogGrpc.getSubmitStreamMethod().toBuilder(
+                            new EncodedMessageMarshaller(), new EncodedMessageMarshaller())
+                    .build();
+
+    private final Endpoint endpoint;
+    private final EventLoop loop;
+    private final ManagedChannel channel;
+    private boolean credentialFailureLogged;
+
+    GrpcChannel(Endpoint endpoint, ClientCredentials credentials, EventLoop loop) {
+        this.endpoint = endpoint;
+        this.loop = loop;
+        channel = ChannelFactory.createChannel(endpoint, credentials, loop);
+    }
+
+    @Override
+    public Stream openStream(int maxUnsentBytes, StreamListener listener) {
+        ClientCall<ByteString, ByteString> call =
+                channel.newCall(SUBMIT_STREAM, CallOptions.DEFAULT.withOnReadyThreshold(maxUnsentBytes));
+        GrpcStream stream = new GrpcStream(call, listener);
+        call.start(stream, new Metadata());
+        call.request(64);
+        return stream;
+    }
+
+    @Override
+    public void requestStatus(long timeoutNanos, Consumer<ReplicaStatus> onStatus, Runnable onFailure) {
+        // Discards gRPC's backoff, which grows to two minutes, and its cached address, which may have moved.
+        if (channel.getState(/* requestConnection= */ false) == ConnectivityState.TRANSIENT_FAILURE) {
+            channel.enterIdle();
+        }
+        callUnary(
+                SeatLogGrpc.getGetStatusMethod(),
+                GetStatusRequest.getDefaultInstance(),
+                timeoutNanos,
+                onStatus,
+                status -> {
+                    logStatusFailure(status);
+                    onFailure.run();
+                });
+    }
+
+    @Override
+    public void resetConnection() {
+        channel.enterIdle();
+    }
+
+    void closeChannel() {
+        channel.shutdownNow();
+    }
+
+    <Q, R> void callUnary(
+            MethodDescriptor<Q, R> method,
+            Q request,
+            long timeoutNanos,
+            Consumer<R> onResponse,
+            Consumer<Status> onFailure) {
+        StreamObserver<R> observer = new StreamObserver<>() {
+            private @Nullable R response;
+
+            @Override
+            public void onNext(R value) {
+                response = value;
+            }
+
+            @Override
+            public void onError(Throwable error) {
+                runAfterOneWayDelay(() -> onFailure.accept(Status.fromThrowable(error)));
+            }
+
+            @Override
+            public void onCompleted() {
+                R value = response;
+                if (value == null) {
+                    onError(Status.INTERNAL.withDescription("no response").asException());
+                } else {
+                    runAfterOneWayDelay(() -> onResponse.accept(value));
+                }
+            }
+        };
+        runAfterOneWayDelay(() -> ClientCalls.asyncUnaryCall(
+                channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)),
+                request,
+                observer));
+    }
+
+    private void logStatusFailure(Status status) {
+        LOGGER.log(Level.DEBUG, "GetStatus on {0} failed: {1}", endpoint, status);
+        if (!credentialFailureLogged && ClientCredentials.isCredentialFailure(status)) {
+            credentialFailureLogged = true;
+            LOGGER.log(
+                    Level.WARNING,
+                    "Authentication with {0} failed: {1}",
+                    endpoint.host() + ":" + endpoint.port(),
+                    Objects.requireNonNullElse(status.getCause(), status.getDescription()));
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void runAfterOneWayDelay(Runnable task) {
+        if (endpoint.emulatedRoundTrip().isZero()) {
+            task.run();
+        } else {
+            loop.schedule(task, endpoint.emulatedRoundTrip().toNanos() / 2, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private final class GrpcStream extends ClientCall.Listener<ByteString> implements Stream {
+        private final ClientCall<ByteString, ByteString> call;
+        private final StreamListener listener;
+        private boolean cancelled;
+
+        GrpcStream(ClientCall<ByteString, ByteString> call, StreamListener listener) {
+            this.call = call;
+            this.listener = listener;
+        }
+
+        @Override
+        public boolean isWritable() {
+            return call.isReady();
+        }
+
+        @Override
+        public void sendCommands(ByteString commands) {
+            runUnlessCancelled(() -> call.sendMessage(commands));
+        }
+
+        @Override
+        public void cancelStream(String reason) {
+            cancelled = true;
+            call.cancel(reason, null);
+        }
+
+        @Override
+        public void onMessage(ByteString results) {
+            call.request(1);
+            runUnlessCancelled(() -> listener.onResults(results));
+        }
+
+        @Override
+        public void onReady() {
+            if (!cancelled) {
+                listener.onWritable();
+            }
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            runUnlessCancelled(() -> listener.onClosed(status.toString()));
+        }
+
+        private void runUnlessCancelled(Runnable task) {
+            runAfterOneWayDelay(() -> {
+                if (!cancelled) {
+                    task.run();
+                }
+            });
+        }
+    }
+}

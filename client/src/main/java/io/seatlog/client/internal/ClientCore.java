@@ -1,0 +1,127 @@
+package io.seatlog.client.internal;
+
+import static io.seatlog.client.internal.CommandBuffer.MAX_SEATS_PER_COMMAND;
+
+import io.seatlog.api.Operation;
+import io.seatlog.api.Status;
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.ResultHandler;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** {@code BatchClient} without its thread, clock and sockets. That class documents the methods and their thread safety. */
+public final class ClientCore {
+    private final ClientOptions options;
+    private final TaskScheduler scheduler;
+    private final ResultHandler handler;
+    private final InFlightLimit inFlightLimit;
+    private final CommandBuffer buffer = new CommandBuffer();
+    private final Dispatcher dispatcher;
+    private boolean stopped;
+
+    /**
+     * Starts to probe all replicas.
+     *
+     * @param random used only on the event loop
+     * @param channels one per element of {@link ClientOptions#endpoints}
+     */
+    public ClientCore(
+            ClientOptions options,
+            ReplicaSet.Order order,
+            TaskScheduler scheduler,
+            RandomGenerator random,
+            List<? extends ReplicaChannel> channels,
+            ResultHandler handler) {
+        this.options = options;
+        this.scheduler = scheduler;
+        this.handler = new GuardedHandler(handler);
+        inFlightLimit = new InFlightLimit(options.maxInFlight());
+        dispatcher = new Dispatcher(options, order, scheduler, random, channels, this.handler, inFlightLimit);
+        scheduler.scheduleTask(0, this::runTick);
+    }
+
+    public boolean awaitConnected(long timeoutNanos) throws InterruptedException {
+        return dispatcher.connected.await(timeoutNanos, TimeUnit.NANOSECONDS) || dispatcher.isAnyReplicaReady();
+    }
+
+    public boolean hasCapacity() {
+        return inFlightLimit.hasCapacity();
+    }
+
+    public boolean awaitCapacity(long timeoutNanos) throws InterruptedException {
+        return inFlightLimit.awaitCapacity(timeoutNanos, scheduler);
+    }
+
+    public int getInFlightCount() {
+        return inFlightLimit.getCount();
+    }
+
+    public ReplicaSet getReplicas() {
+        return dispatcher.replicas;
+    }
+
+    public void submitCommand(
+            long tag,
+            long requestIdHigh,
+            long requestIdLow,
+            Operation operation,
+            int[] seats,
+            int seatCount,
+            long owner,
+            long ttlMillis) {
+        Objects.checkFromIndexSize(0, seatCount, seats.length);
+        int operationNumber = operation.getNumber();
+        // The replica validates the rest. An oversized batch would end the stream for all its commands.
+        if (seatCount > MAX_SEATS_PER_COMMAND) {
+            synchronized (handler) {
+                handler.onGroupStart();
+                handler.onInvalid(
+                        tag, "seats must name at most " + MAX_SEATS_PER_COMMAND + " seats, got " + seatCount, 0);
+            }
+            return;
+        }
+        if (!inFlightLimit.hasCapacity()) {
+            synchronized (handler) {
+                handler.onGroupStart();
+                handler.onResult(tag, Status.OVERLOADED, PendingBatch.LOCAL_RETRY_DELAY_MILLIS, 0);
+            }
+            return;
+        }
+        inFlightLimit.acquirePermit();
+        buffer.addCommand(tag, requestIdHigh, requestIdLow, operationNumber, seats, seatCount, owner, ttlMillis);
+        if (buffer.getCommandCount() == CommandBuffer.MAX_COMMANDS) {
+            flushCommands();
+        }
+    }
+
+    public void flushCommands() {
+        if (buffer.getCommandCount() > 0) {
+            PendingBatch batch = takeBatch();
+            scheduler.executeTask(() -> dispatcher.submitBatch(batch));
+        }
+    }
+
+    /** Empties the buffer, and returns a task for the event loop that fails every incomplete command and ends the ticks. */
+    public Runnable createStopTask() {
+        PendingBatch unsent = takeBatch();
+        return () -> {
+            stopped = true;
+            dispatcher.failAllBatches();
+            dispatcher.failBatch(unsent);
+        };
+    }
+
+    private void runTick() {
+        if (!stopped) {
+            dispatcher.runTick();
+            scheduler.scheduleTask(Dispatcher.TICK_NANOS, this::runTick);
+        }
+    }
+
+    private PendingBatch takeBatch() {
+        return buffer.takeBatch(
+                scheduler.getTimeNanos() + options.requestTimeout().toNanos());
+    }
+}
