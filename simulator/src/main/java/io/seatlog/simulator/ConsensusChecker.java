@@ -176,7 +176,9 @@ final class ConsensusChecker {
         }
         long[] keys = ConflictKeys.listKeys(reader.load(getProposal(id).batch()));
         var decision = new Decision(id, deps, Arrays.stream(keys).boxed().collect(Collectors.toSet()));
-        for (Decision other : decisions.values()) {
+        // deps covers every earlier instance.
+        for (Decision other :
+                decisions.tailMap(new InstanceId(0, deps.getMinimum())).values()) {
             if (!deps.covers(other.id) && !other.deps.covers(id) && !Collections.disjoint(decision.keys, other.keys)) {
                 throw new Violation(
                         Property.VISIBILITY,
