@@ -2,6 +2,7 @@ package io.seatlog.simulator;
 
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
+import io.seatlog.command.Results;
 import io.seatlog.simulator.Violation.Property;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Checks what clients submitted and were told against what the log executed. */
 final class History {
@@ -40,6 +42,15 @@ final class History {
     /** Submits one attempt of each request, and passes each checked reply to {@code listener}. */
     void submitRequests(
             int replica, ReplicaProcess process, List<Request> requests, BiConsumer<Request, Reply> listener) {
+        submitBatch(replica, process, requests, results -> {
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                listener.accept(requests.get(results.getCommandIndex(entry)), Reply.readEntry(results, entry));
+            }
+        });
+    }
+
+    /** Like {@link #submitRequests}, but passes on the checked replies in the groups in which the replica reports them. */
+    void submitBatch(int replica, ReplicaProcess process, List<Request> requests, Consumer<Results> listener) {
         var submission = new Submission(replica, process, requests, new BitSet());
         submissions.add(submission);
         context.trace().printEvent(() -> "R" + replica + " gets " + requests);
@@ -48,11 +59,9 @@ final class History {
                 requests.stream().map(request -> request.command).toList());
         process.submitCommands(commands, results -> {
             for (int entry = 0; entry < results.getCount(); entry++) {
-                int index = results.getCommandIndex(entry);
-                Reply reply = Reply.readEntry(results, entry);
-                checkReply(submission, index, reply);
-                listener.accept(requests.get(index), reply);
+                checkReply(submission, results.getCommandIndex(entry), Reply.readEntry(results, entry));
             }
+            listener.accept(results);
         });
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongBiFunction;
 
 /** Carries encoded envelopes between replicas, subject to the active impairments. */
 final class Network {
@@ -78,6 +79,15 @@ final class Network {
                 latencyMicros[first][second] = random.drawUniform(maxLatency / 10, maxLatency);
                 latencyMicros[second][first] =
                         isSymmetric ? latencyMicros[first][second] : random.drawUniform(maxLatency / 10, maxLatency);
+            }
+        }
+    }
+
+    /** Replaces the random one-way delays by a function of sender and receiver. */
+    void setLatencies(ToLongBiFunction<Integer, Integer> getLatencyMicros) {
+        for (int from = 0; from < latencyMicros.length; from++) {
+            for (int to = 0; to < latencyMicros.length; to++) {
+                latencyMicros[from][to] = getLatencyMicros.applyAsLong(from, to);
             }
         }
     }

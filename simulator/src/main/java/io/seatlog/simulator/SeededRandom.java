@@ -29,6 +29,10 @@ final class SeededRandom {
         return Math.round(min * StrictMath.pow((double) max / min, random.nextDouble()));
     }
 
+    double drawExponential(double mean) {
+        return -mean * StrictMath.log(1 - random.nextDouble());
+    }
+
     boolean drawBoolean(double probability) {
         return probability > 0 && random.nextDouble() < probability;
     }

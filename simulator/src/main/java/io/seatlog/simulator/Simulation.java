@@ -59,22 +59,30 @@ final class Simulation {
         var scheduler = new Scheduler();
         var context = new Context(Scenario.drawScenario(random), random, scheduler, new Trace(scheduler, printer));
         var simulation = new Simulation(context, bug);
+        return simulation.runChecked(seed, simulation::runPhases);
+    }
+
+    /** Runs {@code script} instead of the random load and faults. It must leave all replicas running. */
+    static Result runScript(long seed, Context context, PlantedBug bug, Consumer<Cluster> script) {
+        var simulation = new Simulation(context, bug);
+        return simulation.runChecked(seed, () -> {
+            script.accept(simulation.cluster);
+            simulation.checkConvergence();
+        });
+    }
+
+    private Result runChecked(long seed, Runnable phases) {
         Violation violation = null;
         try {
-            simulation.runPhases();
+            phases.run();
         } catch (Violation exception) {
             violation = exception;
         } catch (RuntimeException exception) {
             violation = new Violation(exception);
         }
-        simulation.cluster.hosts.forEach(Host::stopProcess);
+        cluster.hosts.forEach(Host::stopProcess);
         return new Result(
-                seed,
-                context.scenario(),
-                context.trace().getHash(),
-                scheduler.getTime(),
-                simulation.cluster.coverage,
-                violation);
+                seed, context.scenario(), context.trace().getHash(), scheduler.getTime(), cluster.coverage, violation);
     }
 
     private void runPhases() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** Runs a range of seeds in parallel, and sums their coverage. */
@@ -20,11 +21,20 @@ final class Sweep {
 
     /** Starts no further seed once {@code maxFailureCount} have failed. */
     static Sweep runSeeds(long firstSeed, long seedCount, PlantedBug bug, int threadCount, int maxFailureCount) {
+        return runSeeds(
+                firstSeed, seedCount, seed -> Simulation.runSeed(seed, bug, null), threadCount, maxFailureCount);
+    }
+
+    static Sweep runSeeds(
+            long firstSeed,
+            long seedCount,
+            LongFunction<Simulation.Result> runSeed,
+            int threadCount,
+            int maxFailureCount) {
         var sweep = new Sweep();
         Runnable worker = () -> {
             long offset = sweep.startedCount.getAndIncrement();
-            while (offset < seedCount
-                    && sweep.addResult(Simulation.runSeed(firstSeed + offset, bug, null)) < maxFailureCount) {
+            while (offset < seedCount && sweep.addResult(runSeed.apply(firstSeed + offset)) < maxFailureCount) {
                 offset = sweep.startedCount.getAndIncrement();
             }
         };
