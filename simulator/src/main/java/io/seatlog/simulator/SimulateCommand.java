@@ -3,7 +3,9 @@ package io.seatlog.simulator;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
 import java.io.PrintWriter;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -16,11 +18,18 @@ import picocli.CommandLine.Option;
         showDefaultValues = true,
         sortOptions = false)
 public final class SimulateCommand implements Callable<Integer> {
+    /** The checkers keep every command in memory. */
+    private static final int MAX_RATE = 50_000;
+
     @Option(names = "--first", paramLabel = "SEED", description = "The first seed of the range.")
     long firstSeed = 1;
 
-    @Option(names = "--seeds", paramLabel = "COUNT", description = "The number of seeds.")
-    long seedCount = 1000;
+    @Option(
+            names = "--seeds",
+            paramLabel = "COUNT",
+            description = "The number of seeds. Default: 1000, or 10 with --latency.")
+    @Nullable
+    Long seedCount;
 
     @Option(names = "--threads", paramLabel = "COUNT", description = "The number of seeds that run at once.")
     int threadCount = Runtime.getRuntime().availableProcessors();
@@ -32,6 +41,20 @@ public final class SimulateCommand implements Callable<Integer> {
     @Nullable
     Long replaySeed;
 
+    @Option(
+            names = "--latency",
+            paramLabel = "NAME",
+            description =
+                    "Measure the latency of library clients in five regions, under the fault schedule none, kill, pause or stutter.")
+    @Nullable
+    FaultSchedule faultSchedule;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "RATE",
+            description = "With --latency, the commands per second of all regions, at most " + MAX_RATE + ".")
+    int rate = 1000;
+
     @Option(names = "--planted-bug", paramLabel = "BUG", description = "One of ${COMPLETION-CANDIDATES}.")
     PlantedBug bug = PlantedBug.NONE;
 
@@ -41,6 +64,7 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "Print this help.")
     boolean isHelpRequested;
 
+    private final LatencyReport latencyReport = new LatencyReport();
     private final CommandLine commandLine = new CommandLine(this).setCaseInsensitiveEnumValuesAllowed(true);
 
     public static void main(String[] arguments) {
@@ -53,9 +77,10 @@ public final class SimulateCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        checkPositive("--seeds", seedCount);
+        checkPositive("--seeds", getSeedCount());
         checkPositive("--threads", threadCount);
         checkPositive("--max-failures", maxFailureCount);
+        checkRate();
         PrintWriter output = commandLine.getOut();
         boolean hasPassed = replaySeed == null ? runSweep(output) : printReplay(replaySeed, output);
         output.flush();
@@ -68,13 +93,40 @@ public final class SimulateCommand implements Callable<Integer> {
         }
     }
 
+    private void checkRate() {
+        checkPositive("--rate", rate);
+        if (rate > MAX_RATE) {
+            throw new CommandLine.ParameterException(
+                    commandLine, "--rate must be at most " + MAX_RATE + ", but is " + rate);
+        }
+        if (faultSchedule == null && commandLine.getParseResult().hasMatchedOption("--rate")) {
+            throw new CommandLine.ParameterException(commandLine, "--rate " + rate + " requires --latency");
+        }
+    }
+
+    private long getSeedCount() {
+        return Objects.requireNonNullElse(seedCount, faultSchedule == null ? 1000L : 10L);
+    }
+
+    private Simulation.Result runSeed(long seed, @Nullable Consumer<String> printer) {
+        return faultSchedule == null
+                ? Simulation.runSeed(seed, bug, printer)
+                : LatencySimulation.runSeed(
+                        seed, new LatencySimulation.Options(faultSchedule, rate, bug), latencyReport, printer);
+    }
+
     private boolean runSweep(PrintWriter output) {
         long startNanos = System.nanoTime();
-        Sweep sweep = Sweep.runSeeds(firstSeed, seedCount, bug, threadCount, maxFailureCount);
-        sweep.getCoverage()
-                .getCounts()
-                .forEach((event, count) -> output.printf(
-                        "%-16s %-36s %d%n", event.getDeclaringClass().getSimpleName(), event, count));
+        Sweep sweep =
+                Sweep.runSeeds(firstSeed, getSeedCount(), seed -> runSeed(seed, null), threadCount, maxFailureCount);
+        if (faultSchedule != null) {
+            output.print(latencyReport.formatText());
+        } else {
+            sweep.getCoverage()
+                    .getCounts()
+                    .forEach((event, count) -> output.printf(
+                            "%-16s %-36s %d%n", event.getDeclaringClass().getSimpleName(), event, count));
+        }
         sweep.getFailures().forEach(result -> output.println(result.describeOutcome()));
         output.printf(
                 "%d of %d seeds failed; %d s simulated in %.1f s%n",
@@ -86,8 +138,11 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private boolean printReplay(long seed, PrintWriter output) {
-        Simulation.Result result = Simulation.runSeed(seed, bug, line -> output.print(line + "\n"));
+        Simulation.Result result = runSeed(seed, line -> output.print(line + "\n"));
         output.println(result.scenario());
+        if (faultSchedule != null) {
+            output.print(latencyReport.formatText());
+        }
         Violation violation = result.violation();
         if (violation != null && violation.getCause() != null) {
             violation.getCause().printStackTrace(output);

@@ -28,6 +28,27 @@ class SimulateCommandTest {
         assertThat(output.toString()).contains("--seeds must be positive, but is 0");
     }
 
+    @Test
+    void latencyPrintsCountsAndPercentiles() {
+        assertThat(runCommand("--latency", "pause", "--rate", "20", "--seeds", "1"))
+                .isZero();
+        assertThat(output.toString())
+                .contains("0 refused, 0 unknown", "0 of 1 seeds failed")
+                .containsPattern("all regions( +[0-9]+){3}\\Rother regions( +[0-9]+){3}");
+    }
+
+    @Test
+    void rateMustBeInRangeAndRequiresLatency() {
+        assertThat(runCommand("--latency", "none", "--rate", "0")).isEqualTo(2);
+        assertThat(runCommand("--latency", "none", "--rate", "50001")).isEqualTo(2);
+        assertThat(runCommand("--rate", "5")).isEqualTo(2);
+        assertThat(output.toString())
+                .contains(
+                        "--rate must be positive, but is 0",
+                        "--rate must be at most 50000, but is 50001",
+                        "--rate 5 requires --latency");
+    }
+
     private int runCommand(String... arguments) {
         var writer = new PrintWriter(output, true);
         return new SimulateCommand()
