@@ -141,7 +141,7 @@ class LedgerTest {
 
         nodes.set(1, LedgerNode.start(createOptions(1, directory.resolve("empty")), peerAddresses));
         assertThatThrownBy(nodes.get(1).replica().captureLocalBackup(Duration.ofMillis(200))::join)
-                .hasCauseInstanceOf(TimeoutException.class);
+                .hasRootCauseMessage("the replica's disk has lost records");
         Backup backup = replica.captureLocalBackup(Duration.ofSeconds(60)).join();
         stopCluster();
         startCluster(options -> Replica.restoreDataDirectory(options, backup));
