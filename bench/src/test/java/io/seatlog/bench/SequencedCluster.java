@@ -14,7 +14,7 @@ import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.FrontEnd;
-import io.seatlog.server.FrontEndOptions;
+import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
 import java.io.IOException;

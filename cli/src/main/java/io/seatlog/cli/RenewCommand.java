@@ -3,7 +3,7 @@ package io.seatlog.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.config.SecurityConfig;
-import io.seatlog.server.SecurityFiles;
+import io.seatlog.server.connection.SecurityFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.seatlog.cli;
 
-import io.seatlog.server.BuildInfo;
+import io.seatlog.server.metrics.BuildInfo;
 import java.util.List;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.AutoComplete;

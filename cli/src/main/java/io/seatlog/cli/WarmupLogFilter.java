@@ -4,7 +4,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.FilterReply;
-import io.seatlog.server.Warmup;
+import io.seatlog.server.warmup.Warmup;
 
 /** Drops the state changes of the warm-up's disposable cluster, which read like those of the real replica. */
 public final class WarmupLogFilter extends Filter<ILoggingEvent> {

@@ -3,7 +3,7 @@ package io.seatlog.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seatlog.server.Warmup;
+import io.seatlog.server.warmup.Warmup;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;

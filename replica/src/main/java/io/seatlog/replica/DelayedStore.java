@@ -3,7 +3,7 @@ package io.seatlog.replica;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.model.LogPosition;
-import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.DurableStore;
 import java.time.Duration;
 

@@ -1,6 +1,6 @@
 package io.seatlog.replica;
 
-import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.Environment;
 import io.seatlog.replica.pipeline.Stage;
 import io.seatlog.replica.pipeline.StageQueue;

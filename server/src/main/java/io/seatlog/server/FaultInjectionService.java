@@ -5,6 +5,7 @@ import io.seatlog.api.FaultInjectionGrpc;
 import io.seatlog.api.Faults;
 import io.seatlog.api.SetFaultsResponse;
 import io.seatlog.replica.ReplicaFaults;
+import io.seatlog.server.submission.InvalidInputException;
 import io.seatlog.transport.NetworkEmulation;
 import java.time.Duration;
 import java.util.HashSet;

@@ -14,6 +14,8 @@ import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Results;
+import io.seatlog.server.connection.FrontEndOptions;
+import io.seatlog.server.submission.RequestIds;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;

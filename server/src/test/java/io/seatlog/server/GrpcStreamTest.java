@@ -19,6 +19,10 @@ import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.Status;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
+import io.seatlog.server.connection.ClientConnections;
+import io.seatlog.server.connection.MemoryBudget;
+import io.seatlog.server.submission.RequestIds;
+import io.seatlog.server.submission.StreamCodec;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -78,7 +82,7 @@ class GrpcStreamTest extends FrontEndFixture {
 
     @Test
     void matchesResultsToSequencesAcrossSubmissions() throws Exception {
-        int count = 2 * Dispatcher.MAX_SUBMISSION_COMMANDS + 10;
+        int count = 2 * StreamCodec.MAX_SUBMISSION_COMMANDS + 10;
         CommandBatch.Builder batch = createHolds(100, count);
         for (int index = 0; index < count - 2; index += 3) {
             batch.setOwners(index + 1, -index).setSeats(index + 2, 100 + index);
@@ -100,7 +104,7 @@ class GrpcStreamTest extends FrontEndFixture {
 
     @Test
     void refusesWithoutSubmittingWhileOverloaded() throws Exception {
-        int count = Dispatcher.MAX_SUBMISSION_COMMANDS + 10;
+        int count = StreamCodec.MAX_SUBMISSION_COMMANDS + 10;
         log.state = LogStatus.State.OVERLOADED;
         var call = openStream();
         CommandBatch batch = createHolds(0, count).setFirstSequence(-5).build();

@@ -25,6 +25,7 @@ import io.seatlog.api.Status;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
+import io.seatlog.server.grpc.GrpcSeatService;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -8,6 +8,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.server.HttpTestClient.Response;
+import io.seatlog.server.http.HttpConnection;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;

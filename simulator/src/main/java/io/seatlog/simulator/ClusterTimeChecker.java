@@ -5,7 +5,7 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.Heartbeat;
-import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.simulator.Violation.Property;
 import java.util.Arrays;
 import java.util.Collections;

@@ -6,8 +6,8 @@ import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.model.Proposal;
-import io.seatlog.core.protocol.RecoveryBranch;
 import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +23,8 @@ final class Coverage {
         UNAIDED_RESTART,
         /** Two histories fitted the disks, and the cluster waited for the operator. */
         AMBIGUOUS_HISTORY,
-        /** A sample in which a replica's ledger had reached its limit. */
-        FULL_LEDGER
+        /** A sample in which a replica's instance store had reached its limit. */
+        FULL_STORE
     }
 
     private static final List<Metric> METRICS = List.of(

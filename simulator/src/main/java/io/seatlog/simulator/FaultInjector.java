@@ -215,7 +215,7 @@ final class FaultInjector {
                     new BandwidthLimit(drawMask(), drawMask(), false, bytesPerSecond), duration);
             return;
         }
-        // Only a transfer that lasts many seconds can fill a ledger.
+        // Only a transfer that lasts many seconds can fill an instance store.
         impairLinks(Effect.DROP, allMask, hostMask, Message.class, 1, random.drawUniform(SECOND, 3 * SECOND));
         cluster.network.addBandwidthLimit(
                 new BandwidthLimit(allMask, hostMask, random.drawBoolean(0.7), bytesPerSecond),

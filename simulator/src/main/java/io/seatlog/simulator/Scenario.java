@@ -123,7 +123,7 @@ record Scenario(
     }
 
     /** Just enough for the load, probes included, during a snapshot transfer over healthy links. */
-    long getMaxLedgerBytes() {
+    long getMaxStoreBytes() {
         double instancesPerSubmission = Math.ceil((1 + maxSubmissionCommands) / 2.0 / maxBatchCommands);
         double instancesPerMicro = instancesPerSubmission / meanSubmissionGapMicros
                 + getReplicaCount() / (Clients.PROBE_GAP + 2.0 * maxLatencyMicros);
@@ -140,7 +140,7 @@ record Scenario(
                 lookahead,
                 snapshotIntervalMicros,
                 retentionBytes,
-                getMaxLedgerBytes(),
+                getMaxStoreBytes(),
                 MIN_IN_FLIGHT_COMMANDS,
                 Long.MAX_VALUE,
                 filterBits);

@@ -7,7 +7,7 @@ import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Results;
-import io.seatlog.server.ResultDecoder;
+import io.seatlog.server.submission.ResultDecoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -17,7 +17,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that no fault takes a ledger beyond its limit, and that a healthy cluster under load keeps only recent instances
+ * Checks that no fault takes an instance store beyond its limit, and that a healthy cluster under load keeps only recent instances
  * in memory, and recent records in its logs.
  */
 final class StateBoundsChecker {
@@ -39,20 +39,20 @@ final class StateBoundsChecker {
 
     static void startSampling(Cluster cluster) {
         var peakExcessBytes = new LongAccumulator(Math::max, 0);
-        cluster.hosts.forEach(host -> sampleLedger(cluster, host, new Sample(null, 0, 0), peakExcessBytes));
+        cluster.hosts.forEach(host -> sampleStore(cluster, host, new Sample(null, 0, 0), peakExcessBytes));
     }
 
     /**
      * @param peakExcessBytes the largest exemption so far. Exempt instances can arrive after other replicas have dropped
      *     them, a stuck replica cannot drop them, and its peers may pull them.
      */
-    private static void sampleLedger(Cluster cluster, Host host, Sample previous, LongAccumulator peakExcessBytes) {
-        long maxBytes = cluster.context.scenario().getMaxLedgerBytes();
+    private static void sampleStore(Cluster cluster, Host host, Sample previous, LongAccumulator peakExcessBytes) {
+        long maxBytes = cluster.context.scenario().getMaxStoreBytes();
         ReplicaProcess process = host.getProcess();
         if (process != null && getRetainedBytes(host) > maxBytes && !cluster.network.hasHadHeartbeatFault(host.index)) {
             // A new process holds its whole log, whose size follows the snapshot interval.
             if (process.equals(previous.process)) {
-                cluster.coverage.addCount(Coverage.Event.FULL_LEDGER, 1);
+                cluster.coverage.addCount(Coverage.Event.FULL_STORE, 1);
                 peakExcessBytes.accumulate(countExemptBytes(cluster, process, previous));
                 requireAtMost(host, getRetainedBytes(host), maxBytes + peakExcessBytes.get());
             }
@@ -65,7 +65,7 @@ final class StateBoundsChecker {
         var sample = new Sample(process, getWatermark(host), highestWatermark);
         cluster.context
                 .scheduler()
-                .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleLedger(cluster, host, sample, peakExcessBytes));
+                .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleStore(cluster, host, sample, peakExcessBytes));
     }
 
     /**

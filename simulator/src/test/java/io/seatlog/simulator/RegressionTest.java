@@ -46,7 +46,7 @@ class RegressionTest {
         script.cluster.network.addBandwidthLimit(new BandwidthLimit(0b01111, 0b10000, true, 200), 20 * SECOND);
         script.scheduler.advanceTime(20 * SECOND);
 
-        assertThat(script.cluster.coverage.getCounts().get(Coverage.Event.FULL_LEDGER))
+        assertThat(script.cluster.coverage.getCounts().get(Coverage.Event.FULL_STORE))
                 .isPositive();
         script.assertProgress(0b11111);
     }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
-import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * types of the last section, which are never sent.
  */
 public sealed interface Message {
+    /** Probes pass between replicas whatever their incarnations, and reveal no log position. */
+    default boolean isProbeTraffic() {
+        return this instanceof Probe || this instanceof ProbeReply;
+    }
+
     // Committing an instance.
 
     record PreAccept(Proposal proposal) implements Message {}

@@ -9,7 +9,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param identity a hash of cluster ID, shared settings and {@code self}; a log with another identity is rejected
  * @param maxBatchCommands 1 gives one instance per command
  * @param retentionBytes memory for executed instances, from which a lagging peer catches up without a snapshot
- * @param maxLedgerBytes memory for all instances while this replica or a peer catches up from a snapshot
+ * @param maxStoreBytes memory for all instances while this replica or a peer catches up from a snapshot
  * @param minInFlightCommands commands admitted at once before any throughput has been measured
  * @param maxDeduplicationBytes commands are refused while the deduplication table is larger
  * @param earlyExecutionFilterBits log2 of the slot count of the filter that finds independent commands
@@ -23,7 +23,7 @@ public record CoreConfig(
         Lookahead lookahead,
         long snapshotIntervalMicros,
         long retentionBytes,
-        long maxLedgerBytes,
+        long maxStoreBytes,
         int minInFlightCommands,
         long maxDeduplicationBytes,
         int earlyExecutionFilterBits) {

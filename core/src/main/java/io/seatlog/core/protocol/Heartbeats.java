@@ -5,13 +5,24 @@ import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.commit.LookaheadPolicy;
+import io.seatlog.core.protocol.commit.TimestampAllocator;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.liveness.TimestampLead;
+import io.seatlog.core.protocol.rejoin.PeerRecords;
+import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.core.protocol.store.InstanceStore;
 
 /** Sends this replica's periodic report to each peer. */
 final class Heartbeats {
     private final CoreConfig config;
-    private final Ledger ledger;
-    private final Stamper stamper;
-    private final Membership membership;
+    private final InstanceStore store;
+    private final TimestampAllocator allocator;
+    private final Rejoin rejoin;
     private final PeerRecords records;
     private final TimestampLead lead;
     private final FailureDetector detector;
@@ -21,18 +32,18 @@ final class Heartbeats {
 
     Heartbeats(
             CoreConfig config,
-            Ledger ledger,
-            Stamper stamper,
-            Membership membership,
+            InstanceStore store,
+            TimestampAllocator allocator,
+            Rejoin rejoin,
             FailureDetector detector,
             ClusterClock clock,
             Outbox outbox) {
         this.config = config;
-        this.ledger = ledger;
-        this.stamper = stamper;
-        this.membership = membership;
-        this.records = membership.getRecords();
-        this.lead = new TimestampLead(config, ledger, detector, clock);
+        this.store = store;
+        this.allocator = allocator;
+        this.rejoin = rejoin;
+        this.records = rejoin.getRecords();
+        this.lead = new TimestampLead(config, store, detector, clock);
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
@@ -51,13 +62,13 @@ final class Heartbeats {
     void sendHeartbeats(boolean isLookaheadOn, int stuckMask, boolean isSuspended) {
         long now = clock.getMonotonicMicros();
         sentAt = now;
-        long leadMicros = membership.isVoting() && !isSuspended ? lead.updateLead() : 0;
+        long leadMicros = rejoin.isVoting() && !isSuspended ? lead.updateLead() : 0;
         if (isLookaheadOn && leadMicros > 0) {
-            skipTimestamps(Math.min(clock.getClusterMicros() + leadMicros, membership.getLimit()));
+            skipTimestamps(Math.min(clock.getClusterMicros() + leadMicros, rejoin.getLimit()));
         }
-        Announcement announcement = isSuspended ? null : stamper.announceUnused();
-        var knownThrough = TimestampVector.create(config.getReplicaCount(), ledger::getKnownThrough);
-        var decidedThrough = TimestampVector.create(config.getReplicaCount(), ledger::getDecidedThrough);
+        Announcement announcement = isSuspended ? null : allocator.announceUnused();
+        var knownThrough = TimestampVector.create(config.getReplicaCount(), store::getKnownThrough);
+        var decidedThrough = TimestampVector.create(config.getReplicaCount(), store::getDecidedThrough);
         TimestampVector incarnations = records.getIncarnations();
         boolean hasQuorum = detector.hasQuorum();
         for (Peer peer : detector.getPeers()) {
@@ -70,20 +81,20 @@ final class Heartbeats {
                             announcement,
                             hasQuorum,
                             stuckMask,
-                            ledger.getTruncatedThrough(),
+                            store.getTruncatedThrough(),
                             knownThrough,
                             decidedThrough,
                             records.getLimit(config.self()),
                             records.getLimit(peer.index),
                             incarnations,
-                            membership.getDiskState()));
+                            rejoin.getDiskState()));
         }
     }
 
-    /** The stamper continues above every decided timestamp. Its announcement in this step makes that durable. */
+    /** The allocator continues above every decided timestamp. Its announcement in this step makes that durable. */
     private void skipTimestamps(long through) {
-        if (through >= stamper.getNextTimestamp()) {
-            ledger.markUnused(config.self(), Interval.createSingleton(through));
+        if (through >= allocator.getNextTimestamp()) {
+            store.markUnused(config.self(), Interval.createSingleton(through));
         }
     }
 }

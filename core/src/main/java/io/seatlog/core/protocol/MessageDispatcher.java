@@ -35,14 +35,32 @@ import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.protocol.catchup.BacklogLimit;
+import io.seatlog.core.protocol.catchup.CatchUp;
+import io.seatlog.core.protocol.catchup.SnapshotFetcher;
+import io.seatlog.core.protocol.catchup.SnapshotSender;
+import io.seatlog.core.protocol.commit.Acceptor;
+import io.seatlog.core.protocol.commit.Learner;
+import io.seatlog.core.protocol.commit.LookaheadPolicy;
+import io.seatlog.core.protocol.commit.Proposer;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.recovery.Abstentions;
+import io.seatlog.core.protocol.recovery.Recovery;
+import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.core.protocol.results.ExecutorFeed;
+import io.seatlog.core.protocol.results.ResultComparison;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.store.Instance;
+import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.function.Consumer;
 
 /** Passes each message, from a peer or from this replica, to the parts of the protocol that it concerns. */
 record MessageDispatcher(
         int self,
-        Ledger ledger,
+        InstanceStore store,
         FailureDetector detector,
-        Membership membership,
+        Rejoin rejoin,
         Acceptor acceptor,
         Learner learner,
         LookaheadPolicy policy,
@@ -58,9 +76,9 @@ record MessageDispatcher(
         Outbox outbox,
         Consumer<Snapshot> onSnapshotFetched) {
     void handleEnvelope(int sender, Envelope envelope) {
-        boolean isCurrent = membership.onEnvelope(sender, envelope);
+        boolean isCurrent = rejoin.onEnvelope(sender, envelope);
         for (Message message : envelope.messages()) {
-            if (isCurrent ? backlogLimit.canHandle(sender, message) : Membership.isProbeTraffic(message)) {
+            if (isCurrent ? backlogLimit.canHandle(sender, message) : message.isProbeTraffic()) {
                 handleMessage(sender, message);
                 finishStep();
             }
@@ -70,7 +88,7 @@ record MessageDispatcher(
     /** Handles the messages to this replica and the decisions that the current input has caused. */
     void finishStep() {
         while (true) {
-            for (Instance instance = ledger.pollDecided(); instance != null; instance = ledger.pollDecided()) {
+            for (Instance instance = store.pollDecided(); instance != null; instance = store.pollDecided()) {
                 feed.onDecided(instance);
                 if (instance.id.coordinator() == self) {
                     proposer.onDecided(instance);
@@ -131,7 +149,7 @@ record MessageDispatcher(
                 acceptor.onAcceptNop(sender, accept);
             }
             case AcceptNopOk ok -> learner.onAcceptNopOk(sender, ok);
-            case CommitNop commit -> ledger.commitNops(commit.coordinator(), commit.intervals());
+            case CommitNop commit -> store.commitNops(commit.coordinator(), commit.intervals());
             case Pull pull -> catchUp.onPull(sender, pull);
             case PullDone(int coordinator) -> catchUp.onPullDone(sender, coordinator);
             case Truncated(long through) -> {
@@ -152,14 +170,14 @@ record MessageDispatcher(
             }
             case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
             case ResultReport report -> comparison.onReport(sender, report.sums());
-            case Probe probe -> membership.onProbe(sender, probe);
-            case ProbeReply reply -> membership.onProbeReply(sender, reply);
+            case Probe probe -> rejoin.onProbe(sender, probe);
+            case ProbeReply reply -> rejoin.onProbeReply(sender, reply);
             case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _ -> {}
         }
     }
 
     private void storeProposal(Proposal proposal) {
-        ledger.storeProposal(proposal);
+        store.storeProposal(proposal);
         learner.onProposalReceived(proposal.id());
     }
 
@@ -184,21 +202,21 @@ record MessageDispatcher(
                 learner.onCommit(report.proposal().id(), report.committedDeps());
             }
         });
-        ledger.commitNops(reply.coordinator(), reply.committedNops());
+        store.commitNops(reply.coordinator(), reply.committedNops());
         recovery.onRecoverOk(sender, reply);
     }
 
     private void onHeartbeat(int sender, Heartbeat heartbeat) {
         if (backlogLimit.isIgnored(sender)) {
-            membership.rejoinIfSuperseded(heartbeat.incarnations());
+            rejoin.rejoinIfSuperseded(heartbeat.incarnations());
             detector.onHeartbeat(sender, heartbeat);
             return;
         }
-        membership.onHeartbeat(sender, heartbeat);
+        rejoin.onHeartbeat(sender, heartbeat);
         detector.onHeartbeat(sender, heartbeat);
         Announcement announcement = heartbeat.announcement();
         if (announcement != null) {
-            ledger.markUnused(sender, announcement.unused());
+            store.markUnused(sender, announcement.unused());
         }
     }
 }

@@ -4,15 +4,18 @@ import static io.seatlog.command.LogStatus.describeReplicas;
 
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Thresholds;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.recovery.Recovery;
+import io.seatlog.core.protocol.rejoin.Rejoin;
 import java.util.List;
 
 /** Tells the operator why this replica does not vote, and what it waits for. */
-record RejoinNotices(Thresholds thresholds, Membership membership, FailureDetector detector, Recovery recovery) {
+record RejoinNotices(Thresholds thresholds, Rejoin rejoin, FailureDetector detector, Recovery recovery) {
     List<String> listNotices() {
-        if (!membership.isRejoining()) {
+        if (!rejoin.isRejoining()) {
             return List.of();
         }
-        String cause = membership.getDiskState() == DiskState.LOST
+        String cause = rejoin.getDiskState() == DiskState.LOST
                 ? "Not voting: the disk was empty, damaged or rolled back. "
                 : "Not voting: no position marker shows that the disk is current, as after a reboot. ";
         return List.of(cause + describeWait());
@@ -22,18 +25,18 @@ record RejoinNotices(Thresholds thresholds, Membership membership, FailureDetect
         if (thresholds.isQuorum(detector.getContactMask())) {
             return "Catching up from the voting replicas.";
         }
-        if (!membership.isVerified() && Integer.bitCount(membership.getLostMask()) > thresholds.maxFailures()) {
+        if (!rejoin.isVerified() && Integer.bitCount(rejoin.getLostMask()) > thresholds.maxFailures()) {
             return "More than %d replicas have lost state (%s). Start one on its current disk, or restore a backup."
-                    .formatted(thresholds.maxFailures(), describeReplicas(membership.getLostMask()));
+                    .formatted(thresholds.maxFailures(), describeReplicas(rejoin.getLostMask()));
         }
-        String advice = membership.getDiskState() == DiskState.LOST
+        String advice = rejoin.getDiskState() == DiskState.LOST
                 ? ""
                 : " If this disk was certainly not rolled back, restart once with --trust-disk.";
-        if (membership.getSilentMask() != 0) {
+        if (rejoin.getSilentMask() != 0) {
             return "Waiting for %d voting peers or for all replicas; no answer from %s.%s"
-                    .formatted(thresholds.getQuorumSize(), describeReplicas(membership.getSilentMask()), advice);
+                    .formatted(thresholds.getQuorumSize(), describeReplicas(rejoin.getSilentMask()), advice);
         }
-        if (!membership.isVerified()) {
+        if (!rejoin.isVerified()) {
             return "Waiting until all replicas reach each other." + advice;
         }
         int waitingMask = recovery.getWaitingCoordinatorMask();

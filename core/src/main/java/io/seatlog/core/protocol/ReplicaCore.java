@@ -18,6 +18,35 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.protocol.admission.Admission;
+import io.seatlog.core.protocol.admission.Submissions;
+import io.seatlog.core.protocol.catchup.BacklogLimit;
+import io.seatlog.core.protocol.catchup.CatchUp;
+import io.seatlog.core.protocol.catchup.CatchUpMonitor;
+import io.seatlog.core.protocol.catchup.Compaction;
+import io.seatlog.core.protocol.catchup.SnapshotFetcher;
+import io.seatlog.core.protocol.catchup.SnapshotSender;
+import io.seatlog.core.protocol.clock.ClockNotices;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.commit.Acceptor;
+import io.seatlog.core.protocol.commit.Learner;
+import io.seatlog.core.protocol.commit.LookaheadPolicy;
+import io.seatlog.core.protocol.commit.Proposer;
+import io.seatlog.core.protocol.commit.TimestampAllocator;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.recovery.Abstentions;
+import io.seatlog.core.protocol.recovery.Recovery;
+import io.seatlog.core.protocol.recovery.RecoveryTrigger;
+import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.core.protocol.results.ExecutorFeed;
+import io.seatlog.core.protocol.results.ResultComparison;
+import io.seatlog.core.protocol.runtime.Counters;
+import io.seatlog.core.protocol.runtime.Inbox;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.core.protocol.runtime.RecoveryBranch;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,12 +73,12 @@ public final class ReplicaCore {
     private final Inbox inbox;
     private final Outbox outbox;
     private final ClusterClock clock;
-    private final Ledger ledger;
+    private final InstanceStore store;
     private final FailureDetector detector;
-    private final Membership membership;
+    private final Rejoin rejoin;
     private final Learner learner;
     private final LookaheadPolicy policy;
-    private final Stamper stamper;
+    private final TimestampAllocator allocator;
     private final Proposer proposer;
     private final Abstentions abstentions;
     private final RecoveryTrigger trigger;
@@ -88,34 +117,34 @@ public final class ReplicaCore {
         self = config.self();
         outbox = new Outbox(self, config.getReplicaCount());
         clock = new ClusterClock(config.thresholds());
-        ledger = new Ledger(config.getReplicaCount(), outbox);
+        store = new InstanceStore(config.getReplicaCount(), outbox);
         detector = new FailureDetector(config, clock, counters);
-        membership = new Membership(config, ledger, clock, outbox, random);
-        var acceptor = new Acceptor(ledger, membership, outbox);
-        learner = new Learner(config.thresholds(), ledger, counters);
+        rejoin = new Rejoin(config, store, clock, outbox, random);
+        var acceptor = new Acceptor(store, rejoin, outbox);
+        learner = new Learner(config.thresholds(), store, counters);
         policy = new LookaheadPolicy(config.lookahead(), clock);
-        stamper = new Stamper(config, ledger, membership, detector, policy, clock, outbox);
+        allocator = new TimestampAllocator(config, store, rejoin, detector, policy, clock, outbox);
         proposer = new Proposer(config, acceptor, learner, detector, clock, outbox, counters);
         abstentions = new Abstentions(config, acceptor, detector, clock, counters);
-        trigger = new RecoveryTrigger(config, ledger, detector, abstentions, clock);
-        recovery = new Recovery(config, ledger, membership, detector, clock, outbox, counters, random);
-        rejoinNotices = new RejoinNotices(config.thresholds(), membership, detector, recovery);
+        trigger = new RecoveryTrigger(config, store, detector, abstentions, clock);
+        recovery = new Recovery(config, store, rejoin, detector, clock, outbox, counters, random);
+        rejoinNotices = new RejoinNotices(config.thresholds(), rejoin, detector, recovery);
         snapshotFetcher = new SnapshotFetcher(detector, clock, outbox);
-        snapshotSender = new SnapshotSender(ledger, detector, clock, outbox, random);
-        backlogLimit = new BacklogLimit(config, ledger, detector, clock, outbox);
-        catchUp = new CatchUp(ledger, detector, snapshotFetcher, backlogLimit, clock, outbox);
-        catchUpMonitor = new CatchUpMonitor(config, ledger, detector, backlogLimit, snapshotFetcher, clock);
-        feed = new ExecutorFeed(ledger, clock, outbox);
-        compaction = new Compaction(config, ledger, feed, snapshotSender, clock, outbox);
+        snapshotSender = new SnapshotSender(store, detector, clock, outbox, random);
+        backlogLimit = new BacklogLimit(config, store, detector, clock, outbox);
+        catchUp = new CatchUp(store, detector, snapshotFetcher, backlogLimit, clock, outbox);
+        catchUpMonitor = new CatchUpMonitor(config, store, detector, backlogLimit, snapshotFetcher, clock);
+        feed = new ExecutorFeed(store, clock, outbox);
+        compaction = new Compaction(config, store, feed, snapshotSender, clock, outbox);
         submissions = new Submissions(config.maxBatchCommands(), clock, counters);
-        admission = new Admission(config, membership, detector, stamper, feed, submissions, clock);
-        heartbeats = new Heartbeats(config, ledger, stamper, membership, detector, clock, outbox);
+        admission = new Admission(config, rejoin, detector, allocator, feed, submissions, clock);
+        heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, clock, outbox);
         comparison = new ResultComparison(config, feed, clock, outbox, this::onDiverged);
         dispatcher = new MessageDispatcher(
                 self,
-                ledger,
+                store,
                 detector,
-                membership,
+                rejoin,
                 acceptor,
                 learner,
                 policy,
@@ -133,14 +162,14 @@ public final class ReplicaCore {
         inbox = new Inbox(config.getReplicaCount(), dispatcher::handleEnvelope);
         pendingSnapshot = snapshot;
         if (snapshot != null) {
-            ledger.adoptSnapshot(snapshot.watermark());
+            store.adoptSnapshot(snapshot.watermark());
             clock.setLastKnownMicros(snapshot.watermark());
         }
     }
 
     /** Returns the first log record of a replica of a new cluster. With an empty log, a replica rejoins instead. */
     public static Output.LogRecord createInitialRecord(CoreConfig config) {
-        return new Output.LogRecord(new Envelope(0, 1, List.of(Membership.createInitialState(config))), 1);
+        return new Output.LogRecord(new Envelope(0, 1, List.of(Rejoin.createInitialState(config))), 1);
     }
 
     /** @throws IllegalStateException if the log belongs to another replica or cluster */
@@ -148,14 +177,14 @@ public final class ReplicaCore {
         outbox.restorePosition(record.position());
         for (Message message : record.messages()) {
             switch (message) {
-                case MembershipState state -> membership.restoreState(state);
-                case ProposerState state -> stamper.restoreState(state);
+                case MembershipState state -> rejoin.restoreState(state);
+                case ProposerState state -> allocator.restoreState(state);
                 case SnapshotSaved(long watermark) -> requiredWatermark = watermark;
                 case Diverged diverged -> comparison.markDiverged(diverged);
-                default -> ledger.applyRecord(message);
+                default -> store.applyRecord(message);
             }
             if (message instanceof Payload(Proposal proposal) && proposal.id().coordinator() == self) {
-                stamper.restoreState(new ProposerState(proposal.id().timestamp(), proposal.initialDeps(), 0));
+                allocator.restoreState(new ProposerState(proposal.id().timestamp(), proposal.initialDeps(), 0));
             }
         }
         backlogLimit.recordProgress();
@@ -169,7 +198,7 @@ public final class ReplicaCore {
 
     /** Compares the replayed log with the last {@link Output#marker} since the machine booted, or null if there is none. */
     public void checkMarker(@Nullable LogPosition marker) {
-        membership.checkMarker(marker);
+        rejoin.checkMarker(marker);
     }
 
     /**
@@ -177,7 +206,7 @@ public final class ReplicaCore {
      * is known to be incomplete.
      */
     public boolean trustDisk() {
-        return membership.trustDisk();
+        return rejoin.trustDisk();
     }
 
     /** @param monotonicMicros positive, and never decreasing */
@@ -200,8 +229,8 @@ public final class ReplicaCore {
             return;
         }
         detector.start();
-        membership.start();
-        stamper.start();
+        rejoin.start();
+        allocator.start();
         compaction.start(pendingSnapshot == null ? 0 : pendingSnapshot.watermark());
         if (pendingSnapshot != null) {
             feed.restoreSnapshot(pendingSnapshot);
@@ -268,17 +297,17 @@ public final class ReplicaCore {
             return;
         }
         compaction.onSnapshotSaved(snapshot);
-        ledger.logAnnouncements();
-        membership.appendState();
-        outbox.appendRecord(stamper.getState(), 0);
+        store.logAnnouncements();
+        rejoin.appendState();
+        outbox.appendRecord(allocator.getState(), 0);
         if (snapshot != pendingSnapshot) {
             return;
         }
         pendingSnapshot = null;
         snapshotFetcher.finishInstallation();
-        if (snapshot.watermark() > ledger.getDecidedWatermark()) {
+        if (snapshot.watermark() > store.getDecidedWatermark()) {
             counters.add(Metric.SNAPSHOTS_INSTALLED_TOTAL, 1);
-            ledger.adoptSnapshot(snapshot.watermark());
+            store.adoptSnapshot(snapshot.watermark());
             proposer.removeRounds(snapshot.watermark());
             submissions.expireFlights(Long.MAX_VALUE);
             feed.restoreSnapshot(snapshot);
@@ -331,7 +360,7 @@ public final class ReplicaCore {
             feed.feedProposals();
         }
         return outbox.takeOutput(
-                membership.getRecords().getIncarnation(self), membership.canMarkPosition(), membership::isPeerOpen);
+                rejoin.getRecords().getIncarnation(self), rejoin.canMarkPosition(), rejoin::isPeerOpen);
     }
 
     /** Starts a recovery ballot now, as the failure detector would. It is safe at any time. */
@@ -352,15 +381,15 @@ public final class ReplicaCore {
         metrics.put(Metric.IN_FLIGHT_COMMANDS, submissions.getInFlightCommandCount());
         metrics.put(Metric.EXECUTION_LAG_MICROS, progress.watermark() == 0 ? 0 : admission.getExecutionLagMicros());
         metrics.put(Metric.EXECUTED_WATERMARK_MICROS, progress.watermark());
-        metrics.put(Metric.DECIDED_WATERMARK_MICROS, ledger.getDecidedWatermark());
+        metrics.put(Metric.DECIDED_WATERMARK_MICROS, store.getDecidedWatermark());
         metrics.put(Metric.CLOCK_OFFSET_MICROS, clock.getWallClockLeadMicros());
         metrics.put(Metric.CLUSTER_TIME_OFFSET_MICROS, clock.getLeadOverMajorityMicros());
         metrics.put(Metric.CLUSTER_TIME_DISAGREEMENTS_TOTAL, clock.getDisagreementCount());
         metrics.put(Metric.GRAPH_INSTANCES, (long) progress.graphInstanceCount());
         metrics.put(Metric.LARGEST_COMPONENT_INSTANCES, (long) progress.largestComponentSize());
         metrics.put(Metric.LOOKAHEAD_ON, policy.isOn() ? 1L : 0L);
-        metrics.put(Metric.DISK_LOST, membership.getDiskState() == DiskState.LOST ? 1L : 0L);
-        metrics.put(Metric.RETAINED_BYTES, ledger.getRetainedBytes());
+        metrics.put(Metric.DISK_LOST, rejoin.getDiskState() == DiskState.LOST ? 1L : 0L);
+        metrics.put(Metric.RETAINED_BYTES, store.getRetainedBytes());
         metrics.put(Metric.DEDUPLICATION_BYTES, progress.deduplicationBytes());
         List<Integer> suspected = detector.getPeers().stream()
                 .filter(peer -> peer.isSuspected)
@@ -378,13 +407,13 @@ public final class ReplicaCore {
     }
 
     private void runChecks() {
-        membership.runChecks();
+        rejoin.runChecks();
         clock.adjustOffset();
         detector.updateSuspicions(inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * logStallMicros);
         abstentions.abstainFromSuspects();
         dispatcher.finishStep();
         trigger.updateStuckMask(
-                proposer.getOldestTimestamp() <= stamper.findBlockedThrough(), proposer.isOldestRoundRejected());
+                proposer.getOldestTimestamp() <= allocator.findBlockedThrough(), proposer.isOldestRoundRejected());
         recovery.runChecks(trigger);
         dispatcher.finishStep();
         backlogLimit.recordProgress();
@@ -397,7 +426,7 @@ public final class ReplicaCore {
         }
         snapshotFetcher.runChecks();
         compaction.runChecks();
-        admission.updateState(Math.min(ledger.getDecidedWatermark(), clock.getClusterMicros()), logStallMicros);
+        admission.updateState(Math.min(store.getDecidedWatermark(), clock.getClusterMicros()), logStallMicros);
         if (feed.getProgress().graphInstanceCount() > 0) {
             policy.onExecutionLag(admission.getExecutionLagMicros());
         }
@@ -411,20 +440,20 @@ public final class ReplicaCore {
                 count < MAX_PROPOSALS_PER_TURN
                         && (isDue ? submissions.hasQueuedCommands() : submissions.hasFullBatch());
                 count++) {
-            long timestamp = stamper.getNextTimestamp();
+            long timestamp = allocator.getNextTimestamp();
             if (!admission.canPropose(timestamp)) {
                 submissions.refuseQueued(Outcome.NO_QUORUM);
                 return;
             }
             proposedAt = now;
-            Proposal proposal = stamper.createProposal(timestamp, submissions.takeBatch(timestamp));
+            Proposal proposal = allocator.createProposal(timestamp, submissions.takeBatch(timestamp));
             nextProposalAt = now
                     + Math.clamp(
                             proposal.batch().commandCount() * Timeouts.BATCH_INTERVAL_PER_COMMAND,
                             Timeouts.MIN_BATCH_INTERVAL,
                             Timeouts.MAX_BATCH_INTERVAL);
             policy.onProposal(proposal);
-            proposer.propose(proposal, stamper.isLatestProposalLeased());
+            proposer.propose(proposal, allocator.isLatestProposalLeased());
             dispatcher.finishStep();
         }
     }

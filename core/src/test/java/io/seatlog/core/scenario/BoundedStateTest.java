@@ -22,12 +22,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** R0 proposes 600 KB/s. R4 has missed more than its peers retain, and cannot catch up. */
 class BoundedStateTest extends Scenario {
-    private static final long MAX_LEDGER_BYTES = 3 << 20;
+    private static final long MAX_STORE_BYTES = 3 << 20;
     private static final int COMMAND_BYTES = 60_000;
     private static final long COMMAND_INTERVAL = 100 * MILLISECOND;
 
     /** The limit is applied after a proposal has been stored. */
-    private static final long MAX_PEAK_BYTES = MAX_LEDGER_BYTES + 3 * COMMAND_BYTES;
+    private static final long MAX_PEAK_BYTES = MAX_STORE_BYTES + 3 * COMMAND_BYTES;
 
     private final long[] peakBytes = new long[5];
     private int commandCount;
@@ -54,18 +54,18 @@ class BoundedStateTest extends Scenario {
 
     @Test
     void reportsSlowLinkBeforeTheLimitIsReached() {
-        startLaggard(createSettings().setMaxLedgerBytes(4 * MAX_LEDGER_BYTES));
+        startLaggard(createSettings().setMaxStoreBytes(4 * MAX_STORE_BYTES));
         runSlowTransfer(10 * SECOND);
         assertThat(getReplica(R4).getNotices()).isEmpty();
 
         runSlowTransfer(6 * SECOND);
-        assertThat(peakBytes[R4]).isLessThan(4 * MAX_LEDGER_BYTES);
+        assertThat(peakBytes[R4]).isLessThan(4 * MAX_STORE_BYTES);
         assertThat(getReplica(R4).getNotices()).singleElement().asString().contains("link is too slow to catch up");
     }
 
     @Test
     void finishesSlowTransferWhileItsBacklogFits() {
-        startLaggard(createSettings().setMaxLedgerBytes(16 * MAX_LEDGER_BYTES));
+        startLaggard(createSettings().setMaxStoreBytes(16 * MAX_STORE_BYTES));
         for (int second = 0; second < 45; second++) {
             runSlowTransfer(SECOND);
             assertThat(getReplica(R4).getNotices()).isEmpty();
@@ -78,7 +78,7 @@ class BoundedStateTest extends Scenario {
     void fullLaggardKeepsItsVotesAndCompletesQuorumOverSlowLink() {
         startLaggard(createSettings());
         runSlowTransfer(8 * SECOND);
-        assertThat(peakBytes[R4]).isBetween(MAX_LEDGER_BYTES, MAX_PEAK_BYTES);
+        assertThat(peakBytes[R4]).isBetween(MAX_STORE_BYTES, MAX_PEAK_BYTES);
         getReplica(R4).startProcess();
         runSlowTransfer(SECOND);
         assertThat(peakBytes[R4]).isLessThanOrEqualTo(MAX_PEAK_BYTES);
@@ -117,7 +117,7 @@ class BoundedStateTest extends Scenario {
 
     @Test
     void logOfLaggardStopsGrowingWithoutLoad() {
-        startLaggard(createSettings().setMaxLedgerBytes(100 << 10));
+        startLaggard(createSettings().setMaxStoreBytes(100 << 10));
         cluster.addDropRule(BoundedStateTest::isPack);
         runFor(80 * SECOND);
         assertLogIsConstant(R4);
@@ -146,7 +146,7 @@ class BoundedStateTest extends Scenario {
 
     @Test
     void sourceRetainsInstancesWhileLaggardPullsThemAfterInstallation() {
-        startLaggard(createSettings().setMaxLedgerBytes(16 * MAX_LEDGER_BYTES));
+        startLaggard(createSettings().setMaxStoreBytes(16 * MAX_STORE_BYTES));
         // R4 gets each proposal only by a pull, and only once it is 3 s old.
         cluster.addDropRule(packet -> packet.receiver() == R4
                 && switch (packet.message()) {
@@ -170,7 +170,7 @@ class BoundedStateTest extends Scenario {
         return new Settings()
                 .enableEagerCompaction()
                 .setSnapshotIntervalMicros(10 * SECOND)
-                .setMaxLedgerBytes(MAX_LEDGER_BYTES);
+                .setMaxStoreBytes(MAX_STORE_BYTES);
     }
 
     /** The snapshot has about 40 packs. */

@@ -10,7 +10,7 @@ import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.TimestampVector;
-import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -13,7 +13,7 @@ import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.model.Lookahead;
-import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import io.seatlog.core.testing.Settings;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -13,7 +13,7 @@ import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Lookahead;
-import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import io.seatlog.core.testing.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.*;
 import io.seatlog.core.model.Lookahead;
-import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import io.seatlog.core.scenario.ScriptedReplica.DiskImage;
 import io.seatlog.core.testing.Settings;
 import java.util.Arrays;

@@ -3,7 +3,7 @@ package io.seatlog.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.core.message.Message.*;
-import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import io.seatlog.core.scenario.ScriptedReplica.DiskImage;
 import java.util.List;
 import java.util.function.Predicate;

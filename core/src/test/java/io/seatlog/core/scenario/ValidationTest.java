@@ -12,7 +12,7 @@ import io.seatlog.core.message.Message.Validate;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.message.Message.Waiting;
-import io.seatlog.core.protocol.RecoveryBranch;
+import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import io.seatlog.core.testing.Settings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

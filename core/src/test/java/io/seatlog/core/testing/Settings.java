@@ -13,7 +13,7 @@ public final class Settings {
     private int maxBatchCommands = 10_000;
     private long snapshotIntervalMicros = 3_600_000_000L;
     private long retentionBytes = 1L << 30;
-    private long maxLedgerBytes = 1L << 30;
+    private long maxStoreBytes = 1L << 30;
     private int minInFlightCommands = 100_000;
     private long maxDeduplicationBytes = 1L << 30;
     private int filterBits = 10;
@@ -49,8 +49,8 @@ public final class Settings {
         return this;
     }
 
-    public Settings setMaxLedgerBytes(long byteCount) {
-        maxLedgerBytes = byteCount;
+    public Settings setMaxStoreBytes(long byteCount) {
+        maxStoreBytes = byteCount;
         return this;
     }
 
@@ -85,7 +85,7 @@ public final class Settings {
                 lookaheads.get(Math.min(self, lookaheads.size() - 1)),
                 snapshotIntervalMicros,
                 retentionBytes,
-                maxLedgerBytes,
+                maxStoreBytes,
                 minInFlightCommands,
                 maxDeduplicationBytes,
                 filterBits);

@@ -2,7 +2,7 @@ package io.seatlog.replica.pipeline;
 
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.model.LogPosition;
-import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.runtime.Output;
 
 /** What a pipeline stores. One stage uses the log and the marker, and another the snapshots. */
 public interface DurableStore {

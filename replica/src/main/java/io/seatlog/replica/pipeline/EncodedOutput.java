@@ -1,7 +1,7 @@
 package io.seatlog.replica.pipeline;
 
 import io.seatlog.core.message.EnvelopeEncoder;
-import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.runtime.Output;
 import java.util.List;
 
 /** An output of the protocol, with the bytes of each of its records and transmissions. */

@@ -1,6 +1,6 @@
 package io.seatlog.replica.pipeline;
 
-import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.runtime.Output;
 import java.util.concurrent.Executor;
 
 /** The processors, clocks and links of a machine, real or simulated. */

@@ -7,7 +7,7 @@ import com.google.common.base.Ticker;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.model.LogPosition;
-import io.seatlog.core.protocol.Output;
+import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.PositionMarker;
 import io.seatlog.replica.ReplicaStorage;
 import io.seatlog.storage.SimulatedDisk;

@@ -6,7 +6,7 @@ import io.seatlog.api.Operation;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.seats.SeatPayload;
-import io.seatlog.server.ResultDecoder;
+import io.seatlog.server.submission.ResultDecoder;
 
 /** Builds one {@link ChangeBatch}. */
 final class ChangeColumns {

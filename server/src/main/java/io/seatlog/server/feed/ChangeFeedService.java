@@ -7,21 +7,20 @@ import io.grpc.stub.StreamObserver;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFeedGrpc;
 import io.seatlog.api.WatchRequest;
-import io.seatlog.server.InvalidInputException;
 import io.seatlog.server.stream.StreamSender;
+import io.seatlog.server.submission.InvalidInputException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** The gRPC service {@code ChangeFeed}. Each subscriber has a thread, which reads the log at the subscriber's pace. */
 public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase implements AutoCloseable {
-    static final int MAX_SUBSCRIBER_COUNT = 16;
     private static final int MAX_UNSENT_BYTES = 1 << 20;
 
     private final ExecutionLog log;
     private final CursorCodec cursors;
     private final BooleanSupplier hasDiverged;
-    private final Semaphore subscriberPermits = new Semaphore(MAX_SUBSCRIBER_COUNT);
+    private final Semaphore subscriberPermits = new Semaphore(FeedReader.MAX_SUBSCRIBER_COUNT);
     private final AtomicLong totalPendingBytes = new AtomicLong();
     private final AtomicLong expiredCursorCount = new AtomicLong();
     private volatile boolean isClosed;
@@ -41,7 +40,8 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
             var reader = new FeedReader(log, cursors, totalPendingBytes, cursorMicros);
             if (!subscriberPermits.tryAcquire()) {
                 throw Status.RESOURCE_EXHAUSTED
-                        .withDescription("the change feed has its limit of " + MAX_SUBSCRIBER_COUNT + " subscribers")
+                        .withDescription(
+                                "the change feed has its limit of " + FeedReader.MAX_SUBSCRIBER_COUNT + " subscribers")
                         .asException();
             }
             var call = (ServerCallStreamObserver<ChangeBatch>) responses;
@@ -70,7 +70,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
     }
 
     public long getSubscriberCount() {
-        return MAX_SUBSCRIBER_COUNT - (long) subscriberPermits.availablePermits();
+        return FeedReader.MAX_SUBSCRIBER_COUNT - (long) subscriberPermits.availablePermits();
     }
 
     public long getExpiredCursorCount() {

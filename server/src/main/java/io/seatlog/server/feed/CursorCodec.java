@@ -1,6 +1,6 @@
 package io.seatlog.server.feed;
 
-import io.seatlog.server.InvalidInputException;
+import io.seatlog.server.submission.InvalidInputException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.UUID;

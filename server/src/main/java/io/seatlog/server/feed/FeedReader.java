@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the change feed of one subscriber from the {@link ExecutionLog}. Never blocks, and is not thread-safe. */
 final class FeedReader implements AutoCloseable {
+    static final int MAX_SUBSCRIBER_COUNT = 16;
+
     /** Bounds what the sequencer holds while a subscriber catches up. */
     private static final int MAX_COMMANDS_PER_STEP = 1 << 14;
     /** A batch without commands is sent once it advances the cursor this far. */
@@ -98,7 +100,7 @@ final class FeedReader implements AutoCloseable {
         long totalBytes = totalPendingBytes.addAndGet(sequencer.getPendingBytes() - pendingBytes);
         pendingBytes = sequencer.getPendingBytes();
         long limitBytes = log.getCapacityBytes();
-        if (totalBytes > limitBytes && pendingBytes > limitBytes / ChangeFeedService.MAX_SUBSCRIBER_COUNT) {
+        if (totalBytes > limitBytes && pendingBytes > limitBytes / MAX_SUBSCRIBER_COUNT) {
             throw Status.RESOURCE_EXHAUSTED
                     .withDescription("the subscribers hold " + totalBytes
                             + " bytes of commands that wait for an earlier one; the limit is " + limitBytes)

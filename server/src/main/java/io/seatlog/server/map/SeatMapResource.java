@@ -1,11 +1,11 @@
 package io.seatlog.server.map;
 
-import static io.seatlog.server.InvalidInputException.quoteText;
+import static io.seatlog.server.submission.InvalidInputException.quoteText;
 
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.PackedSeatMap;
-import io.seatlog.server.HttpResource;
-import io.seatlog.server.InvalidInputException;
+import io.seatlog.server.http.HttpResource;
+import io.seatlog.server.submission.InvalidInputException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

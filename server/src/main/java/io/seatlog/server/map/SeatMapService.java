@@ -6,7 +6,7 @@ import io.grpc.stub.StreamObserver;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.PackedSeatMap;
 import io.seatlog.api.SeatMapsGrpc;
-import io.seatlog.server.InvalidInputException;
+import io.seatlog.server.submission.InvalidInputException;
 import java.util.concurrent.Semaphore;
 
 /** The gRPC service {@code SeatMaps}. */

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
-import io.seatlog.server.HttpResource;
+import io.seatlog.server.http.HttpResource;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;

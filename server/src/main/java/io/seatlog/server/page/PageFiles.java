@@ -2,7 +2,7 @@ package io.seatlog.server.page;
 
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
-import io.seatlog.server.HttpResource;
+import io.seatlog.server.http.HttpResource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;

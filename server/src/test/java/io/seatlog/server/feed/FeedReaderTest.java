@@ -12,7 +12,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.seats.SeatCommands;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.seats.SeatOperation;
-import io.seatlog.server.InvalidInputException;
+import io.seatlog.server.submission.InvalidInputException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

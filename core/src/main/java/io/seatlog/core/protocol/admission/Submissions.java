@@ -1,0 +1,178 @@
+package io.seatlog.core.protocol.admission;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.runtime.Counters;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Packs admitted commands into batches, and reports each command to its submitter exactly once. */
+public final class Submissions {
+    /** Consecutive commands of one submission, starting at its {@code firstIndex}. */
+    private record Part(Batch commands, int firstIndex, Consumer<Results> listener, long deadline) {}
+
+    /** The parts in one proposed batch, and the indexes in that batch that have been reported. */
+    private record Flight(List<Part> parts, int commandCount, long deadline, BitSet reported) {}
+
+    private final int maxBatchCommands;
+    private final ClusterClock clock;
+    private final Counters counters;
+    private final BatchReader reader = new BatchReader();
+    private final Deque<Part> queue = new ArrayDeque<>();
+    private final Map<Long, Flight> flightsByTimestamp = new LinkedHashMap<>();
+    private long queuedCommandCount;
+    private long inFlightCommandCount;
+    private long executedCommandCount;
+
+    public Submissions(int maxBatchCommands, ClusterClock clock, Counters counters) {
+        this.maxBatchCommands = maxBatchCommands;
+        this.clock = clock;
+        this.counters = counters;
+    }
+
+    /** Returns the number of admitted commands that have not been reported. */
+    public long getInFlightCommandCount() {
+        return inFlightCommandCount;
+    }
+
+    /** Omits commands past their deadline: they execute in a burst after a stall, which is no measure of capacity. */
+    long getExecutedCommandCount() {
+        return executedCommandCount;
+    }
+
+    public boolean hasQueuedCommands() {
+        return !queue.isEmpty();
+    }
+
+    public boolean hasFullBatch() {
+        return queuedCommandCount >= maxBatchCommands;
+    }
+
+    public void admit(Batch commands, Consumer<Results> listener) {
+        long deadline = clock.getMonotonicMicros() + Timeouts.REQUEST_DEADLINE;
+        int count = commands.commandCount();
+        queuedCommandCount += count;
+        inFlightCommandCount += count;
+        if (fitsInBatch(count, commands.getByteCount())) {
+            queue.add(new Part(commands, 0, listener, deadline));
+            return;
+        }
+        reader.load(commands);
+        int start = 0;
+        for (int end = 1; end <= count; end++) {
+            if (end == count
+                    || !fitsInBatch(
+                            end + 1 - start, reader.getCommandOffset(end + 1) - reader.getCommandOffset(start))) {
+                queue.add(new Part(reader.copyCommands(start, end), start, listener, deadline));
+                start = end;
+            }
+        }
+    }
+
+    public void refuse(Batch commands, Consumer<Results> listener, Outcome outcome) {
+        counters.add(Metric.REFUSED_COMMANDS_TOTAL, commands.commandCount());
+        listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), outcome));
+    }
+
+    public void refuseQueued(Outcome outcome) {
+        for (Part part = queue.poll(); part != null; part = queue.poll()) {
+            int count = part.commands.commandCount();
+            inFlightCommandCount -= count;
+            counters.add(Metric.REFUSED_COMMANDS_TOTAL, count);
+            part.listener.accept(
+                    Results.createUniform(IntStream.range(part.firstIndex, part.firstIndex + count), outcome));
+        }
+        queuedCommandCount = 0;
+    }
+
+    /** Removes the next batch from the queue, which must not be empty, for the instance at {@code timestamp}. */
+    public Batch takeBatch(long timestamp) {
+        List<Part> parts = new ArrayList<>();
+        int commandCount = 0;
+        int byteCount = 0;
+        long deadline = Long.MAX_VALUE;
+        for (Part part = queue.peek(); part != null; part = queue.peek()) {
+            if (!fitsInBatch(commandCount + part.commands.commandCount(), byteCount + part.commands.getByteCount())) {
+                break;
+            }
+            parts.add(queue.remove());
+            commandCount += part.commands.commandCount();
+            byteCount += part.commands.getByteCount();
+            deadline = Math.min(deadline, part.deadline);
+        }
+        queuedCommandCount -= commandCount;
+        flightsByTimestamp.put(timestamp, new Flight(parts, commandCount, deadline, new BitSet()));
+        return Batch.concatenate(parts.stream().map(Part::commands).toList());
+    }
+
+    public void onExecuted(long timestamp, Results results) {
+        Flight flight = flightsByTimestamp.get(timestamp);
+        if (flight == null) {
+            return;
+        }
+        if (clock.getMonotonicMicros() < flight.deadline) {
+            executedCommandCount += results.getCount();
+        }
+        if (flight.reported.cardinality() + results.getCount() == flight.commandCount) {
+            flightsByTimestamp.remove(timestamp);
+        } else {
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                flight.reported.set(results.getCommandIndex(entry));
+            }
+        }
+        reportResults(flight, results);
+    }
+
+    /** Queues the commands of an instance that became Nop again, ahead of newer ones. */
+    public void onNotExecuted(long timestamp) {
+        Flight flight = flightsByTimestamp.remove(timestamp);
+        if (flight != null) {
+            flight.parts.reversed().forEach(queue::addFirst);
+            queuedCommandCount += flight.commandCount;
+        }
+    }
+
+    /** Reports OUTCOME_UNKNOWN for the proposed commands whose deadline is at most {@code monotonicMicros}. */
+    public void expireFlights(long monotonicMicros) {
+        for (var iterator = flightsByTimestamp.values().iterator(); iterator.hasNext(); ) {
+            Flight flight = iterator.next();
+            if (flight.deadline <= monotonicMicros) {
+                iterator.remove();
+                var results = Results.createUniform(
+                        IntStream.range(0, flight.commandCount).filter(index -> !flight.reported.get(index)),
+                        Outcome.OUTCOME_UNKNOWN);
+                counters.add(Metric.UNKNOWN_COMMANDS_TOTAL, results.getCount());
+                reportResults(flight, results);
+            }
+        }
+    }
+
+    private void reportResults(Flight flight, Results results) {
+        inFlightCommandCount -= results.getCount();
+        int batchIndex = 0;
+        for (Part part : flight.parts) {
+            Results selected = results.selectCommands(batchIndex, part.commands.commandCount(), part.firstIndex);
+            if (selected.getCount() > 0) {
+                part.listener.accept(selected);
+            }
+            batchIndex += part.commands.commandCount();
+        }
+    }
+
+    private boolean fitsInBatch(int commandCount, int byteCount) {
+        return commandCount <= maxBatchCommands && byteCount <= MessageSizes.MAX_BATCH_BYTES;
+    }
+}

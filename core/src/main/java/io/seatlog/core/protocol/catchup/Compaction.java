@@ -1,0 +1,127 @@
+package io.seatlog.core.protocol.catchup;
+
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Message.SnapshotSaved;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.results.ExecutorFeed;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.core.protocol.store.InstanceStore;
+
+/** Bounds memory and disk: drops executed instances, and saves the snapshots that let the log be truncated. */
+public final class Compaction {
+    /** An idle replica logs only limits. It takes a snapshot after this many records. */
+    private static final long IDLE_RECORD_COUNT = 20_000;
+
+    /** Above this rate the snapshot interval shrinks, which bounds the log and its replay. See journal/throughput.md. */
+    private static final long MAX_INTERVAL_COMMANDS_PER_MILLI = 600;
+
+    private static final long TRUNCATION_STEP = 20_000;
+
+    private final CoreConfig config;
+    private final InstanceStore store;
+    private final ExecutorFeed feed;
+    private final SnapshotSender snapshotSender;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+
+    private boolean isCapturing;
+    private int savingCount;
+    private long highestSavedWatermark;
+    private long capturedAt;
+    private long capturedCommandCount;
+    private long capturedPosition;
+
+    public Compaction(
+            CoreConfig config,
+            InstanceStore store,
+            ExecutorFeed feed,
+            SnapshotSender snapshotSender,
+            ClusterClock clock,
+            Outbox outbox) {
+        this.config = config;
+        this.store = store;
+        this.feed = feed;
+        this.snapshotSender = snapshotSender;
+        this.clock = clock;
+        this.outbox = outbox;
+    }
+
+    /** Staggers the replicas, so that those that share a disk do not all write at once. */
+    public void start(long snapshotWatermark) {
+        highestSavedWatermark = snapshotWatermark;
+        capturedAt = clock.getMonotonicMicros()
+                - config.snapshotIntervalMicros() * config.self() / (config.getReplicaCount() + 1);
+    }
+
+    public void runChecks() {
+        truncateStore();
+        long now = clock.getMonotonicMicros();
+        long commandCount = feed.getProgress().executedCommandCount();
+        long elapsedMicros = Math.max(
+                now - capturedAt, (commandCount - capturedCommandCount) * 1000 / MAX_INTERVAL_COMMANDS_PER_MILLI);
+        if (!isCapturing
+                && savingCount == 0
+                && elapsedMicros >= config.snapshotIntervalMicros()
+                && (commandCount > capturedCommandCount
+                        || outbox.getPosition() - capturedPosition > IDLE_RECORD_COUNT)) {
+            isCapturing = true;
+            capturedAt = now;
+            capturedCommandCount = commandCount;
+            capturedPosition = outbox.getPosition();
+            outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
+        }
+    }
+
+    public void onSnapshotCaptured(Snapshot snapshot) {
+        if (isCapturing) {
+            isCapturing = false;
+            saveSnapshot(snapshot);
+        }
+    }
+
+    /** Returns false for a snapshot older than the one on disk, since the log no longer reaches back to it. */
+    public boolean saveSnapshot(Snapshot snapshot) {
+        if (snapshot.watermark() < highestSavedWatermark) {
+            return false;
+        }
+        highestSavedWatermark = snapshot.watermark();
+        savingCount++;
+        outbox.saveSnapshot(snapshot);
+        return true;
+    }
+
+    public void onSnapshotSaved(Snapshot snapshot) {
+        savingCount--;
+        outbox.appendRecord(new SnapshotSaved(snapshot.watermark()), 0);
+        outbox.truncateLog(snapshot.watermark() - Proposal.STALENESS_BOUND_MICROS);
+    }
+
+    private void truncateStore() {
+        // An installed snapshot can reflect an instance whose decision never arrives here. It must not pin the prefix.
+        long executedThrough = feed.getProgress().watermark() - Proposal.STALENESS_BOUND_MICROS;
+        if (store.getDecidedWatermark() < executedThrough) {
+            store.truncate(executedThrough);
+        }
+        long watermark = Math.min(feed.getProgress().watermark(), store.getDecidedWatermark());
+        store.dropCachedKeys(watermark - Proposal.STALENESS_BOUND_MICROS);
+        // Every undecided instance covers all up to here, so no vote or validation needs them.
+        long limit = watermark - Proposal.STALENESS_BOUND_MICROS;
+        long pinnedLimit = snapshotSender.findPinnedWatermark(limit) - Proposal.STALENESS_BOUND_MICROS;
+        truncateOldest(Math.min(limit, pinnedLimit), config.retentionBytes(), watermark - Timeouts.RETENTION);
+        // A peer that needs more than this must start again with a newer snapshot.
+        truncateOldest(limit, config.maxStoreBytes(), 0);
+    }
+
+    /** Drops instances up to {@code limit} while the instance store exceeds {@code maxBytes} or has any below {@code minTimestamp}. */
+    private void truncateOldest(long limit, long maxBytes, long minTimestamp) {
+        long oldest = store.findOldestTimestamp();
+        while (oldest <= limit && (store.getRetainedBytes() > maxBytes || oldest < minTimestamp)) {
+            store.truncate(Math.min(limit, oldest + TRUNCATION_STEP));
+            oldest = store.findOldestTimestamp();
+        }
+    }
+}

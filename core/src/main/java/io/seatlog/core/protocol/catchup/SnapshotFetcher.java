@@ -1,0 +1,247 @@
+package io.seatlog.core.protocol.catchup;
+
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Receives a peer's snapshot, with a window of outstanding requests for its parts. */
+public final class SnapshotFetcher {
+    /** The window doubles per round trip, since a new flow starts slowly. */
+    private static final int MIN_WINDOW_PARTS = 4;
+
+    private static final int MAX_WINDOW_PARTS = 512;
+    private static final long MAX_WINDOW_BYTES = 32 << 20;
+
+    /** If all peers are silent for this long at once, the cause is at this replica and not at the source. */
+    private static final long LOCAL_STALL = 4 * Timeouts.HEARTBEAT_INTERVAL;
+
+    private static final long PART_TIMEOUT = 500_000;
+
+    /** A source that sends nothing for this long is replaced. */
+    private static final long TRANSFER_TIMEOUT = 1_200_000;
+
+    /** A transfer that has received fewer bytes loses almost nothing by restarting at another source. */
+    private static final long CHEAP_RESTART_BYTES = 64 << 10;
+
+    /** Parts this small cannot fill a queue, so a silence means that all outstanding ones are lost. */
+    private static final int SMALL_PART_BYTES = 16 << 10;
+
+    /** Replacing a source discards its parts, so they extend the timeout up to here, while it is in contact. */
+    private static final long MAX_TRANSFER_TIMEOUT = 8_000_000;
+
+    private static final long MAX_TIMEOUT_PER_PART = 250_000;
+
+    private final FailureDetector detector;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final NavigableMap<Integer, List<byte[]>> parts = new TreeMap<>();
+
+    /** The outstanding requests, in the order of sending. */
+    private final SequencedMap<Integer, Long> requestTimes = new LinkedHashMap<>();
+
+    /** By peer, when its last transfer failed without a local stall. A complete transfer clears it. */
+    private final Map<Integer, Long> failureTimes = new TreeMap<>();
+
+    private int source = -1;
+    private long snapshotId;
+    private int nextIndex;
+    private int partCount;
+    private long progressAt;
+    private long receivedBytes;
+    private long watermark;
+    private boolean hasStalledLocally;
+    private boolean isInstalling;
+
+    public SnapshotFetcher(FailureDetector detector, ClusterClock clock, Outbox outbox) {
+        this.detector = detector;
+        this.clock = clock;
+        this.outbox = outbox;
+    }
+
+    boolean isActive() {
+        return source >= 0 || isInstalling;
+    }
+
+    /** Returns the watermark of the snapshot that is arriving or being installed, or 0. */
+    long getWatermark() {
+        return isActive() ? watermark : 0;
+    }
+
+    boolean isSource(Peer peer) {
+        return peer.index == source;
+    }
+
+    /** Returns the share of the current transfer's parts that have arrived, or 0. */
+    double getReceivedRatio() {
+        return parts.isEmpty() ? 0 : (double) parts.size() / partCount;
+    }
+
+    /** Ends a transfer whose source no longer has the instances above {@code after}, which must follow the snapshot. */
+    void cancelIfSourceTruncated(long after) {
+        if (!parts.isEmpty() && detector.getPeer(source).truncatedThrough > after) {
+            endTransfer();
+        }
+    }
+
+    /**
+     * Starts with the nearest unsuspected candidate whose last transfer has not failed. Earlier suspicions do not count,
+     * since a replica that has just started suspects every peer at some time. No transfer may be active.
+     */
+    void startTransfer(int candidateMask) {
+        source = detector.getPeers().stream()
+                .filter(peer -> (candidateMask >> peer.index & 1) != 0)
+                .min(Comparator.<Peer>comparingLong(peer -> failureTimes.getOrDefault(peer.index, 0L))
+                        .thenComparing(peer -> peer.isSuspected)
+                        .thenComparingLong(peer -> peer.roundTripMicros))
+                .orElseThrow()
+                .index;
+        snapshotId = 0;
+        nextIndex = 1;
+        receivedBytes = 0;
+        watermark = 0;
+        hasStalledLocally = false;
+        progressAt = clock.getMonotonicMicros();
+        requestPart(0);
+    }
+
+    /**
+     * Restarts a transfer that has received little, if its source has missed a retransmission timeout and another
+     * candidate is unsuspected and has not failed recently. Each faulty peer would otherwise cost a {@link #TRANSFER_TIMEOUT}.
+     * If all sources are merely slow, all soon count as failed, and the full timeout applies.
+     */
+    void replaceOverdueSource(int candidateMask) {
+        if (source < 0 || hasStalledLocally || receivedBytes >= CHEAP_RESTART_BYTES) {
+            return;
+        }
+        // A local stall that delays the answer must be detected before the source is blamed.
+        long timeout = LOCAL_STALL
+                + Math.min(detector.getPeer(source).getRetransmissionTimeout(), detector.getRetransmissionTimeout());
+        long recentSince = clock.getMonotonicMicros() - 2 * TRANSFER_TIMEOUT;
+        int replacementMask = candidateMask
+                & detector.getPeerMask(peer -> peer.index != source
+                        && !peer.isSuspected
+                        && failureTimes.getOrDefault(peer.index, 0L) < recentSince);
+        if (replacementMask != 0 && clock.getMonotonicMicros() - progressAt > timeout) {
+            abandonTransfer();
+            startTransfer(replacementMask);
+        }
+    }
+
+    /** Returns the snapshot once it is complete. No other transfer starts until {@link #finishInstallation}. */
+    public @Nullable Snapshot onPart(int sender, SnapshotPart part) {
+        if (part.partIndex() == SnapshotSender.UNKNOWN_SNAPSHOT_INDEX) {
+            if (sender == source && part.snapshotId() == snapshotId) {
+                abandonTransfer();
+            }
+            return null;
+        }
+        // On a slow link, the parts of an ended transfer delay those of the next. Restarting again would only add to
+        // them.
+        if (part.data().length >= SMALL_PART_BYTES) {
+            progressAt = clock.getMonotonicMicros();
+        }
+        // Any first part will do, so that sources that all need longer than the timeout for it still succeed.
+        if (source >= 0 && snapshotId == 0 && part.partIndex() == 0) {
+            source = sender;
+        }
+        if (sender != source
+                || (snapshotId != 0 && part.snapshotId() != snapshotId)
+                || !requestTimes.containsKey(part.partIndex())) {
+            return null;
+        }
+        repeatOvertakenRequests(part.partIndex());
+        requestTimes.remove(part.partIndex());
+        receivedBytes += part.data().length;
+        snapshotId = part.snapshotId();
+        partCount = part.partCount();
+        progressAt = clock.getMonotonicMicros();
+        parts.put(part.partIndex(), SnapshotPacks.decodePack(part.data()));
+        if (part.partIndex() == 0) {
+            watermark = Snapshot.decodeParts(parts.firstEntry().getValue()).watermark();
+        }
+        long maxWindow = Math.min(MAX_WINDOW_PARTS, MAX_WINDOW_BYTES * parts.size() / receivedBytes);
+        long window = Math.clamp(maxWindow, 1, MIN_WINDOW_PARTS + parts.size());
+        while (nextIndex < part.partCount() && requestTimes.size() < window) {
+            requestPart(nextIndex++);
+        }
+        if (!requestTimes.isEmpty()) {
+            return null;
+        }
+        var snapshot = Snapshot.decodeParts(
+                parts.values().stream().flatMap(List::stream).toList());
+        endTransfer();
+        failureTimes.clear();
+        isInstalling = true;
+        return snapshot;
+    }
+
+    public void finishInstallation() {
+        isInstalling = false;
+    }
+
+    public void runChecks() {
+        if (source < 0) {
+            return;
+        }
+        long now = clock.getMonotonicMicros();
+        hasStalledLocally |= detector.getPeerMask(peer -> now - peer.heartbeatReceivedAt < LOCAL_STALL) == 0;
+        long extension = Math.min(Timeouts.TRANSFER_PER_BYTE * receivedBytes, MAX_TIMEOUT_PER_PART * parts.size());
+        long timeout = detector.getPeer(source).isInContact(now)
+                ? Math.min(TRANSFER_TIMEOUT + extension, MAX_TRANSFER_TIMEOUT)
+                : TRANSFER_TIMEOUT;
+        if (now - progressAt > timeout) {
+            abandonTransfer();
+            return;
+        }
+        // After a silence the parts may be lost or only queued. The answer to the last request shows which, without
+        // doubling the queue.
+        Map.Entry<Integer, Long> last = requestTimes.lastEntry();
+        if (snapshotId != 0 && now - progressAt > PART_TIMEOUT / 2 && now - last.getValue() > PART_TIMEOUT) {
+            boolean isSmall = receivedBytes < (long) SMALL_PART_BYTES * parts.size();
+            (isSmall ? List.copyOf(requestTimes.keySet()) : List.of(last.getKey())).forEach(this::requestPart);
+        }
+    }
+
+    /** Parts arrive in the order of their requests, so those requested before {@code receivedIndex} are lost. */
+    private void repeatOvertakenRequests(int receivedIndex) {
+        long now = clock.getMonotonicMicros();
+        requestTimes.entrySet().stream()
+                .takeWhile(request -> request.getKey() != receivedIndex)
+                .filter(request -> now - request.getValue() > PART_TIMEOUT)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::requestPart);
+    }
+
+    private void requestPart(int index) {
+        requestTimes.putLast(index, clock.getMonotonicMicros());
+        outbox.send(source, new SnapshotRequest(snapshotId, index));
+    }
+
+    private void abandonTransfer() {
+        detector.getPeer(source).failedAt = clock.getMonotonicMicros();
+        if (!hasStalledLocally) {
+            failureTimes.put(source, clock.getMonotonicMicros());
+        }
+        endTransfer();
+    }
+
+    private void endTransfer() {
+        source = -1;
+        parts.clear();
+        requestTimes.clear();
+    }
+}

@@ -1,0 +1,134 @@
+package io.seatlog.core.protocol.catchup;
+
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/** Serves snapshots to lagging peers. Each is captured on request and sent from memory. */
+public final class SnapshotSender {
+    /** The part index of the answer to an unknown snapshot ID. */
+    static final int UNKNOWN_SNAPSHOT_INDEX = EnvelopeDecoder.MAX_SNAPSHOT_PART_COUNT;
+
+    /** A transfer ends once its peer has neither requested a part nor advanced for this long. */
+    private static final long TRANSFER_LIFETIME = 10_000_000;
+
+    private static final class Transfer {
+        final long snapshotId;
+
+        /** Empty once the peer has stopped requesting them. */
+        List<List<byte[]>> packs;
+
+        /** That of the snapshot, and then the peer's decided watermark while it pulls the instances that follow. */
+        long watermark;
+
+        boolean hasSentLastPart;
+        long requestedAt;
+        long advancedAt;
+
+        Transfer(long snapshotId, Snapshot snapshot) {
+            this.snapshotId = snapshotId;
+            this.watermark = snapshot.watermark();
+            this.packs = SnapshotPacks.groupParts(snapshot.encodeParts());
+        }
+    }
+
+    private final InstanceStore store;
+    private final FailureDetector detector;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final RandomGenerator random;
+    private final Map<Integer, Transfer> transfers = new TreeMap<>();
+    private final Set<Integer> waitingPeers = new TreeSet<>();
+
+    public SnapshotSender(
+            InstanceStore store, FailureDetector detector, ClusterClock clock, Outbox outbox, RandomGenerator random) {
+        this.store = store;
+        this.detector = detector;
+        this.clock = clock;
+        this.outbox = outbox;
+        this.random = random;
+    }
+
+    public void onRequest(int sender, SnapshotRequest request) {
+        Transfer transfer = transfers.get(sender);
+        if (request.snapshotId() == 0) {
+            // A repeated request must not replace the snapshot whose first part may be on its way.
+            if (transfer != null && canContinue(transfer)) {
+                sendPart(sender, transfer, 0);
+            } else if (waitingPeers.add(sender)) {
+                outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
+            }
+        } else if (transfer == null || transfer.packs.isEmpty() || transfer.snapshotId != request.snapshotId()) {
+            outbox.send(sender, new SnapshotPart(request.snapshotId(), UNKNOWN_SNAPSHOT_INDEX, 0, new byte[0]));
+        } else if (request.partIndex() < transfer.packs.size()) {
+            sendPart(sender, transfer, request.partIndex());
+        }
+    }
+
+    public void onSnapshotCaptured(Snapshot snapshot) {
+        for (int peer : waitingPeers) {
+            var transfer = new Transfer(random.nextLong() | 1, snapshot);
+            transfers.put(peer, transfer);
+            sendPart(peer, transfer, 0);
+        }
+        waitingPeers.clear();
+    }
+
+    /**
+     * Returns the lowest watermark from which a peer is about to continue, or Long.MAX_VALUE.
+     *
+     * @param currentWatermark a peer that has decided everything through this timestamp has caught up
+     */
+    long findPinnedWatermark(long currentWatermark) {
+        long now = clock.getMonotonicMicros();
+        transfers.forEach((peer, transfer) -> {
+            long decidedWatermark = detector.getPeer(peer).getDecidedWatermark();
+            if (decidedWatermark > transfer.watermark) {
+                transfer.watermark = decidedWatermark;
+                transfer.advancedAt = decidedWatermark < currentWatermark ? now : transfer.advancedAt;
+            }
+            if (now - transfer.requestedAt > TRANSFER_LIFETIME) {
+                transfer.packs = List.of();
+            }
+        });
+        transfers
+                .values()
+                .removeIf(transfer -> transfer.packs.isEmpty() && now - transfer.advancedAt > TRANSFER_LIFETIME);
+        return transfers.values().stream()
+                .mapToLong(transfer -> transfer.watermark)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private boolean canContinue(Transfer transfer) {
+        return !transfer.hasSentLastPart
+                && !transfer.packs.isEmpty()
+                && transfer.advancedAt == 0
+                && store.getTruncatedThrough() <= transfer.watermark - Proposal.STALENESS_BOUND_MICROS;
+    }
+
+    private void sendPart(int peer, Transfer transfer, int index) {
+        transfer.hasSentLastPart |= index == transfer.packs.size() - 1;
+        transfer.requestedAt = clock.getMonotonicMicros();
+        outbox.sendBulk(
+                peer,
+                new SnapshotPart(
+                        transfer.snapshotId,
+                        index,
+                        transfer.packs.size(),
+                        SnapshotPacks.encodePack(transfer.packs.get(index))));
+    }
+}

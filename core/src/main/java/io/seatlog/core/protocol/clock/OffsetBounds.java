@@ -1,0 +1,23 @@
+package io.seatlog.core.protocol.clock;
+
+/**
+ * Bounds on a clock minus the local monotonic clock, in microseconds. They are a round trip apart, and hold however
+ * unequal its two directions are.
+ */
+record OffsetBounds(long lower, long upper) {
+    /** Clocks within this distance agree. */
+    static final long TOLERANCE = 20_000;
+
+    long getMidpoint() {
+        return lower + (upper - lower) / 2;
+    }
+
+    boolean agreesWith(long offset) {
+        return lower - TOLERANCE <= offset && offset <= upper + TOLERANCE;
+    }
+
+    /** Prefers the local wall clock, since two correct clocks agree more precisely than a round trip can measure. */
+    long estimateOffset(long wallOffset) {
+        return agreesWith(wallOffset) ? wallOffset : getMidpoint();
+    }
+}

@@ -1,0 +1,171 @@
+package io.seatlog.core.protocol.commit;
+
+import io.seatlog.command.Batch;
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ProposerState;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.core.protocol.store.CoordinatorLog;
+import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the timestamp and the initial dependencies of this replica's instances, and announces unused timestamps. */
+public final class TimestampAllocator {
+    private final CoreConfig config;
+    private final InstanceStore store;
+    private final Rejoin rejoin;
+    private final FailureDetector detector;
+    private final LookaheadPolicy policy;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+
+    private long previousTimestamp;
+    private TimestampVector previousDeps;
+
+    /** The highest timestamp that may have been used or announced. */
+    private long lastTimestamp;
+
+    /** The durable bound of the announced timestamps. */
+    private long reservedThrough;
+
+    /** The last own timestamp that may not cover all coordinators up to itself. */
+    private long leaseFrom;
+
+    /** The end of the leases granted so far. It binds whatever the policy says. */
+    private long leaseThrough;
+
+    public TimestampAllocator(
+            CoreConfig config,
+            InstanceStore store,
+            Rejoin rejoin,
+            FailureDetector detector,
+            LookaheadPolicy policy,
+            ClusterClock clock,
+            Outbox outbox) {
+        this.policy = policy;
+        this.config = config;
+        this.store = store;
+        this.rejoin = rejoin;
+        this.detector = detector;
+        this.clock = clock;
+        this.outbox = outbox;
+        previousDeps = TimestampVector.createZero(config.getReplicaCount());
+    }
+
+    public void restoreState(ProposerState state) {
+        previousTimestamp = Math.max(previousTimestamp, state.previousTimestamp());
+        previousDeps = previousDeps.union(state.previousDeps());
+        reservedThrough = Math.max(reservedThrough, state.reservedThrough());
+    }
+
+    public ProposerState getState() {
+        return new ProposerState(previousTimestamp, previousDeps, reservedThrough);
+    }
+
+    /** Announcements and leases are not logged, but the reservation and the limit that bound them are. */
+    public void start() {
+        lastTimestamp = Math.max(previousTimestamp, reservedThrough);
+        leaseFrom = previousTimestamp;
+        leaseThrough = rejoin.getRecords().getLimit(config.self());
+    }
+
+    /** Returns the lowest timestamp that is not in the past and for which a quorum can still take part in ballot 0. */
+    public long getNextTimestamp() {
+        CoordinatorLog log = store.getLog(config.self());
+        long closedThrough = Math.max(Math.max(log.getClosedThrough(), log.decided.getMaximum()), findBlockedThrough());
+        long usedThrough = Math.max(lastTimestamp, rejoin.getRejoinThrough());
+        return Math.max(clock.getClusterMicros(), Math.max(closedThrough, usedThrough) + 1);
+    }
+
+    /** Returns the timestamp through which too few of the peers in contact take part in ballot 0 to form a quorum. */
+    public long findBlockedThrough() {
+        int contactMask = detector.getContactMask();
+        int requiredCount = config.thresholds().getQuorumSize() - 1;
+        long blockedThrough = 0;
+        for (Peer peer : detector.getPeers()) {
+            long timestamp = peer.closedThrough;
+            int openMask = contactMask & detector.getPeerMask(other -> other.closedThrough < timestamp);
+            if ((contactMask >> peer.index & 1) != 0 && Integer.bitCount(openMask) < requiredCount) {
+                blockedThrough = Math.max(blockedThrough, timestamp);
+            }
+        }
+        return blockedThrough;
+    }
+
+    /** {@code timestamp} comes from {@link #getNextTimestamp}, and the caller has checked it against the limit. */
+    public Proposal createProposal(long timestamp, Batch batch) {
+        var id = new InstanceId(config.self(), timestamp);
+        long coveredThrough = policy.isOn()
+                ? timestamp
+                : Math.clamp(leaseThrough, timestamp - Proposal.STALENESS_BOUND_MICROS, timestamp);
+        if (coveredThrough < timestamp) {
+            leaseFrom = timestamp;
+        }
+        previousDeps = previousDeps.union(TimestampVector.create(
+                config.getReplicaCount(),
+                coordinator -> coordinator == config.self()
+                        ? timestamp
+                        : Math.max(
+                                coveredThrough,
+                                store.getLog(coordinator).instances.findLastNotCovering(id))));
+        var proposal = new Proposal(id, getUnusedAfter(), previousDeps, batch);
+        previousTimestamp = timestamp;
+        lastTimestamp = timestamp;
+        return proposal;
+    }
+
+    /** Gives up the timestamps until now. Returns null while this replica does not vote. */
+    public @Nullable Announcement announceUnused() {
+        if (!rejoin.isVoting()) {
+            return null;
+        }
+        lastTimestamp = Math.max(lastTimestamp, Math.min(getNextTimestamp() - 1, rejoin.getLimit()));
+        if (lastTimestamp > reservedThrough) {
+            reservedThrough = lastTimestamp + Timeouts.RESERVATION_STEP;
+            outbox.appendRecord(getState(), 0);
+        }
+        long after = getUnusedAfter();
+        var unused = new Interval(after, Math.max(after, Math.min(lastTimestamp, rejoin.getLimit())));
+        store.markUnused(config.self(), unused);
+        if (policy.isOn()) {
+            leaseThrough =
+                    Math.max(leaseThrough, Math.min(clock.getClusterMicros() + Timeouts.LEASE_LEAD, rejoin.getLimit()));
+        }
+        return new Announcement(
+                unused, Math.max(leaseFrom, rejoin.getRejoinThrough()), Math.min(leaseThrough, rejoin.getLimit()));
+    }
+
+    /**
+     * Whether all votes on the latest proposal are known to match: it covers every earlier instance, and every later
+     * one is bound to cover it.
+     */
+    public boolean isLatestProposalLeased() {
+        long timestamp = previousTimestamp;
+        return leaseFrom < timestamp && detector.getPeerMask(peer -> !isCoveredByLaterInstances(peer, timestamp)) == 0;
+    }
+
+    private boolean isCoveredByLaterInstances(Peer peer, long timestamp) {
+        Announcement announcement = peer.heartbeat == null ? null : peer.heartbeat.announcement();
+        if (announcement != null && announcement.leaseFrom() <= timestamp && timestamp <= announcement.leaseThrough()) {
+            return true;
+        }
+        // Beyond this interval, the staleness bound makes the peer's instances cover the timestamp.
+        var interval = new Interval(timestamp, timestamp + Proposal.STALENESS_BOUND_MICROS);
+        return store.getLog(peer.index).listNopIntervals(interval).equals(List.of(interval));
+    }
+
+    /** After a lost disk, any timestamp up to the rejoin point may have been used. */
+    private long getUnusedAfter() {
+        return Math.max(previousTimestamp, rejoin.getRejoinThrough());
+    }
+}

@@ -1,0 +1,155 @@
+package io.seatlog.core.protocol.liveness;
+
+import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ClockSample;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.runtime.Counters;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Tracks which peers are reachable, and which are suspected because their timestamps do not advance. */
+public final class FailureDetector {
+    private final CoreConfig config;
+    private final ClusterClock clock;
+    private final Counters counters;
+    private final List<Peer> peers = new ArrayList<>();
+    private long startedAt;
+    private long lastCheckAt;
+
+    /** Since when this replica has been running and connected, and so able to judge the silence of others. */
+    private long observingSince;
+
+    public FailureDetector(CoreConfig config, ClusterClock clock, Counters counters) {
+        this.config = config;
+        this.clock = clock;
+        this.counters = counters;
+        for (int index = 0; index < config.getReplicaCount(); index++) {
+            if (index != config.self()) {
+                peers.add(new Peer(index));
+            }
+        }
+    }
+
+    public void start() {
+        startedAt = clock.getMonotonicMicros();
+    }
+
+    public List<Peer> getPeers() {
+        return peers;
+    }
+
+    public Peer getPeer(int index) {
+        return peers.get(index < config.self() ? index : index - 1);
+    }
+
+    public void onHeartbeat(int sender, Heartbeat heartbeat) {
+        long now = clock.getMonotonicMicros();
+        Peer peer = getPeer(sender);
+        // Ignores an overtaken heartbeat, but only briefly: after a restart the peer's monotonic time may be lower.
+        if (peer.heartbeat != null
+                && heartbeat.clock().monotonicMicros() < peer.heartbeat.clock().monotonicMicros()
+                && now - peer.heartbeatReceivedAt < Timeouts.MIN_SUSPICION) {
+            return;
+        }
+        Announcement previous = peer.heartbeat == null ? null : peer.heartbeat.announcement();
+        peer.heartbeat = heartbeat;
+        peer.heartbeatReceivedAt = now;
+        peer.truncatedThrough = heartbeat.truncatedThrough();
+        ClockSample sample = heartbeat.clock();
+        clock.setLastKnownMicros(sample.storedMicros());
+        clock.recordReport(sender, sample.clusterMicros());
+        long roundTrip = now - sample.echoedMicros() - sample.echoDelayMicros();
+        if (sample.echoedMicros() >= Math.max(startedAt, peer.echoSentAt) && roundTrip >= 0) {
+            long bounded = Math.min(roundTrip, 2 * Timeouts.CONTACT);
+            peer.roundTripMicros = peer.echoSentAt == 0 ? bounded : (7 * peer.roundTripMicros + bounded) / 8;
+            peer.echoSentAt = sample.echoedMicros();
+            // After a pause on either side the delay is in one direction only, which would distort the estimate.
+            if (roundTrip == bounded && clock.hasSentSample(sample.echoedMicros())) {
+                clock.addSample(sender, sample, roundTrip);
+            }
+        }
+        Announcement announcement = heartbeat.announcement();
+        // A peer that hears no quorum cannot renew its limit. Once it has reached it, its heartbeats announce nothing.
+        if (announcement != null
+                && (heartbeat.hasQuorum()
+                        || previous == null
+                        || !previous.unused().equals(announcement.unused()))) {
+            onTimestampAnnounced(sender, announcement.unused().through());
+        }
+    }
+
+    public void onTimestampAnnounced(int sender, long timestamp) {
+        if (timestamp > clock.getClusterMicros() - Timeouts.STUCK_LAG) {
+            getPeer(sender).recordAnnouncement(clock.getMonotonicMicros());
+        }
+    }
+
+    /**
+     * @param deferredMask the peers with messages that have arrived but are not handled yet
+     * @param extensionMicros added to the timeout of each peer that is not suspected yet, up to a limit
+     */
+    public void updateSuspicions(int deferredMask, long extensionMicros) {
+        long now = clock.getMonotonicMicros();
+        // After its own pause or isolation a replica must not blame its peers.
+        if (now - lastCheckAt > Timeouts.MIN_SUSPICION - Timeouts.HEARTBEAT_INTERVAL || !hasQuorum()) {
+            observingSince = now;
+        }
+        lastCheckAt = now;
+        for (Peer peer : peers) {
+            long timeout = peer.getSuspicionTimeout()
+                    + (peer.isSuspected ? 0 : Math.min(extensionMicros, Timeouts.MAX_SUSPICION_EXTENSION));
+            // A peer that was never heard may still be starting.
+            long observationTime = peer.announcedAt == 0 ? Timeouts.CONTACT : timeout;
+            boolean isObservable = now - observingSince > observationTime && (deferredMask >> peer.index & 1) == 0;
+            boolean isSuspected = now - peer.announcedAt > timeout && (peer.isSuspected || isObservable);
+            if (isSuspected && !peer.isSuspected) {
+                counters.add(Metric.SUSPICIONS_TOTAL, 1);
+            }
+            peer.isSuspected = isSuspected;
+            peer.failedAt = isSuspected ? now : peer.failedAt;
+        }
+    }
+
+    /** Whether this replica and the voters in two-way contact with it are a quorum. */
+    public boolean hasQuorum() {
+        return config.thresholds().isQuorum(getContactMask() | 1 << config.self());
+    }
+
+    /** Returns the voting peers in two-way contact. */
+    public int getContactMask() {
+        long now = clock.getMonotonicMicros();
+        return getPeerMask(peer -> peer.isVoter() && peer.isInContact(now));
+    }
+
+    public int getSuspectedMask() {
+        return getPeerMask(peer -> peer.isSuspected);
+    }
+
+    public int getPeerMask(Predicate<Peer> condition) {
+        int mask = 0;
+        for (Peer peer : peers) {
+            mask |= condition.test(peer) ? 1 << peer.index : 0;
+        }
+        return mask;
+    }
+
+    /** Returns the time after which every peer in contact should have answered, except one far slower than a quorum. */
+    public long getRetransmissionTimeout() {
+        long now = clock.getMonotonicMicros();
+        long[] timeouts = peers.stream()
+                .filter(peer -> peer.isInContact(now))
+                .mapToLong(Peer::getRetransmissionTimeout)
+                .sorted()
+                .toArray();
+        if (timeouts.length == 0) {
+            return Timeouts.CONTACT;
+        }
+        long quorumTimeout = timeouts[Math.clamp(config.thresholds().getQuorumSize() - 2, 0, timeouts.length - 1)];
+        return Math.min(timeouts[timeouts.length - 1], 2 * quorumTimeout);
+    }
+}

@@ -1,0 +1,101 @@
+package io.seatlog.core.protocol.liveness;
+
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The volatile view of one other replica. Times are monotonic microseconds. */
+public final class Peer {
+    /** Gaps are remembered for one to two of these, so that a recurring gap is never forgotten. */
+    private static final long GAP_WINDOW = 2_500_000;
+
+    private static final long FAILURE_MEMORY = 5_000_000;
+
+    public final int index;
+
+    public @Nullable Heartbeat heartbeat;
+
+    public long heartbeatReceivedAt;
+
+    /** When the latest heartbeat of this replica that the peer has echoed was sent. */
+    long echoSentAt;
+
+    /** A smoothed estimate; pessimistic before the first sample. */
+    public long roundTripMicros = 300_000;
+
+    /** When the peer last announced a current timestamp. */
+    public long announcedAt;
+
+    public boolean isSuspected;
+
+    /** The peer takes no part in ballot 0 of this replica's timestamps up to here. */
+    public long closedThrough;
+
+    public long truncatedThrough;
+
+    /** When the peer was last suspected, lagging, or failed to deliver what it had reported. */
+    public long failedAt;
+
+    private long longestGap;
+    private long previousLongestGap;
+    private long gapWindowStartedAt;
+
+    Peer(int index) {
+        this.index = index;
+    }
+
+    void recordAnnouncement(long now) {
+        if (now - gapWindowStartedAt > GAP_WINDOW) {
+            gapWindowStartedAt = now;
+            previousLongestGap = longestGap;
+            longestGap = 0;
+        }
+        long gap = now - announcedAt;
+        // A long silence was a failure, and says nothing about the delays of a working peer.
+        if (gap < 2 * Timeouts.MAX_SUSPICION) {
+            longestGap = Math.max(longestGap, gap);
+        }
+        announcedAt = now;
+    }
+
+    public long getSuspicionTimeout() {
+        return Math.clamp(
+                Math.max(longestGap, previousLongestGap) * 3 / 2, Timeouts.MIN_SUSPICION, Timeouts.MAX_SUSPICION);
+    }
+
+    public long getRetransmissionTimeout() {
+        return roundTripMicros + Timeouts.RETRANSMISSION_MARGIN;
+    }
+
+    public boolean isHeard(long now) {
+        return heartbeat != null && now - heartbeatReceivedAt <= Timeouts.CONTACT;
+    }
+
+    /** Whether messages pass in both directions. */
+    public boolean isInContact(long now) {
+        return echoSentAt != 0 && isHeard(now) && now - echoSentAt <= 3 * Timeouts.CONTACT;
+    }
+
+    /** Returns {@link #failedAt}, or 0 if that is long ago. */
+    public long getRecentFailureTime(long now) {
+        return now - failedAt < FAILURE_MEMORY ? failedAt : 0;
+    }
+
+    /** Returns the timestamp through which the peer has reported all instances as decided. */
+    public long getDecidedWatermark() {
+        if (heartbeat == null) {
+            return 0;
+        }
+        TimestampVector decided = heartbeat.decidedThrough();
+        return IntStream.range(0, decided.getSize())
+                .mapToLong(decided::get)
+                .min()
+                .orElseThrow();
+    }
+
+    boolean isVoter() {
+        return heartbeat != null && heartbeat.announcement() != null;
+    }
+}

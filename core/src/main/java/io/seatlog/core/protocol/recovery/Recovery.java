@@ -1,0 +1,313 @@
+package io.seatlog.core.protocol.recovery;
+
+import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.ValidateOk;
+import io.seatlog.core.message.Message.Waiting;
+import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.core.protocol.runtime.Counters;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.core.protocol.store.Ballots;
+import io.seatlog.core.protocol.store.CoordinatorLog;
+import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, repeats and abandons this replica's recovery ballots, at most one per coordinator. */
+public final class Recovery {
+    private static final long LARGE_ANSWER_BYTES = 64 << 10;
+
+    private static final class Slot {
+        @Nullable
+        RecoveryBallot ballot;
+
+        /** The highest ballot that this replica has heard of. */
+        long highestBallot;
+
+        /** When a ballot of another replica was last active. */
+        long rivalSeenAt;
+
+        /** The decided prefix when {@link #highestBallot} was first seen. */
+        long decidedThrough;
+
+        long backoffMicros;
+        long progressAt;
+        long sentAt;
+
+        /** This replica starts no ballot before this time. */
+        long pausedUntil;
+    }
+
+    private final CoreConfig config;
+    private final InstanceStore store;
+    private final Rejoin rejoin;
+    private final FailureDetector detector;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final Counters counters;
+    private final RandomGenerator random;
+    private final List<Slot> slots = new ArrayList<>();
+    private final Set<InstanceId> waitingInstances = new HashSet<>();
+    private final Set<InstanceId> wellWitnessed = new HashSet<>();
+
+    public Recovery(
+            CoreConfig config,
+            InstanceStore store,
+            Rejoin rejoin,
+            FailureDetector detector,
+            ClusterClock clock,
+            Outbox outbox,
+            Counters counters,
+            RandomGenerator random) {
+        this.config = config;
+        this.store = store;
+        this.rejoin = rejoin;
+        this.detector = detector;
+        this.clock = clock;
+        this.outbox = outbox;
+        this.counters = counters;
+        this.random = random;
+        for (int coordinator = 0; coordinator < config.getReplicaCount(); coordinator++) {
+            slots.add(new Slot());
+        }
+    }
+
+    /** Starts a ballot over the coordinator's undecided timestamps up to {@code through}, replacing any current one. */
+    public void startBallot(int coordinator, long through, boolean isUnanimous) {
+        CoordinatorLog log = store.getLog(coordinator);
+        List<Interval> gaps = log.listOpenIntervals(new Interval(0, Math.min(through, rejoin.getLimit())));
+        if (gaps.isEmpty() || !(isUnanimous || rejoin.isVoting())) {
+            return;
+        }
+        Slot slot = slots.get(coordinator);
+        slot.highestBallot = Ballots.getNextBallot(
+                Math.max(slot.highestBallot, log.promisedBallot), config.self(), config.getReplicaCount());
+        // The own promise is logged in this step, so the ballot is not used again after a restart.
+        var request = new Recover(
+                coordinator,
+                slot.highestBallot,
+                List.copyOf(gaps.subList(0, Math.min(gaps.size(), MessageSizes.MAX_INTERVAL_COUNT))),
+                isUnanimous ? rejoin.getRecords().getIncarnations() : null);
+        var ballot = new RecoveryBallot(request, config.thresholds(), store, outbox, counters);
+        slot.ballot = ballot;
+        slot.progressAt = clock.getMonotonicMicros();
+        slot.sentAt = slot.progressAt;
+        counters.add(Metric.RECOVERIES_TOTAL, 1);
+        ballot.sendRequests();
+    }
+
+    /** Notes a request or rejection in {@code ballot}, and yields to it if it is higher than the own one. */
+    public void onBallotSeen(int coordinator, long ballot) {
+        Slot slot = slots.get(coordinator);
+        if (ballot <= Ballots.NOP_ONLY || ballot < slot.highestBallot) {
+            return;
+        }
+        if (ballot > slot.highestBallot) {
+            // A rival that replaces its own ballot with nothing decided has failed, and could do so forever.
+            long decidedThrough = store.getDecidedThrough(coordinator);
+            boolean hasRivalFailed = decidedThrough == slot.decidedThrough
+                    && slot.highestBallot > Ballots.NOP_ONLY
+                    && Ballots.getOwner(ballot, slots.size()) == Ballots.getOwner(slot.highestBallot, slots.size());
+            slot.decidedThrough = decidedThrough;
+            slot.highestBallot = ballot;
+            long backoffMicros = Timeouts.RECOVERY_BACKOFF + random.nextLong(Timeouts.RECOVERY_BACKOFF / 2);
+            if (slot.ballot != null) {
+                // Two recoverers that each regard the other as failed would otherwise preempt each other forever.
+                slot.pausedUntil = clock.getMonotonicMicros() + backoffMicros / 2;
+            }
+            slot.ballot = null;
+            slot.backoffMicros = hasRivalFailed ? 0 : backoffMicros;
+        }
+        if (Ballots.getOwner(ballot, config.getReplicaCount()) != config.self()) {
+            slot.rivalSeenAt = clock.getMonotonicMicros();
+        }
+    }
+
+    /**
+     * A promise outlives its ballot, and one promise covers all timestamps. If its range is decided here, it shows no
+     * rival, and the own ballot starts again at once with a higher number.
+     */
+    public void onRejection(Promise promise) {
+        Slot slot = slots.get(promise.coordinator());
+        if (slot.ballot != null && promise.ballot() == slot.ballot.getBallot()) {
+            // An earlier incarnation has used the number.
+            slot.ballot = null;
+        } else if (promise.through() > store.getDecidedThrough(promise.coordinator())) {
+            onBallotSeen(promise.coordinator(), promise.ballot());
+        } else if (promise.ballot() > Math.max(slot.highestBallot, Ballots.NOP_ONLY)) {
+            slot.highestBallot = promise.ballot();
+            slot.ballot = null;
+            slot.backoffMicros = 0;
+        }
+    }
+
+    /** A repeated Recover shows that its ballot has stalled, unless a large answer may still be on its way. */
+    public void onRecover(Recover recover, long answerBytes) {
+
+        boolean isNew = recover.ballot() > slots.get(recover.coordinator()).highestBallot;
+        if (InstanceStore.getEnd(recover.intervals()) > store.getDecidedThrough(recover.coordinator())
+                && (isNew || answerBytes > LARGE_ANSWER_BYTES)) {
+            onBallotSeen(recover.coordinator(), recover.ballot());
+        }
+    }
+
+    public void onRecoverOk(int sender, RecoverOk reply) {
+        RecoveryBallot ballot = findBallot(reply.coordinator(), reply.ballot());
+        if (ballot != null) {
+            ballot.onRecoverOk(sender, reply);
+        }
+    }
+
+    public void onValidateOk(int sender, ValidateOk reply) {
+        RecoveryBallot ballot = findBallot(reply.id().coordinator(), reply.ballot());
+        if (ballot != null) {
+            ballot.onValidateOk(sender, reply);
+        }
+    }
+
+    /** Returns the coordinators of the instances whose validation waits for another instance. */
+    public int getWaitingCoordinatorMask() {
+        return waitingInstances.stream().mapToInt(id -> 1 << id.coordinator()).reduce(0, (a, b) -> a | b);
+    }
+
+    public void onWaiting(Waiting waiting) {
+        waitingInstances.add(waiting.id());
+        if (waiting.matchCount() > config.thresholds().getMinimumWitnessCount()) {
+            wellWitnessed.add(waiting.id());
+        }
+    }
+
+    public void runChecks(RecoveryTrigger trigger) {
+        waitingInstances.removeIf(store::isDecided);
+        wellWitnessed.removeIf(store::isDecided);
+        boolean isUnanimous = needsUnanimousBallots();
+        for (int coordinator = 0; coordinator < slots.size(); coordinator++) {
+            Slot slot = slots.get(coordinator);
+            if (!isUnanimous && slot.ballot != null && slot.ballot.getIncarnations() != null) {
+                slot.ballot = null;
+            }
+            continueBallot(slot);
+            long through =
+                    isUnanimous ? trigger.findUnanimousRecoveryEnd(coordinator) : trigger.findRecoveryEnd(coordinator);
+            if (through > 0
+                    && slot.ballot == null
+                    && !isRivalActive(slot, trigger.getLaggingMask())
+                    && clock.getMonotonicMicros() >= slot.pausedUntil) {
+                startBallot(coordinator, through, isUnanimous);
+            }
+        }
+    }
+
+    /**
+     * Returns how much longer than usual a healthy peer may be silent. The open instances of a failed replica keep every
+     * other one busy, and a false suspicion would start a second storm.
+     */
+    public long estimateBusyMicros() {
+        long instanceCount = 0;
+        for (Peer peer : detector.getPeers()) {
+            if (peer.isSuspected) {
+                long decidedThrough = store.getDecidedThrough(peer.index);
+                instanceCount += store.getLog(peer.index).instances.countEntries(decidedThrough, Long.MAX_VALUE);
+            }
+        }
+        return instanceCount * Timeouts.RECOVERY_PER_INSTANCE / 2;
+    }
+
+    /** Continues the ballots that have more requests than one turn sends. */
+    public void sendAccepts() {
+        for (Slot slot : slots) {
+            if (slot.ballot != null && slot.ballot.hasUnsentAccepts()) {
+                slot.ballot.sendAccepts();
+                slot.sentAt = clock.getMonotonicMicros();
+            }
+        }
+    }
+
+    public boolean hasUnsentAccepts() {
+        for (Slot slot : slots) {
+            if (slot.ballot != null && slot.ballot.hasUnsentAccepts()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether more than f replicas rejoin, and all are in contact. A peer shows its position once it has probed. */
+    private boolean needsUnanimousBallots() {
+        long now = clock.getMonotonicMicros();
+        int rejoiningMask =
+                detector.getPeerMask(peer -> peer.heartbeat != null && peer.heartbeat.diskState() != DiskState.CURRENT)
+                        | (rejoin.getDiskState() == DiskState.CURRENT ? 0 : 1 << config.self());
+        return rejoin.isVerified()
+                && Integer.bitCount(rejoiningMask) > config.thresholds().maxFailures()
+                && detector.getPeerMask(peer ->
+                                !peer.isInContact(now) || rejoin.getRecords().getPosition(peer.index) == 0)
+                        == 0;
+    }
+
+    /** After a further disk loss, more than f replies to a unanimous ballot could lack records. */
+    private boolean isSuperseded(RecoveryBallot ballot) {
+        TimestampVector incarnations = ballot.getIncarnations();
+        return incarnations == null ? !rejoin.isVoting() : !rejoin.hasIncarnations(incarnations);
+    }
+
+    private void continueBallot(Slot slot) {
+        RecoveryBallot ballot = slot.ballot;
+        if (ballot == null) {
+            return;
+        }
+        long now = clock.getMonotonicMicros();
+        long retransmissionTimeout =
+                detector.getRetransmissionTimeout() + ballot.getInstanceCount() * Timeouts.RECOVERY_PER_INSTANCE;
+        ballot.resolveWaiting(wellWitnessed);
+        if (ballot.isFinished()
+                || isSuperseded(ballot)
+                || (ballot.getIncarnations() == null
+                        && (ballot.getRequiredMask() & detector.getSuspectedMask()) != 0)) {
+            slot.ballot = null;
+        } else if (now - slot.progressAt > Math.max(Timeouts.RECOVERY_BALLOT, 3 * retransmissionTimeout)) {
+            slot.ballot = null;
+            // If the requests arrive and only the replies are lost, each new ballot would preempt the other recoverers.
+            slot.pausedUntil =
+                    ballot.hasQuorum() || ballot.getIncarnations() != null ? 0 : now + Timeouts.RECOVERY_PAUSE;
+        } else if (now - Math.max(slot.sentAt, slot.progressAt) > retransmissionTimeout) {
+            slot.sentAt = now;
+            ballot.sendRequests();
+        }
+    }
+
+    private boolean isRivalActive(Slot slot, int laggingMask) {
+        int owner = Ballots.getOwner(slot.highestBallot, config.getReplicaCount());
+        if (owner == config.self() || ((detector.getSuspectedMask() | laggingMask) >> owner & 1) != 0) {
+            return false;
+        }
+        long now = clock.getMonotonicMicros();
+        boolean hasJustFailed = now - detector.getPeer(owner).failedAt < Timeouts.RECOVERY_BALLOT;
+        return now - slot.rivalSeenAt < slot.backoffMicros / (hasJustFailed ? 2 : 1);
+    }
+
+    private @Nullable RecoveryBallot findBallot(int coordinator, long number) {
+        Slot slot = slots.get(coordinator);
+        if (slot.ballot == null || slot.ballot.getBallot() != number || isSuperseded(slot.ballot)) {
+            return null;
+        }
+        slot.progressAt = clock.getMonotonicMicros();
+        return slot.ballot;
+    }
+}

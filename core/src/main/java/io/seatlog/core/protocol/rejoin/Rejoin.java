@@ -1,0 +1,333 @@
+package io.seatlog.core.protocol.rejoin;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.message.Message.Probe;
+import io.seatlog.core.message.Message.ProbeReply;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.LogPosition;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this replica may vote, given that its disk may have been lost or rolled back.
+ *
+ * <p>Everything that a replica stamps, announces, votes on or promises is within a limit that f peers have stored. Unless
+ * its log reaches the position marker and no peer knows better, it rejoins: it takes a new incarnation, learns the highest
+ * limit L, and votes again once everything up to L plus the staleness bound is decided here. See journal/old-disks.md.
+ */
+public final class Rejoin {
+    private static final long PROBE_INTERVAL = 50_000;
+
+    /** After a quorum has replied, the time left for the other peers to expose a rollback before the first vote. */
+    private static final long PROBE_GRACE = 300_000;
+
+    private enum Phase {
+        /** With a current disk: asks whether a peer has seen a later log position. */
+        CHECKING_POSITION,
+        /** The first step of a rejoin: finds an unused incarnation. */
+        CHOOSING_INCARNATION,
+        /** The second step: has the peers store that incarnation, and collects their limits. */
+        COLLECTING_LIMITS,
+        LEARNING,
+        VOTING
+    }
+
+    private final CoreConfig config;
+    private final int self;
+    private final int allPeersMask;
+    private final PeerRecords records;
+    private final InstanceStore store;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final RandomGenerator random;
+    private final long[] heardAt;
+
+    private DiskState diskState = DiskState.LOST;
+    private long rejoinThrough;
+
+    /** Becomes {@link #rejoinThrough} when the rejoin ends. A restart before that begins another rejoin. */
+    private long learnThrough;
+
+    private Phase phase = Phase.CHOOSING_INCARNATION;
+    private ProbeRound round = new ProbeRound(0);
+    private int openMask;
+    private long quorumRepliedAt;
+    private long highestIncarnation;
+
+    public Rejoin(CoreConfig config, InstanceStore store, ClusterClock clock, Outbox outbox, RandomGenerator random) {
+        this.config = config;
+        this.self = config.self();
+        this.allPeersMask = config.thresholds().getAllMask() & ~(1 << self);
+        this.records = new PeerRecords(config);
+        this.store = store;
+        this.clock = clock;
+        this.outbox = outbox;
+        this.random = random;
+        heardAt = new long[config.getReplicaCount()];
+    }
+
+    public static MembershipState createInitialState(CoreConfig config) {
+        var zero = TimestampVector.createZero(config.getReplicaCount());
+        return new MembershipState(config.identity(), DiskState.CURRENT, 0, zero, zero, zero, zero);
+    }
+
+    public void restoreState(MembershipState state) {
+        checkState(
+                state.identity() == config.identity(),
+                "the log belongs to another replica, cluster or configuration: its identity is %s, expected %s",
+                state.identity(),
+                config.identity());
+        diskState = state.diskState();
+        rejoinThrough = state.rejoinThrough();
+        learnThrough = rejoinThrough;
+        records.restore(state);
+    }
+
+    public void appendState() {
+        outbox.appendRecord(records.createState(diskState, rejoinThrough), 0);
+    }
+
+    /** A marker of an earlier incarnation proves nothing: the replica has run without it since. */
+    public void checkMarker(@Nullable LogPosition marker) {
+        var end = new LogPosition(records.getIncarnation(self), outbox.getPosition());
+        if (marker != null && end.isBefore(marker)) {
+            diskState = DiskState.LOST;
+        } else if (diskState == DiskState.CURRENT && (marker == null || marker.incarnation() != end.incarnation())) {
+            diskState = DiskState.UNVERIFIED;
+        }
+    }
+
+    /** Returns false, and changes nothing, if the log is known to be incomplete. */
+    public boolean trustDisk() {
+        if (diskState == DiskState.LOST) {
+            return false;
+        }
+        diskState = DiskState.CURRENT;
+        records.startProbes(outbox.getPosition());
+        appendState();
+        return true;
+    }
+
+    public void start() {
+        records.startProbes(outbox.getPosition());
+        startRound(diskState == DiskState.CURRENT ? Phase.CHECKING_POSITION : Phase.CHOOSING_INCARNATION);
+    }
+
+    public boolean isVoting() {
+        return phase == Phase.VOTING;
+    }
+
+    public boolean isRejoining() {
+        return diskState != DiskState.CURRENT;
+    }
+
+    /** Whether this replica holds all limits and incarnations that it has ever confirmed. */
+    public boolean isVerified() {
+        return phase == Phase.LEARNING || phase == Phase.VOTING;
+    }
+
+    /** Before a rejoin has its incarnation, a lower marker would pass other old copies of the log as current. */
+    public boolean canMarkPosition() {
+        return !isRejoining() || isVerified();
+    }
+
+    /** A log of format 1 can hold the end of a rejoin that is still in progress. */
+    public DiskState getDiskState() {
+        return !isRejoining() && store.getDecidedWatermark() < rejoinThrough ? DiskState.UNVERIFIED : diskState;
+    }
+
+    public boolean canVote(long timestamp) {
+        return isVoting() && timestamp <= getLimit();
+    }
+
+    /** Whether this replica can take part in a unanimous ballot that started with these incarnations. */
+    public boolean hasIncarnations(TimestampVector incarnations) {
+        return isVerified() && incarnations.equals(records.getIncarnations());
+    }
+
+    public long getLimit() {
+        return records.getConfirmedLimit();
+    }
+
+    public long getRejoinThrough() {
+        return rejoinThrough;
+    }
+
+    public PeerRecords getRecords() {
+        return records;
+    }
+
+    /** Returns the peers that send nothing, not even probes. */
+    public int getSilentMask() {
+        return IntStream.range(0, heardAt.length)
+                .filter(peer -> peer != self && clock.getMonotonicMicros() - heardAt[peer] > Timeouts.CONTACT)
+                .map(peer -> 1 << peer)
+                .sum();
+    }
+
+    /** Whether the peer may see this replica's log position. Before its reply, that would hide a rollback from it. */
+    public boolean isPeerOpen(int peer) {
+        return (openMask >> peer & 1) != 0;
+    }
+
+    /** Returns false if the envelope comes from a superseded incarnation. */
+    public boolean onEnvelope(int sender, Envelope envelope) {
+        heardAt[sender] = clock.getMonotonicMicros();
+        if (records.raiseIncarnation(sender, envelope.incarnation())) {
+            appendState();
+        }
+        return records.recordPosition(sender, envelope);
+    }
+
+    public void onHeartbeat(int sender, Heartbeat heartbeat) {
+        if (records.recordHeartbeat(sender, heartbeat)) {
+            appendState();
+        }
+        rejoinIfSuperseded(heartbeat.incarnations());
+    }
+
+    public void onProbe(int sender, Probe probe) {
+        outbox.send(
+                sender,
+                new ProbeReply(
+                        probe.nonce(),
+                        diskState,
+                        phase != Phase.CHOOSING_INCARNATION,
+                        isVerified(),
+                        records.getPosition(sender),
+                        records.getHighestLimit(),
+                        records.getIncarnations()));
+    }
+
+    public void onProbeReply(int sender, ProbeReply reply) {
+        rejoinIfSuperseded(reply.incarnations());
+        if (reply.nonce() != round.nonce || (isVerified() && isPeerOpen(sender))) {
+            return;
+        }
+        if (diskState != DiskState.LOST && records.exposesRollback(sender, reply)) {
+            diskState = DiskState.LOST;
+            startRound(Phase.CHOOSING_INCARNATION);
+            return;
+        }
+        round.addReply(sender, reply);
+        boolean isChanged = records.mergeIncarnations(reply.incarnations());
+        if (!isRejoining() && !isPeerOpen(sender)) {
+            openMask |= 1 << sender;
+            records.finishProbe(sender);
+            isChanged = true;
+        }
+        if (isChanged) {
+            appendState();
+        }
+        advanceProbing();
+    }
+
+    /** Probes, renews the limit, and starts to vote when that is safe. */
+    public void runChecks() {
+        clock.setLastKnownMicros(records.getHighestLimit() - Timeouts.LIMIT_LEAD);
+        advanceProbing();
+        long now = clock.getMonotonicMicros();
+        // A reply that does not count yet may count once its sender has advanced.
+        int probedMask = isVerified() ? allPeersMask & ~openMask : allPeersMask;
+        if (probedMask != 0 && now - round.sentAt >= PROBE_INTERVAL) {
+            round.sentAt = now;
+            outbox.sendToEach(probedMask, new Probe(round.nonce));
+        }
+        if (!isVerified() || !clock.isSynchronized()) {
+            return;
+        }
+        long limit = clock.getClusterMicros() + Timeouts.LIMIT_LEAD;
+        if (limit - records.getLimit(self) >= Timeouts.LIMIT_STEP && records.canRequestLimit()) {
+            records.requestLimit(limit);
+            appendState();
+        }
+        if (!isVoting() && getLimit() > clock.getClusterMicros() && store.getDecidedWatermark() >= learnThrough) {
+            startVoting();
+        }
+    }
+
+    private void startVoting() {
+        phase = Phase.VOTING;
+        if (isRejoining()) {
+            // A restart must find everything up to the rejoin point decided, or a quorum could wait for this replica.
+            store.logAnnouncements();
+            diskState = DiskState.CURRENT;
+            rejoinThrough = learnThrough;
+            appendState();
+        }
+    }
+
+    /** Peers ignore this replica if they know a later incarnation, which a lost disk may have shown to only one. */
+    public void rejoinIfSuperseded(TimestampVector incarnations) {
+        highestIncarnation = Math.max(highestIncarnation, incarnations.get(self));
+        if (highestIncarnation > records.getIncarnation(self) && phase != Phase.CHOOSING_INCARNATION) {
+            diskState = isRejoining() ? diskState : DiskState.UNVERIFIED;
+            startRound(Phase.CHOOSING_INCARNATION);
+        }
+    }
+
+    private void startRound(Phase newPhase) {
+        phase = newPhase;
+        round = new ProbeRound(random.nextLong());
+        openMask = 0;
+        appendState();
+    }
+
+    private void advanceProbing() {
+        if (phase == Phase.CHECKING_POSITION && isPositionChecked()) {
+            phase = Phase.LEARNING;
+        } else if (phase == Phase.CHOOSING_INCARNATION && hasEnoughReplies(round.getReplierMask(_ -> true))) {
+            records.raiseIncarnation(self, Math.max(highestIncarnation, records.getIncarnation(self)) + 1);
+            startRound(Phase.COLLECTING_LIMITS);
+        } else if (phase == Phase.COLLECTING_LIMITS && hasEnoughReplies(findConcurrentReplierMask())) {
+            phase = Phase.LEARNING;
+            openMask = allPeersMask;
+            IntStream.range(0, config.getReplicaCount()).forEach(records::finishProbe);
+            records.raiseAllLimits(round.getHighestLimit());
+            learnThrough = records.getHighestLimit() + Proposal.STALENESS_BOUND_MICROS;
+            appendState();
+        }
+    }
+
+    private boolean isPositionChecked() {
+        long now = clock.getMonotonicMicros();
+        int witnessMask = round.getReplierMask(reply -> reply.diskState() == DiskState.CURRENT || reply.isVerified());
+        if (quorumRepliedAt == 0 && config.thresholds().isQuorum(witnessMask | 1 << self)) {
+            quorumRepliedAt = now;
+        }
+        return openMask == allPeersMask || (quorumRepliedAt != 0 && now - quorumRepliedAt >= PROBE_GRACE);
+    }
+
+    /** Equal incarnations show that every disk loss behind these replies precedes all of them, so there are at most f. */
+    private int findConcurrentReplierMask() {
+        TimestampVector incarnations = records.getIncarnations();
+        return round.getReplierMask(
+                reply -> reply.hasIncarnation() && reply.incarnations().equals(incarnations));
+    }
+
+    /** Of the f+1 replicas that stored a limit, one that still has it is among n-f verified peers, and among all replicas. */
+    private boolean hasEnoughReplies(int replierMask) {
+        return config.thresholds().isQuorum(round.getReplierMask(ProbeReply::isVerified))
+                || (replierMask == allPeersMask
+                        && Integer.bitCount(getLostMask())
+                                <= config.thresholds().maxFailures());
+    }
+
+    /** Returns the replicas that had lost state, as of the last probes. */
+    public int getLostMask() {
+        return round.getReplierMask(reply -> reply.diskState() == DiskState.LOST)
+                | (diskState == DiskState.LOST ? 1 << self : 0);
+    }
+}

@@ -1,0 +1,103 @@
+package io.seatlog.core.protocol.results;
+
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.ExecutorOutput.Progress;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.store.Instance;
+import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.Arrays;
+
+/** Passes the gap-free prefix of each coordinator's proposals, and their decisions, from the instance store to the executor. */
+public final class ExecutorFeed {
+    private final InstanceStore store;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final long[] fedThrough;
+    private long highestProposalTimestamp;
+    private Progress progress = new Progress(0, 0, 0, 0, 0, ResultSums.createEmpty(0));
+
+    public ExecutorFeed(InstanceStore store, ClusterClock clock, Outbox outbox) {
+        this.clock = clock;
+        this.store = store;
+        this.outbox = outbox;
+        fedThrough = new long[store.getReplicaCount()];
+    }
+
+    /** Returns the executor's last report. */
+    public Progress getProgress() {
+        return progress;
+    }
+
+    /** Whether the executor has reported every proposal that it was given as executed. */
+    public boolean isDrained() {
+        return progress.watermark() >= highestProposalTimestamp;
+    }
+
+    public void onProgress(Progress newProgress) {
+        progress = newProgress;
+    }
+
+    public void onDecided(Instance instance) {
+        if (instance.timestamp <= fedThrough[instance.id.coordinator()]) {
+            feedDecision(instance);
+        }
+    }
+
+    /** The instance store must hold everything that it has learned above the snapshot's watermark. */
+    public void restoreSnapshot(Snapshot snapshot) {
+        outbox.sendToExecutor(new ExecutorInput.RestoreSnapshot(snapshot));
+        // The instance store may already be dropping what was fed before, so all of that is fed again now.
+        long highestFed = Arrays.stream(fedThrough).max().orElseThrow();
+        Arrays.fill(fedThrough, snapshot.watermark());
+        feedProposals(Math.max(highestFed, clock.getClusterMicros()));
+    }
+
+    /** An instance stamped ahead waits for the clock. Otherwise its commands would see holds expire early. */
+    public void feedProposals() {
+        feedProposals(clock.getClusterMicros());
+    }
+
+    private void feedProposals(long limit) {
+        long previousMinimum = findMinimumFed();
+        boolean hasAdvanced = false;
+        for (int coordinator = 0; coordinator < fedThrough.length; coordinator++) {
+            long knownThrough = Math.min(store.getKnownThrough(coordinator), limit);
+            if (knownThrough <= fedThrough[coordinator]) {
+                continue;
+            }
+            for (Instance instance :
+                    store.getLog(coordinator).instances.listEntries(fedThrough[coordinator], knownThrough)) {
+                outbox.sendToExecutor(new ExecutorInput.Proposed(instance.proposal));
+                highestProposalTimestamp = Math.max(highestProposalTimestamp, instance.timestamp);
+                feedDecision(instance);
+            }
+            fedThrough[coordinator] = knownThrough;
+            hasAdvanced = true;
+        }
+        // With nothing left to execute, only a higher minimum can change the executor's watermark.
+        if (hasAdvanced && (!isDrained() || findMinimumFed() > previousMinimum)) {
+            outbox.sendToExecutor(
+                    new ExecutorInput.Known(TimestampVector.create(fedThrough.length, index -> fedThrough[index])));
+        }
+    }
+
+    private long findMinimumFed() {
+        long minimum = Long.MAX_VALUE;
+        for (long timestamp : fedThrough) {
+            minimum = Math.min(minimum, timestamp);
+        }
+        return minimum;
+    }
+
+    private void feedDecision(Instance instance) {
+        if (instance.committedDeps != null) {
+            outbox.sendToExecutor(new ExecutorInput.Committed(instance.id, instance.committedDeps));
+        } else if (instance.isNop) {
+            outbox.sendToExecutor(new ExecutorInput.Discarded(instance.id));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.seatlog.core.protocol.runtime;
+
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.model.LogPosition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the effects of the protocol into an {@link Output}. */
+public final class Outbox {
+    private final int self;
+    private final List<List<Message>> messagesByPeer = new ArrayList<>();
+    private final List<List<Message>> bulkMessagesByPeer = new ArrayList<>();
+    private final Queue<Message> ownMessages = new ArrayDeque<>();
+    private final List<Message> records = new ArrayList<>();
+    private List<ExecutorInput> executorInputs = new ArrayList<>();
+    private List<Snapshot> snapshots = new ArrayList<>();
+    private long position;
+    private long retainUntil;
+    private long logTruncatedThrough;
+    private boolean isTruncationPending;
+
+    public Outbox(int self, int replicaCount) {
+        this.self = self;
+        for (int peer = 0; peer < replicaCount; peer++) {
+            messagesByPeer.add(new ArrayList<>());
+            bulkMessagesByPeer.add(new ArrayList<>());
+        }
+    }
+
+    /** Appends to the log. The record is needed until a snapshot makes {@code timestamp} obsolete. */
+    public void appendRecord(Message record, long timestamp) {
+        records.add(record);
+        retainUntil = Math.max(retainUntil, timestamp);
+    }
+
+    /** A message to this replica is handled in the same step, before any other input. */
+    public void send(int replica, Message message) {
+        (replica == self ? ownMessages : messagesByPeer.get(replica)).add(message);
+    }
+
+    public void sendBulk(int peer, Message message) {
+        bulkMessagesByPeer.get(peer).add(message);
+    }
+
+    public void sendToEach(int replicaMask, Message message) {
+        for (int replica = 0; replica < messagesByPeer.size(); replica++) {
+            if ((replicaMask >> replica & 1) != 0) {
+                send(replica, message);
+            }
+        }
+    }
+
+    public void sendToAll(Message message) {
+        sendToEach(-1, message);
+    }
+
+    public void sendToPeers(Message message) {
+        sendToEach(~(1 << self), message);
+    }
+
+    public void sendToExecutor(ExecutorInput input) {
+        executorInputs.add(input);
+    }
+
+    public void saveSnapshot(Snapshot snapshot) {
+        snapshots.add(snapshot);
+    }
+
+    /** The caller must append the state records in the same step, since their last copies may be deleted. */
+    public void truncateLog(long through) {
+        logTruncatedThrough = Math.max(logTruncatedThrough, through);
+        isTruncationPending = true;
+    }
+
+    public @Nullable Message pollOwnMessage() {
+        return ownMessages.poll();
+    }
+
+    public long getPosition() {
+        return position;
+    }
+
+    public void restorePosition(long replayedPosition) {
+        position = replayedPosition;
+    }
+
+    /** A peer for which {@code isPeerOpen} is false gets only probes, which do not reveal the log position. */
+    public Output takeOutput(long incarnation, boolean canMarkPosition, IntPredicate isPeerOpen) {
+        List<Output.LogRecord> logRecords = new ArrayList<>(1);
+        for (List<Message> group : MessageSizes.splitMessages(records)) {
+            var envelope = new Envelope(incarnation, ++position, group);
+            logRecords.add(new Output.LogRecord(envelope, Math.max(retainUntil, logTruncatedThrough + 1)));
+        }
+        List<Output.Transmission> transmissions = new ArrayList<>();
+        for (int peer = 0; peer < messagesByPeer.size(); peer++) {
+            boolean isOpen = isPeerOpen.test(peer);
+            for (boolean isBulk : new boolean[] {false, true}) {
+                List<Message> messages = (isBulk ? bulkMessagesByPeer : messagesByPeer).get(peer);
+                if (!isOpen) {
+                    messages.removeIf(message -> !message.isProbeTraffic());
+                }
+                for (List<Message> group : MessageSizes.splitMessages(messages)) {
+                    var envelope = new Envelope(incarnation, isOpen ? position : 0, group);
+                    transmissions.add(new Output.Transmission(peer, isBulk, envelope));
+                }
+                messages.clear();
+            }
+        }
+        var output = new Output(
+                logRecords,
+                canMarkPosition && !logRecords.isEmpty() ? new LogPosition(incarnation, position) : null,
+                transmissions,
+                executorInputs,
+                snapshots,
+                isTruncationPending ? logTruncatedThrough : 0);
+        records.clear();
+        executorInputs = new ArrayList<>();
+        snapshots = new ArrayList<>();
+        retainUntil = 0;
+        isTruncationPending = false;
+        return output;
+    }
+}

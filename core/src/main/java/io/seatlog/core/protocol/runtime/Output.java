@@ -1,0 +1,38 @@
+package io.seatlog.core.protocol.runtime;
+
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.model.LogPosition;
+import io.seatlog.core.protocol.ReplicaCore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effects of some steps of the protocol. There is one durability rule: append {@link #records} to the log, and
+ * release everything else only once they and the records of all earlier outputs are synced. Release outputs in order.
+ *
+ * @param marker if not null, the new value of the position marker, to be released first
+ * @param snapshots to be saved in order, each followed by {@link ReplicaCore#onSnapshotSaved}
+ * @param truncateLogThrough if positive, the log's leading records with at most this {@code retainUntil} may be deleted
+ */
+public record Output(
+        List<LogRecord> records,
+        @Nullable LogPosition marker,
+        List<Transmission> transmissions,
+        List<ExecutorInput> executorInputs,
+        List<Snapshot> snapshots,
+        long truncateLogThrough) {
+    public record LogRecord(Envelope envelope, long retainUntil) {}
+
+    /** @param isBulk whether this is catch-up traffic, which must not delay consensus */
+    public record Transmission(int peer, boolean isBulk, Envelope envelope) {}
+
+    public boolean isEmpty() {
+        return records.isEmpty()
+                && transmissions.isEmpty()
+                && executorInputs.isEmpty()
+                && snapshots.isEmpty()
+                && truncateLogThrough == 0;
+    }
+}

@@ -1,0 +1,108 @@
+package io.seatlog.core.protocol.runtime;
+
+import io.seatlog.core.model.Proposal;
+
+/** The durations of the protocol, in microseconds. Safety depends on none of them. See docs/protocol.md. */
+public final class Timeouts {
+    /** The shortest time between two proposals of batches that are not full. */
+    public static final long MIN_BATCH_INTERVAL = 2_000;
+
+    /** Above 333,000 commands/s on one replica, this raises the interval: fewer instances save CPU time. */
+    public static final long BATCH_INTERVAL_PER_COMMAND = 3;
+
+    public static final long MAX_BATCH_INTERVAL = 6_000;
+
+    public static final long HEARTBEAT_INTERVAL = 25_000;
+
+    /** Heartbeats are nearly all the work of an idle replica. */
+    public static final long IDLE_HEARTBEAT_INTERVAL = 60_000;
+
+    /** With lookahead every command waits for each replica's next proposal or heartbeat, so these are more frequent. */
+    public static final long ANNOUNCEMENT_INTERVAL = 8_000;
+
+    /** The shortest time between two runs of the periodic checks. */
+    public static final long CHECK_INTERVAL = 5_000;
+
+    /** Silence after which a peer is suspected. It rises towards the maximum for a peer whose messages had gaps. */
+    public static final long MIN_SUSPICION = 120_000;
+
+    public static final long MAX_SUSPICION = 320_000;
+
+    /** Two-way contact with a peer needs a message this recent. */
+    public static final long CONTACT = 600_000;
+
+    /** Added to a round trip before a request is sent again. */
+    public static final long RETRANSMISSION_MARGIN = 150_000;
+
+    /** Each byte that a catch-up transfer delivers extends its timeout by this much: enough for 250 KB/s. */
+    public static final long TRANSFER_PER_BYTE = 4;
+
+    /** A prefix that lags this far is stuck if it has stopped advancing, or if it lags twice as far. */
+    public static final long STUCK_LAG = 1_000_000;
+
+    /** Replaces {@link #STUCK_LAG} for the stopped prefix of a coordinator that has failed in the last seconds. */
+    public static final long REPEATED_STUCK_LAG = 600_000;
+
+    /** The delay between one candidate recoverer and the next: long enough to hear of the earlier one's ballot. */
+    public static final long RECOVERY_STAGGER = 300_000;
+
+    /** The shortest time for which a rival's ballot may be quiet before it is preempted. */
+    public static final long RECOVERY_BACKOFF = 700_000;
+
+    /** A recovery ballot without progress for this long is replaced. */
+    public static final long RECOVERY_BALLOT = 1_200_000;
+
+    /** Each instance of a ballot extends its timeouts by this much, since every replica has to process it. */
+    public static final long RECOVERY_PER_INSTANCE = 10;
+
+    /** The most by which a suspect's open instances and slow log syncs extend the suspicion timeouts. */
+    public static final long MAX_SUSPICION_EXTENSION = 400_000;
+
+    /** The pause after a ballot that no quorum answered. It lets another recoverer back off and finish a ballot. */
+    public static final long RECOVERY_PAUSE = 2_000_000;
+
+    /** How far ahead of the clock a replica abstains from a suspect's timestamps; it grows with the silence. */
+    public static final long MIN_ABSTENTION_LEAD = 200_000;
+
+    public static final long MAX_ABSTENTION_LEAD = Proposal.STALENESS_BOUND_MICROS + 700_000;
+    public static final long ABSTENTION_STEP = 100_000;
+
+    /** How far ahead of the clock a lease ends. It outlasts a failure until abstentions replace it. */
+    public static final long LEASE_LEAD = 2_000_000;
+
+    /** How far ahead of the clock the timestamp limit is. It exceeds the abstention lead, a step and a round trip. */
+    public static final long LIMIT_LEAD = 3_000_000;
+
+    public static final long LIMIT_STEP = 400_000;
+
+    /** How many timestamps one log record reserves for announcements. A restart skips those that remain. */
+    public static final long RESERVATION_STEP = 400_000;
+
+    /** Commands are refused while the next timestamp is further ahead of the clock. */
+    public static final long MAX_TIMESTAMP_LEAD = 1_000_000;
+
+    /** Commands are refused while execution lags further behind the clock. */
+    public static final long MAX_EXECUTION_LAG = 2_500_000;
+
+    /** Commands are refused while decided instances wait longer for the executor. */
+    public static final long MAX_EXECUTOR_DELAY = 700_000;
+
+    /** Admission shrinks while both the log's stall and the execution lag exceed these. See journal/congested-disk.md. */
+    public static final long SATURATED_DISK_STALL = 80_000;
+
+    public static final long SATURATED_DISK_LAG = 1_000_000;
+
+    /** A request with an older ID is admitted in preference to new ones. */
+    public static final long PRIORITY_REQUEST_AGE = 1_500_000;
+
+    /** An admitted command is answered after this time, with OUTCOME_UNKNOWN if necessary. */
+    public static final long REQUEST_DEADLINE = 2_500_000;
+
+    /** While every peer lags too, a stalled log extends that deadline by twice the stall, up to this. */
+    public static final long MAX_DEADLINE_EXTENSION = 2_500_000;
+
+    /** Executed instances stay in memory at most this long, for peers that lag. */
+    public static final long RETENTION = 30_000_000;
+
+    private Timeouts() {}
+}

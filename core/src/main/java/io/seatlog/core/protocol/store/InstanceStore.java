@@ -1,0 +1,305 @@
+package io.seatlog.core.protocol.store;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.Promise;
+import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.runtime.Outbox;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The durable consensus state. It changes only by log records, which apply in the same way when replayed. */
+public final class InstanceStore {
+    private static final long INSTANCE_OVERHEAD_BYTES = 400;
+    private static final long UNUSED_LOGGING_STEP_MICROS = 1_000_000;
+
+    private final List<CoordinatorLog> logs = new ArrayList<>();
+    private final Outbox outbox;
+    private final Queue<Instance> newlyDecided = new ArrayDeque<>();
+    private long truncatedThrough;
+    private long uncachedThrough;
+    private long retainedBytes;
+
+    public InstanceStore(int replicaCount, Outbox outbox) {
+        this.outbox = outbox;
+        for (int coordinator = 0; coordinator < replicaCount; coordinator++) {
+            logs.add(new CoordinatorLog());
+        }
+    }
+
+    public CoordinatorLog getLog(int coordinator) {
+        return logs.get(coordinator);
+    }
+
+    public int getReplicaCount() {
+        return logs.size();
+    }
+
+    public @Nullable Instance getInstance(InstanceId id) {
+        return getLog(id.coordinator()).instances.get(id.timestamp());
+    }
+
+    public boolean isDecided(InstanceId id) {
+        return getLog(id.coordinator()).decided.contains(id.timestamp());
+    }
+
+    public long getDecidedThrough(int coordinator) {
+        return getLog(coordinator).decided.getPrefixEnd();
+    }
+
+    public long getKnownThrough(int coordinator) {
+        return getLog(coordinator).known.getPrefixEnd();
+    }
+
+    /** Returns the timestamp through which the instances of all coordinators are decided here. */
+    public long getDecidedWatermark() {
+        long watermark = Long.MAX_VALUE;
+        for (int coordinator = 0; coordinator < logs.size(); coordinator++) {
+            watermark = Math.min(watermark, getDecidedThrough(coordinator));
+        }
+        return watermark;
+    }
+
+    public long getTruncatedThrough() {
+        return truncatedThrough;
+    }
+
+    public long getRetainedBytes() {
+        return retainedBytes;
+    }
+
+    /** Returns the next instance that has become decided. */
+    public @Nullable Instance pollDecided() {
+        return newlyDecided.poll();
+    }
+
+    /** Returns the instance of {@code proposal}, which is stored if it is new, or null if it is truncated. */
+    public @Nullable Instance storeProposal(Proposal proposal) {
+        Instance instance = getInstance(proposal.id());
+        if (instance != null || proposal.id().timestamp() <= truncatedThrough) {
+            return instance;
+        }
+        write(new Payload(proposal));
+        return getInstance(proposal.id());
+    }
+
+    public void commitInstance(Instance instance, TimestampVector deps) {
+        if (!deps.equals(instance.committedDeps)) {
+            write(new Commit(instance.id, deps));
+        }
+    }
+
+    public void commitNops(int coordinator, List<Interval> intervals) {
+        if (!intervals.stream().allMatch(getLog(coordinator).decided::encloses)) {
+            write(new CommitNop(coordinator, intervals));
+        }
+    }
+
+    /**
+     * Records a coordinator's announcement. Peers repeat it, so it is logged only in long steps: without these, the replay
+     * would end at an idle coordinator's last proposal, which the peers may have truncated.
+     */
+    public void markUnused(int coordinator, Interval interval) {
+        CoordinatorLog log = getLog(coordinator);
+        if (interval.through() - Math.max(interval.after(), log.unusedLoggedThrough) >= UNUSED_LOGGING_STEP_MICROS) {
+            log.unusedLoggedThrough = interval.through();
+            write(new CommitNop(coordinator, List.of(interval)));
+        } else if (!log.decided.encloses(interval)) {
+            applyNop(log, interval);
+            log.unlogged.add(interval);
+        }
+    }
+
+    /** Logs the announcements that {@link #markUnused} has not, so that a replay decides all that is decided now. */
+    public void logAnnouncements() {
+        for (int coordinator = 0; coordinator < logs.size(); coordinator++) {
+            List<Interval> intervals = getLog(coordinator).unlogged.listIntervals();
+            if (!intervals.isEmpty()) {
+                write(new CommitNop(coordinator, intervals));
+            }
+        }
+    }
+
+    /** Raises the promise, unless it already includes {@code ballot} up to {@code through}. */
+    public void raisePromise(int coordinator, long ballot, long through) {
+        CoordinatorLog log = getLog(coordinator);
+        if (ballot == Ballots.NOP_ONLY) {
+            if (through > log.abstainedThrough) {
+                write(new Promise(coordinator, ballot, through));
+            }
+        } else if (ballot > log.promisedBallot || through > log.promisedThrough) {
+            write(new Promise(coordinator, ballot, Math.max(through, log.promisedThrough)));
+        }
+    }
+
+    /** Applies {@code record} and appends it to the log. */
+    public void write(Message record) {
+        outbox.appendRecord(record, applyRecord(record));
+    }
+
+    /** Applies {@code record}, and returns the highest timestamp that it concerns. */
+    public long applyRecord(Message record) {
+        return switch (record) {
+            case Payload(Proposal proposal) -> applyProposal(proposal);
+            case Vote vote -> applyToInstance(vote.id(), true, instance -> instance.vote = vote.deps());
+            case AcceptOk ok ->
+                applyToInstance(ok.id(), true, instance -> {
+                    instance.acceptedBallot = ok.ballot();
+                    instance.acceptedDeps = ok.deps();
+                });
+            case Commit commit -> applyToInstance(commit.id(), false, instance -> applyCommit(instance, commit.deps()));
+            case AcceptNopOk ok -> {
+                CoordinatorLog log = getLog(ok.coordinator());
+                ok.intervals()
+                        .forEach(
+                                interval -> log.acceptedNopBallots.merge(interval, ok.ballot(), (_, ballot) -> ballot));
+                log.dropDecidedNopBallots();
+                yield getEnd(ok.intervals());
+            }
+            case CommitNop commit -> {
+                commit.intervals().forEach(interval -> applyNop(getLog(commit.coordinator()), interval));
+                yield getEnd(commit.intervals());
+            }
+            case Promise promise -> applyPromise(promise);
+            default -> throw new IllegalArgumentException("not an instance store record: " + record);
+        };
+    }
+
+    public static long getEnd(List<Interval> intervals) {
+        return intervals.stream().mapToLong(Interval::through).max().orElse(0);
+    }
+
+    /**
+     * Continues from a durable snapshot. The instances up to {@code watermark} are decided, though perhaps not known
+     * here, and conflicts that a vote on them would have to report are dropped: so this replica no longer votes on them.
+     */
+    public void adoptSnapshot(long watermark) {
+        for (CoordinatorLog log : logs) {
+            log.abstainedThrough = Math.max(log.abstainedThrough, watermark);
+        }
+        truncate(watermark - Proposal.STALENESS_BOUND_MICROS);
+    }
+
+    /** Frees the decoded and indexed keys up to {@code through}, which every undecided instance must cover. */
+    public void dropCachedKeys(long through) {
+        for (CoordinatorLog log : logs) {
+            for (Instance instance : log.instances.listEntries(uncachedThrough, through)) {
+                instance.cachedKeys = null;
+                log.conflicts.remove(instance);
+            }
+        }
+        uncachedThrough = Math.max(uncachedThrough, through);
+    }
+
+    /** Drops all state up to {@code through}, which must be the staleness bound or more below the executed watermark. */
+    public void truncate(long through) {
+        if (through <= truncatedThrough) {
+            return;
+        }
+
+        dropCachedKeys(through);
+        truncatedThrough = through;
+        for (CoordinatorLog log : logs) {
+            for (Instance instance : log.instances.listEntries(0, through)) {
+                retainedBytes -= getByteCount(instance);
+            }
+            log.instances.removeEntries(0, through);
+            log.decided.add(new Interval(0, through));
+            log.known.add(new Interval(0, through));
+        }
+    }
+
+    /** Returns the lowest timestamp of a retained instance, or Long.MAX_VALUE. */
+    public long findOldestTimestamp() {
+        return logs.stream()
+                .map(log -> log.instances.getFirst())
+                .filter(Objects::nonNull)
+                .mapToLong(instance -> instance.timestamp)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private long applyProposal(Proposal proposal) {
+        long timestamp = proposal.id().timestamp();
+        if (timestamp > truncatedThrough && getInstance(proposal.id()) == null) {
+            CoordinatorLog log = getLog(proposal.id().coordinator());
+            var instance = new Instance(proposal);
+            instance.isNop = log.decided.contains(timestamp);
+            log.instances.add(instance);
+            if (timestamp > uncachedThrough) {
+                log.conflicts.add(instance);
+            }
+
+            log.known.add(Interval.createSingleton(timestamp));
+            applyNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));
+            retainedBytes += getByteCount(instance);
+        }
+        return timestamp;
+    }
+
+    private long applyToInstance(InstanceId id, boolean isVote, Consumer<Instance> change) {
+        if (id.timestamp() > truncatedThrough) {
+            change.accept(Objects.requireNonNull(getInstance(id), "log record precedes its proposal"));
+        }
+        if (isVote) {
+            CoordinatorLog log = getLog(id.coordinator());
+            log.lastVotedTimestamp = Math.max(log.lastVotedTimestamp, id.timestamp());
+        }
+        return id.timestamp();
+    }
+
+    private void applyCommit(Instance instance, TimestampVector deps) {
+        checkState(!instance.isDecided(), "instance %s is decided, but now commits with %s", instance.id, deps);
+        instance.committedDeps = deps;
+        getLog(instance.id.coordinator()).decided.add(Interval.createSingleton(instance.timestamp));
+        newlyDecided.add(instance);
+    }
+
+    private void applyNop(CoordinatorLog log, Interval interval) {
+        if (interval.isEmpty()) {
+            return;
+        }
+        for (Instance instance = log.instances.getHigher(interval.after());
+                instance != null && instance.timestamp <= interval.through();
+                instance = log.instances.getHigher(instance.timestamp)) {
+            checkState(instance.committedDeps == null, "instance %s is committed, but now becomes Nop", instance.id);
+            if (!instance.isNop) {
+                instance.isNop = true;
+                newlyDecided.add(instance);
+            }
+        }
+        log.decided.add(interval);
+        log.known.add(interval);
+        log.unlogged.remove(interval);
+    }
+
+    private long applyPromise(Promise promise) {
+        CoordinatorLog log = getLog(promise.coordinator());
+        if (promise.ballot() == Ballots.NOP_ONLY) {
+            log.abstainedThrough = Math.max(log.abstainedThrough, promise.through());
+        } else {
+            log.promisedBallot = Math.max(log.promisedBallot, promise.ballot());
+            log.promisedThrough = Math.max(log.promisedThrough, promise.through());
+        }
+        return promise.through();
+    }
+
+    private static long getByteCount(Instance instance) {
+        return INSTANCE_OVERHEAD_BYTES + instance.proposal.batch().getByteCount();
+    }
+}

@@ -1,0 +1,124 @@
+package io.seatlog.server.connection;
+
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.seatlog.config.SecurityConfig;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * TLS and token authentication for the client APIs. It checks each call before routing, so that a new gRPC service or
+ * HTTP route is protected without doing anything. Only the health service and the readiness route are exempt.
+ */
+public final class ClientSecurity {
+    public static final String READY_PATH = "/health/ready";
+
+    public static final String REJECTION_MESSAGE =
+            "authorization is missing or wrong; expected \"Bearer TOKEN\" with a token from the client-token file";
+    public static final List<String> HTTP_CHALLENGES = List.of("Basic realm=\"seatlog\"", "Bearer realm=\"seatlog\"");
+
+    public static final String BEARER_PREFIX = "Bearer ";
+    private static final String BASIC_PREFIX = "Basic ";
+    public static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+    private final SslContext grpcContext;
+    private final SslContext httpContext;
+    private final List<byte[]> tokens;
+
+    /** Reads the replica's certificate and private key, and the accepted tokens. */
+    public ClientSecurity(SecurityConfig config, String replicaName) throws IOException {
+        SecurityFiles.getPeerCredentials(config, replicaName).requireReadableFiles();
+        grpcContext = GrpcSslContexts.configure(createContextBuilder(config, replicaName))
+                .build();
+        httpContext = createContextBuilder(config, replicaName).build();
+        tokens = config.readTokens().stream()
+                .map(token -> token.getBytes(StandardCharsets.UTF_8))
+                .toList();
+    }
+
+    private static SslContextBuilder createContextBuilder(SecurityConfig config, String replicaName) {
+        return SslContextBuilder.forServer(
+                        config.getCertificateFile(replicaName).toFile(),
+                        config.getPrivateKeyFile(replicaName).toFile())
+                .protocols("TLSv1.3");
+    }
+
+    public void protectGrpcServer(NettyServerBuilder builder) {
+        builder.sslContext(grpcContext).intercept(new ServerInterceptor() {
+            @Override
+            public <Q, R> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                if (HealthGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())
+                        || hasBearerToken(headers.get(AUTHORIZATION))) {
+                    return next.startCall(call, headers);
+                }
+                call.close(Status.UNAUTHENTICATED.withDescription(REJECTION_MESSAGE), new Metadata());
+                return new ServerCall.Listener<>() {};
+            }
+        });
+    }
+
+    public void installTlsHandler(Channel httpChannel) {
+        httpChannel.pipeline().addFirst(httpContext.newHandler(httpChannel.alloc()));
+    }
+
+    /**
+     * A browser can send the token as the password of Basic authentication. It then also attaches it to requests that
+     * other sites trigger, so Basic authentication permits no method that changes state.
+     */
+    public boolean isAuthorized(HttpRequest request) {
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        boolean isRead =
+                request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
+        return hasBearerToken(authorization)
+                || (isRead && (request.uri().equals(READY_PATH) || hasBasicToken(authorization)));
+    }
+
+    public boolean hasBearerToken(@Nullable String authorization) {
+        return isAcceptedToken(removeScheme(authorization, BEARER_PREFIX));
+    }
+
+    private boolean hasBasicToken(@Nullable String authorization) {
+        try {
+            var userAndPassword = new String(
+                    Base64.getDecoder().decode(removeScheme(authorization, BASIC_PREFIX)), StandardCharsets.UTF_8);
+            return isAcceptedToken(userAndPassword.substring(userAndPassword.indexOf(':') + 1));
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    /** Returns the empty string, which is no valid token, if the header has another scheme. */
+    private static String removeScheme(@Nullable String authorization, String prefix) {
+        return authorization != null && authorization.regionMatches(true, 0, prefix, 0, prefix.length())
+                ? authorization.substring(prefix.length()).strip()
+                : "";
+    }
+
+    /** The running time depends only on the length of {@code candidate} and the number of tokens. */
+    private boolean isAcceptedToken(String candidate) {
+        byte[] bytes = candidate.getBytes(StandardCharsets.UTF_8);
+        boolean isAccepted = false;
+        for (byte[] token : tokens) {
+            isAccepted |= MessageDigest.isEqual(bytes, token);
+        }
+        return isAccepted;
+    }
+}

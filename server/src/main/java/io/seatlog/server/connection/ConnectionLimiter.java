@@ -1,0 +1,66 @@
+package io.seatlog.server.connection;
+
+import com.google.common.util.concurrent.RateLimiter;
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.util.internal.PlatformDependent;
+import java.lang.management.ManagementFactory;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Bounds the client connections of all ports in this process. See journal/client-limits.md. Thread-safe. */
+final class ConnectionLimiter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionLimiter.class);
+    private static final int MAX_CONNECTIONS = 32_768;
+    // For storage, peers, event loops and the warm-up's cluster.
+    private static final int RESERVED_DESCRIPTORS = 1024;
+    // An incomplete frame or header line retains a receive buffer of 64 KiB, and MemoryBudget can use the other half.
+    private static final int DIRECT_BYTES_PER_CONNECTION = 128 << 10;
+
+    static final ConnectionLimiter INSTANCE = new ConnectionLimiter();
+
+    private final long descriptorLimit =
+            ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                    ? system.getMaxFileDescriptorCount()
+                    : Long.MAX_VALUE;
+    private final long connectionLimit = Math.min(
+            Math.max(descriptorLimit / 2, descriptorLimit - RESERVED_DESCRIPTORS),
+            Math.min(MAX_CONNECTIONS, PlatformDependent.maxDirectMemory() / DIRECT_BYTES_PER_CONNECTION));
+    private final Set<ClientConnection> connections = new HashSet<>();
+    private final SequencedSet<ClientConnection> unauthenticatedConnections = new LinkedHashSet<>();
+    private final RateLimiter warningLimiter = RateLimiter.create(0.1);
+
+    private ConnectionLimiter() {}
+
+    /** Returns null below the limit, and otherwise the oldest unauthenticated connection, which the caller closes. */
+    synchronized @Nullable ClientConnection addConnection(ClientConnection connection) {
+        connections.add(connection);
+        unauthenticatedConnections.add(connection);
+        if (connections.size() <= connectionLimit) {
+            return null;
+        }
+        if (warningLimiter.tryAcquire()) {
+            LOGGER.warn(
+                    "Reached the limit of {} client connections, for {} file descriptors and {} MiB of direct memory; closing the oldest unauthenticated ones",
+                    connectionLimit,
+                    descriptorLimit,
+                    PlatformDependent.maxDirectMemory() >> 20);
+        }
+        ClientConnection oldest = unauthenticatedConnections.getFirst();
+        removeConnection(oldest);
+        return oldest;
+    }
+
+    synchronized void protectConnection(ClientConnection connection) {
+        unauthenticatedConnections.remove(connection);
+    }
+
+    synchronized void removeConnection(ClientConnection connection) {
+        connections.remove(connection);
+        unauthenticatedConnections.remove(connection);
+    }
+}

@@ -1,0 +1,44 @@
+package io.seatlog.server.connection;
+
+import io.grpc.BindableService;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * @param name this replica's name
+ * @param replicaNames the names of all replicas, by index
+ * @param grpcAddress port 0 selects a free port, as it does for {@code httpAddress}
+ * @param extraServices served next to the seat service; their methods run on an event loop and must not block
+ * @param security null for plaintext without authentication, which requires loopback addresses
+ */
+public record FrontEndOptions(
+        String name,
+        List<String> replicaNames,
+        int seatCount,
+        InetSocketAddress grpcAddress,
+        InetSocketAddress httpAddress,
+        List<BindableService> extraServices,
+        @Nullable ClientSecurity security) {
+    public FrontEndOptions {
+        replicaNames = List.copyOf(replicaNames);
+        extraServices = List.copyOf(extraServices);
+        for (InetSocketAddress address : List.of(grpcAddress, httpAddress)) {
+            if (security == null
+                    && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
+                throw new IllegalArgumentException(
+                        "address is " + address + ", expected a loopback address because security is null");
+            }
+        }
+    }
+
+    public FrontEndOptions(
+            String name,
+            List<String> replicaNames,
+            int seatCount,
+            InetSocketAddress grpcAddress,
+            InetSocketAddress httpAddress,
+            List<BindableService> extraServices) {
+        this(name, replicaNames, seatCount, grpcAddress, httpAddress, extraServices, null);
+    }
+}

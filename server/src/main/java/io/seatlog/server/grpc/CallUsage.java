@@ -1,0 +1,147 @@
+package io.seatlog.server.grpc;
+
+import io.grpc.ServerStreamTracer;
+import io.grpc.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledHeapByteBuf;
+import io.seatlog.server.connection.MemoryBudget;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+
+/**
+ * Estimates the memory that the input of one gRPC call retains, for {@link GrpcConnectionUsage}. Confined to the
+ * connection's event loop.
+ */
+final class CallUsage extends ServerStreamTracer {
+    // A fragment of any size is a slice that retains its whole receive buffer.
+    private static final long MIN_FRAGMENT_BYTES = 64 << 10;
+    // Every valid command is smaller.
+    private static final long MAX_UNCOUNTED_REQUEST_BYTES = 1 << 10;
+    private static final int PREFIX_BYTES = 5;
+    private static final int COPY_OVERHEAD_BYTES = 128;
+
+    private final MemoryBudget.Account requestMemory;
+    private final LongConsumer onResponseBytes;
+    private boolean clientSendsOneMessage = true;
+    private boolean hasReadMessage;
+    private boolean isClosed;
+    // The input after the last complete message.
+    private long pendingWireBytes;
+    // The input that gRPC has not yet assigned to a message.
+    private long unreadBytes;
+    private long copiedBytes;
+    // The next two fields describe the input that gRPC has not parsed.
+    private long pendingFrameCount;
+    private long bodyFragmentBytes;
+    private long parsedRequestBytes;
+    private long reportedBytes;
+
+    /** @param onResponseBytes receives the size of each response, on the thread that sends it */
+    CallUsage(String methodName, MemoryBudget.Account requestMemory, LongConsumer onResponseBytes) {
+        this.requestMemory = requestMemory;
+        this.onResponseBytes = onResponseBytes;
+        parsedRequestBytes = methodName.length();
+    }
+
+    /**
+     * Returns the buffer to pass to gRPC, which reports to a tracer neither a part of a prefix nor input that the call
+     * has not requested. The latter can wait for long, so it is copied out of its receive buffer.
+     */
+    ByteBuf retainFrame(ByteBuf frame) {
+        boolean isBlocked = unreadBytes >= PREFIX_BYTES;
+        int frameBytes = frame.readableBytes();
+        pendingWireBytes += frameBytes;
+        unreadBytes += frameBytes;
+        if (!isBlocked) {
+            pendingFrameCount++;
+            reportUsage();
+            return frame.retain();
+        }
+        copiedBytes += COPY_OVERHEAD_BYTES + frameBytes;
+        reportUsage();
+        var copy = new UnpooledHeapByteBuf(frame.alloc(), frameBytes, frameBytes) {
+            @Override
+            protected void deallocate() {
+                super.deallocate();
+                copiedBytes -= COPY_OVERHEAD_BYTES + frameBytes;
+                reportUsage();
+            }
+        };
+        return copy.writeBytes(frame, frame.readerIndex(), frameBytes);
+    }
+
+    @Override
+    public void serverCallStarted(ServerCallInfo<?, ?> call) {
+        clientSendsOneMessage = call.getMethodDescriptor().getType().clientSendsOneMessage();
+        parsedRequestBytes +=
+                Objects.requireNonNullElse(call.getAuthority(), "").length();
+        reportUsage();
+    }
+
+    @Override
+    public void outboundWireSize(long byteCount) {
+        onResponseBytes.accept(byteCount);
+    }
+
+    @Override
+    public void inboundMessage(int sequence) {
+        unreadBytes -= PREFIX_BYTES;
+    }
+
+    @Override
+    public void inboundWireSize(long fragmentBytes) {
+        unreadBytes -= fragmentBytes;
+        bodyFragmentBytes += Math.max(fragmentBytes, MIN_FRAGMENT_BYTES);
+        reportUsage();
+    }
+
+    @Override
+    public void inboundMessageRead(int sequence, long wireBytes, long uncompressedBytes) {
+        hasReadMessage = true;
+        pendingWireBytes -= PREFIX_BYTES + wireBytes;
+        // gRPC parses the request of a method without a request stream only when the client half-closes.
+        if (!clientSendsOneMessage) {
+            releaseParsedFrames();
+        }
+    }
+
+    /** Call it after gRPC has received the client's last frame. */
+    void recordHalfClose() {
+        if (hasReadMessage && pendingWireBytes == 0) {
+            releaseParsedFrames();
+        }
+    }
+
+    private void releaseParsedFrames() {
+        // The message's last frame can also hold the start of the next one.
+        pendingFrameCount = pendingWireBytes > 0 ? 1 : 0;
+        bodyFragmentBytes = 0;
+        reportUsage();
+    }
+
+    @Override
+    public void inboundUncompressedSize(long byteCount) {
+        // A service can keep the request on the heap until the call ends, as the health service's Watch does.
+        if (clientSendsOneMessage) {
+            parsedRequestBytes += byteCount;
+            reportUsage();
+        }
+    }
+
+    @Override
+    public void streamClosed(Status status) {
+        isClosed = true;
+        reportUsage();
+    }
+
+    private void reportUsage() {
+        long directBytes = Math.max(bodyFragmentBytes, pendingFrameCount * MIN_FRAGMENT_BYTES);
+        long heapBytes = parsedRequestBytes > MAX_UNCOUNTED_REQUEST_BYTES ? parsedRequestBytes : 0;
+        long usedBytes = isClosed ? 0 : copiedBytes + Math.max(directBytes, heapBytes);
+        long deltaBytes = usedBytes - reportedBytes;
+        if (deltaBytes != 0) {
+            reportedBytes = usedBytes;
+            requestMemory.addBytes(deltaBytes);
+        }
+    }
+}

@@ -1,0 +1,214 @@
+package io.seatlog.server.grpc;
+
+import io.grpc.Metadata;
+import io.grpc.ServerStreamTracer;
+import io.grpc.health.v1.HealthGrpc;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufHolder;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.seatlog.server.connection.ClientConnection;
+import io.seatlog.server.connection.ClientSecurity;
+import io.seatlog.server.connection.MemoryBudget;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the streams, the input and the unsent output of a gRPC connection to its {@link MemoryBudget} accounts. Flow
+ * control bounds none of them in total. See journal/incomplete-input.md. Confined to the connection's event loop.
+ */
+public final class GrpcConnectionUsage extends ChannelDuplexHandler {
+    // The heap objects of a stream with its call, and of a queued write.
+    private static final long STREAM_BYTES = 2 << 10;
+    private static final long WRITE_BYTES = 256;
+    private static final ServerStreamTracer NO_OP_TRACER = new ServerStreamTracer() {};
+    // gRPC does not tell a tracer factory the connection of a call.
+    private static final FastThreadLocal<@Nullable GrpcConnectionUsage> READING_CONNECTION = new FastThreadLocal<>();
+
+    private final ClientConnection connection;
+    private final Channel channel;
+    private final Queue<Object> pendingReads = new ArrayDeque<>(1);
+    private @Nullable DataFrameListener frameListener;
+    // Responses that gRPC passes to the pipeline only after the pending reads.
+    private long queuedResponseBytes;
+
+    private GrpcConnectionUsage(ClientConnection connection) {
+        this.connection = connection;
+        channel = connection.channel;
+    }
+
+    /** Call it before gRPC adds its handlers. */
+    public static void installHandler(ClientConnection connection) {
+        connection.channel.pipeline().addLast(new GrpcConnectionUsage(connection));
+    }
+
+    public static ServerStreamTracer.Factory createTracerFactory(@Nullable ClientSecurity security) {
+        return new ServerStreamTracer.Factory() {
+            @Override
+            public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
+                GrpcConnectionUsage usage = READING_CONNECTION.get();
+                // Outside a read, only a connection that is closing decodes a call.
+                if (usage == null) {
+                    return NO_OP_TRACER;
+                }
+                if (!usage.connection.isAuthenticated()
+                        && !methodName.startsWith(HealthGrpc.SERVICE_NAME)
+                        && (security == null || security.hasBearerToken(headers.get(ClientSecurity.AUTHORIZATION)))) {
+                    usage.connection.markAuthenticated();
+                }
+                return usage.createCallUsage(methodName);
+            }
+        };
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        pendingReads.add(bytes);
+        if (pendingReads.size() == 1) {
+            decodePendingReads(context);
+        }
+    }
+
+    /** Evicted connections release their buffers in tasks, which run only after all reads. Decoding waits for that. */
+    private void decodePendingReads(ChannelHandlerContext context) {
+        while (!pendingReads.isEmpty()) {
+            if (connection.isEvicted() || !channel.isActive()) {
+                ReferenceCountUtil.release(pendingReads.remove());
+            } else if (MemoryBudget.REQUESTS.isExceeded() || MemoryBudget.RESPONSES.isExceeded()) {
+                channel.config().setAutoRead(false);
+                var _ = channel.eventLoop().schedule(() -> resumeReading(context), 1, TimeUnit.MILLISECONDS);
+                return;
+            } else {
+                READING_CONNECTION.set(this);
+                context.fireChannelRead(pendingReads.remove());
+                READING_CONNECTION.set(null);
+                installListeners();
+            }
+        }
+    }
+
+    private void resumeReading(ChannelHandlerContext context) {
+        decodePendingReads(context);
+        if (pendingReads.isEmpty() && channel.isActive()) {
+            channel.config().setAutoRead(true);
+            context.fireChannelReadComplete();
+        }
+    }
+
+    /** Netty's decoders request a read themselves while autoRead is off. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+        if (pendingReads.isEmpty()) {
+            context.read();
+        }
+    }
+
+    private void installListeners() {
+        // With TLS, the handler exists only after the handshake.
+        Http2ConnectionHandler handler =
+                frameListener == null ? channel.pipeline().get(Http2ConnectionHandler.class) : null;
+        if (handler == null) {
+            return;
+        }
+        frameListener = new DataFrameListener(handler);
+        handler.decoder().frameListener(frameListener);
+        channel.pipeline().addLast(new WriteCounter());
+        // A stream with invalid headers has no call, and stays open until the client reads the error.
+        connection.requestMemory.addBytes(STREAM_BYTES * handler.connection().numActiveStreams());
+        handler.connection().addListener(new Http2ConnectionAdapter() {
+            @Override
+            public void onStreamActive(Http2Stream stream) {
+                connection.requestMemory.addBytes(STREAM_BYTES);
+            }
+
+            @Override
+            public void onStreamClosed(Http2Stream stream) {
+                connection.requestMemory.addBytes(-STREAM_BYTES);
+            }
+        });
+    }
+
+    private CallUsage createCallUsage(String methodName) {
+        installListeners();
+        var call = new CallUsage(methodName, connection.requestMemory, this::addQueuedResponse);
+        Objects.requireNonNull(frameListener).attachToNewestStream(call);
+        return call;
+    }
+
+    private void addQueuedResponse(long byteCount) {
+        // A service that responds from another thread does not delay the queue.
+        if (channel.eventLoop().inEventLoop()) {
+            queuedResponseBytes += byteCount;
+            connection.responseMemory.addBytes(byteCount);
+        }
+    }
+
+    /** Counts each write of any service until the socket has taken it. */
+    private final class WriteCounter extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            long byteCount = WRITE_BYTES
+                    + (message instanceof ByteBufHolder frame ? frame.content().capacity() : 0);
+            connection.responseMemory.addBytes(byteCount - queuedResponseBytes);
+            queuedResponseBytes = 0;
+            context.write(message, promise.unvoid()).addListener(_ -> connection.responseMemory.addBytes(-byteCount));
+        }
+    }
+
+    /** Passes each DATA frame through the usage of its call, before gRPC receives it. */
+    private final class DataFrameListener extends Http2FrameListenerDecorator {
+        private final Http2Connection streams;
+        private final Http2Connection.PropertyKey usageKey;
+
+        DataFrameListener(Http2ConnectionHandler handler) {
+            super(handler.decoder().frameListener());
+            streams = handler.connection();
+            usageKey = streams.newKey();
+        }
+
+        void attachToNewestStream(CallUsage call) {
+            Http2Stream stream = streams.stream(streams.remote().lastStreamCreated());
+            // Repeated headers of an older stream must not replace the usage of the newest one.
+            if (stream != null && stream.getProperty(usageKey) == null) {
+                stream.setProperty(usageKey, call);
+            }
+        }
+
+        @Override
+        public int onDataRead(
+                ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream)
+                throws Http2Exception {
+            // gRPC would queue an empty slice, and thus retain its receive buffer.
+            if (connection.isEvicted() || (!data.isReadable() && !endOfStream)) {
+                return data.readableBytes() + padding;
+            }
+            CallUsage call = streams.stream(streamId).getProperty(usageKey);
+            if (call == null) {
+                return super.onDataRead(context, streamId, data, padding, endOfStream);
+            }
+            ByteBuf frame = call.retainFrame(data);
+            try {
+                return super.onDataRead(context, streamId, frame, padding, endOfStream);
+            } finally {
+                frame.release();
+                if (endOfStream) {
+                    call.recordHalfClose();
+                }
+            }
+        }
+    }
+}

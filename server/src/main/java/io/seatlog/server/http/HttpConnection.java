@@ -1,0 +1,288 @@
+package io.seatlog.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.seatlog.server.connection.ClientConnection;
+import io.seatlog.server.connection.ClientConnections;
+import io.seatlog.server.connection.ClientSecurity;
+import io.seatlog.server.submission.InvalidInputException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One HTTP/1.1 connection. Pipelined requests run concurrently, and their responses leave in request order. Netty's
+ * aggregator is not used, because it writes its own responses ahead of pending ones.
+ */
+public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    public static final int MAX_BODY_BYTES = 16 * 1024;
+    /** A user event that closes the connection after its pending responses. */
+    public static final Object DRAIN_EVENT = new Object();
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+    // At a latency of 200 ms this allows 40,000 commands/s, about what one event loop can serve.
+    public static final int MAX_PIPELINED_COMMANDS = 8192;
+    // Other requests can have much larger responses, so each counts as several commands.
+    private static final int OTHER_REQUEST_WEIGHT = 8;
+    // The heap objects of a pending request, and of a response without its body.
+    private static final long MESSAGE_OVERHEAD_BYTES = 512;
+    private static final int MAX_WRITES_PER_FLUSH = 1024;
+    private static final int IDLE_TIMEOUT_SECONDS = 300;
+    private static final int LINGER_SECONDS = 2;
+
+    private static final class PendingResponse {
+        private int weight;
+        private @Nullable FullHttpResponse response;
+    }
+
+    private final SocketChannel channel;
+    private final ClientConnection connection;
+    private final HttpApi api;
+    private final ClientConnections connections;
+    private final @Nullable ClientSecurity security;
+    private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>(4);
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+    private @Nullable HttpRequest request;
+    private int pendingWeight;
+    private boolean acceptingRequests = true;
+    private boolean lingerRequired;
+    private boolean closing;
+
+    private HttpConnection(
+            SocketChannel channel, HttpApi api, ClientConnections connections, @Nullable ClientSecurity security) {
+        this.channel = channel;
+        connection = ClientConnection.getConnection(channel);
+        this.api = api;
+        this.connections = connections;
+        this.security = security;
+    }
+
+    public static void installHandlers(
+            SocketChannel channel, HttpApi api, ClientConnections connections, @Nullable ClientSecurity security) {
+        channel.config().setAllowHalfClosure(true);
+        channel.pipeline()
+                .addLast(
+                        new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
+                        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                        new BoundedRequestDecoder(),
+                        new HttpResponseEncoder(),
+                        new HttpConnection(channel, api, connections, security));
+        if (security != null) {
+            security.installTlsHandler(channel);
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
+        if (!acceptingRequests || connection.isEvicted()) {
+            return;
+        }
+        if (message.decoderResult().isFailure()) {
+            rejectRequest(
+                    HttpResponseStatus.BAD_REQUEST,
+                    "request is not valid HTTP: "
+                            + message.decoderResult().cause().getMessage());
+            return;
+        }
+        if (message instanceof HttpRequest head) {
+            startRequest(head);
+        }
+        if (message instanceof HttpContent content && request != null) {
+            appendContent(request, content);
+        }
+    }
+
+    private void startRequest(HttpRequest head) {
+        try {
+            OriginPolicy.checkRequest(head, security != null);
+        } catch (InvalidInputException exception) {
+            rejectRequest(HttpResponseStatus.FORBIDDEN, exception.getJsonMessage());
+            return;
+        }
+        if (security != null && !security.isAuthorized(head)) {
+            rejectRequest(HttpResponseStatus.UNAUTHORIZED, ClientSecurity.REJECTION_MESSAGE);
+            return;
+        }
+        if (!head.uri().equals(ClientSecurity.READY_PATH)) {
+            connection.markAuthenticated();
+        }
+        long contentLength = HttpUtil.getContentLength(head, 0L);
+        if (contentLength > MAX_BODY_BYTES) {
+            rejectOversizedBody(Long.toString(contentLength));
+            return;
+        }
+        request = head;
+        body.reset();
+        if (HttpUtil.is100ContinueExpected(head)) {
+            completeResponse(
+                    reserveResponse(), new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void appendContent(HttpRequest head, HttpContent content) throws IOException {
+        ByteBuf bytes = content.content();
+        int bodyBytes = body.size() + bytes.readableBytes();
+        if (bodyBytes > MAX_BODY_BYTES) {
+            rejectOversizedBody("at least " + bodyBytes);
+            return;
+        }
+        bytes.readBytes(body, bytes.readableBytes());
+        if (content instanceof LastHttpContent) {
+            request = null;
+            dispatchRequest(head);
+        }
+    }
+
+    private void dispatchRequest(HttpRequest head) {
+        boolean keepAlive = HttpUtil.isKeepAlive(head);
+        boolean omitBody = head.method().equals(HttpMethod.HEAD);
+        HttpVersion version = head.protocolVersion();
+        acceptingRequests = keepAlive;
+        PendingResponse pending = reserveResponse();
+        pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
+        pendingWeight += pending.weight;
+        api.handleRequest(head, body.toByteArray(), response -> {
+            HttpUtil.setKeepAlive(response.headers(), version, keepAlive);
+            completeResponse(pending, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response);
+        });
+        updateReading();
+    }
+
+    private void rejectOversizedBody(String byteCount) {
+        rejectRequest(
+                HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                "body has " + byteCount + " bytes; expected at most " + MAX_BODY_BYTES);
+    }
+
+    /** Responds and closes, because the start of the next request is unknown. */
+    private void rejectRequest(HttpResponseStatus status, String message) {
+        request = null;
+        acceptingRequests = false;
+        lingerRequired = true;
+        FullHttpResponse response = HttpApi.createError(status, message);
+        if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
+            response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, ClientSecurity.HTTP_CHALLENGES);
+        }
+        HttpUtil.setKeepAlive(response, false);
+        completeResponse(reserveResponse(), response);
+    }
+
+    private PendingResponse reserveResponse() {
+        var pending = new PendingResponse();
+        pendingResponses.add(pending);
+        connection.requestMemory.addBytes(MESSAGE_OVERHEAD_BYTES);
+        return pending;
+    }
+
+    private void completeResponse(PendingResponse pending, FullHttpResponse response) {
+        pending.response = response;
+        connection.requestMemory.addBytes(-MESSAGE_OVERHEAD_BYTES);
+        connection.responseMemory.addBytes(estimateBytes(response));
+        writeResponses();
+    }
+
+    private static long estimateBytes(FullHttpResponse response) {
+        return MESSAGE_OVERHEAD_BYTES + response.content().readableBytes();
+    }
+
+    private void writeResponses() {
+        while (channel.isWritable()) {
+            PendingResponse next = pendingResponses.peek();
+            if (next == null || next.response == null) {
+                break;
+            }
+            pendingResponses.remove();
+            pendingWeight -= next.weight;
+            connection.responseMemory.addBytes(-estimateBytes(next.response));
+            var _ = channel.writeAndFlush(next.response);
+        }
+        if (!acceptingRequests && pendingResponses.isEmpty() && !closing) {
+            closing = true;
+            closeAfterWrites();
+        }
+        updateReading();
+    }
+
+    private void updateReading() {
+        boolean shouldRead = channel.isWritable() && pendingWeight < MAX_PIPELINED_COMMANDS;
+        if (channel.config().isAutoRead() != shouldRead) {
+            channel.config().setAutoRead(shouldRead);
+        }
+    }
+
+    private void closeAfterWrites() {
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> {
+            if (lingerRequired && !channel.isInputShutdown()) {
+                // Closing with unread input would reset the connection, and the client could lose the error response.
+                var _ = channel.shutdownOutput();
+                var _ = channel.eventLoop().schedule(this::closeChannel, LINGER_SECONDS, TimeUnit.SECONDS);
+            } else {
+                closeChannel();
+            }
+        });
+    }
+
+    private void closeChannel() {
+        var _ = channel.close();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (channel.isWritable()) {
+            connections.removeSlowReader(this);
+            // This event can fire in the middle of a write, and Netty's encoder is not re-entrant.
+            channel.eventLoop().execute(this::writeResponses);
+        } else if (channel.isActive()) {
+            connections.addSlowReader(this, channel);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent || channel.isShutdown()) {
+            closeChannel();
+        } else if (event == DRAIN_EVENT || event instanceof ChannelInputShutdownEvent) {
+            acceptingRequests = false;
+            writeResponses();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        connections.removeSlowReader(this);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // The cause of a failed TLS handshake can quote what the client sent.
+        if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
+            LOGGER.warn("Closing the HTTP connection from {} after an error", channel.remoteAddress(), cause);
+        }
+        closeChannel();
+    }
+}

@@ -1,0 +1,18 @@
+package io.seatlog.server.http;
+
+import com.google.protobuf.ByteString;
+import io.seatlog.server.submission.InvalidInputException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** What one HTTP path answers to GET. */
+public interface HttpResource {
+    record Content(String contentType, ByteString body, Map<String, String> headers) {}
+
+    /**
+     * Runs on an event loop, and must not block. The future may fail with the gRPC status UNAVAILABLE or
+     * RESOURCE_EXHAUSTED, which become 503 and 429.
+     */
+    CompletableFuture<Content> readContent(Map<String, List<String>> parameters) throws InvalidInputException;
+}

@@ -1,0 +1,168 @@
+package io.seatlog.server.http;
+
+import static io.seatlog.server.submission.InvalidInputException.quoteText;
+
+import io.seatlog.api.Command;
+import io.seatlog.api.Operation;
+import io.seatlog.api.Result;
+import io.seatlog.api.Seat;
+import io.seatlog.server.submission.CommandEncoder;
+import io.seatlog.server.submission.InvalidInputException;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Converts between JSON and the API's messages. Unlike protobuf's JSON mapping, it has 64-bit values as numbers. */
+final class JsonCodec {
+    private static final List<String> COMMAND_FIELDS = List.of("requestId", "operation", "seats", "owner", "ttlMs");
+    // The default buffer pool is one queue, on which the event loops would contend.
+    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .recyclerPool(JsonRecyclerPools.threadLocalPool())
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    private JsonCodec() {}
+
+    /** Checks the fields' presence and types; {@link CommandEncoder} checks their values. */
+    static Command parseCommand(byte[] body) throws InvalidInputException {
+        JsonNode root = parseObject(body);
+        var command = Command.newBuilder()
+                .setRequestId(getString(root, "requestId"))
+                .setOperation(parseOperation(getString(root, "operation")))
+                .setOwner(convertToLong("owner", getField(root, "owner")));
+        JsonNode seats = getField(root, "seats");
+        if (!seats.isArray()) {
+            throw createTypeError("seats", seats, "an array");
+        }
+        for (JsonNode seat : seats) {
+            if (!seat.isInt()) {
+                throw createTypeError("seats[" + command.getSeatsCount() + "]", seat, "a 32-bit integer");
+            }
+            command.addSeats(seat.intValue());
+        }
+        if (root.hasNonNull("ttlMs")) {
+            command.setTtlMs(convertToLong("ttlMs", root.path("ttlMs")));
+        }
+        return command.build();
+    }
+
+    private static JsonNode parseObject(byte[] body) throws InvalidInputException {
+        JsonNode root;
+        try {
+            root = MAPPER.readTree(body);
+        } catch (JacksonException exception) {
+            String offset = exception.getLocation() == null
+                    ? ""
+                    : " at byte " + exception.getLocation().getByteOffset();
+            throw new InvalidInputException(
+                    "body", "is not valid JSON" + offset + ": " + exception.getOriginalMessage());
+        }
+        if (!root.isObject()) {
+            throw createTypeError("body", root, "a JSON object");
+        }
+        for (Map.Entry<String, JsonNode> field : root.properties()) {
+            if (!COMMAND_FIELDS.contains(field.getKey())) {
+                throw new InvalidInputException(
+                        "body",
+                        "has the unknown field " + quoteText(field.getKey()) + " with "
+                                + describeValue(field.getValue()) + "; expected only " + COMMAND_FIELDS);
+            }
+        }
+        return root;
+    }
+
+    private static Operation parseOperation(String name) throws InvalidInputException {
+        var descriptor = Operation.getDescriptor().findValueByName(name.toUpperCase(Locale.ROOT));
+        if (descriptor == null) {
+            throw new InvalidInputException("operation", quoteText(name), CommandEncoder.OPERATION_NAMES);
+        }
+        return Operation.valueOf(descriptor);
+    }
+
+    private static JsonNode getField(JsonNode root, String field) throws InvalidInputException {
+        JsonNode value = root.get(field);
+        if (value == null) {
+            throw new InvalidInputException(field, "is missing");
+        }
+        return value;
+    }
+
+    private static String getString(JsonNode root, String field) throws InvalidInputException {
+        JsonNode value = getField(root, field);
+        if (!value.isString()) {
+            throw createTypeError(field, value, "a string");
+        }
+        return value.stringValue();
+    }
+
+    private static long convertToLong(String field, JsonNode value) throws InvalidInputException {
+        if (!value.isInt() && !value.isLong()) {
+            throw createTypeError(field, value, "a 64-bit integer");
+        }
+        return value.longValue();
+    }
+
+    private static InvalidInputException createTypeError(String field, JsonNode value, String expected) {
+        return new InvalidInputException(field, describeValue(value), expected);
+    }
+
+    private static String describeValue(JsonNode value) {
+        if (value.isMissingNode()) {
+            return "empty";
+        }
+        String text = value.isString() ? value.stringValue() : value.toString();
+        return "the " + value.getNodeType().name().toLowerCase(Locale.ROOT) + " " + quoteText(text);
+    }
+
+    static byte[] formatResult(Result result) {
+        return formatObject(json -> {
+            if (!result.getRequestId().isEmpty()) {
+                json.writeStringProperty("requestId", result.getRequestId());
+            }
+            json.writeStringProperty("status", result.getStatus().name());
+            writeOptional(json, "expiresAtMs", result.hasExpiresAtMs(), result.getExpiresAtMs());
+            writeOptional(json, "failedSeat", result.hasFailedSeat(), result.getFailedSeat());
+            writeOptional(json, "retryAfterMs", result.hasRetryAfterMs(), result.getRetryAfterMs());
+        });
+    }
+
+    static byte[] formatSeat(Seat seat) {
+        return formatObject(json -> {
+            json.writeNumberProperty("seat", seat.getSeat());
+            json.writeStringProperty("state", seat.getState().name());
+            writeOptional(json, "owner", seat.hasOwner(), seat.getOwner());
+            writeOptional(json, "expiresAtMs", seat.hasExpiresAtMs(), seat.getExpiresAtMs());
+        });
+    }
+
+    static byte[] formatProperty(String name, String value) {
+        return formatObject(json -> json.writeStringProperty(name, value));
+    }
+
+    private static void writeOptional(JsonGenerator json, String name, boolean present, long value) {
+        if (present) {
+            json.writeNumberProperty(name, value);
+        }
+    }
+
+    private static byte[] formatObject(Consumer<JsonGenerator> writeProperties) {
+        var output = new ByteArrayOutputStream(128);
+        try (JsonGenerator json = MAPPER.createGenerator(output)) {
+            json.writeStartObject();
+            writeProperties.accept(json);
+            json.writeEndObject();
+        }
+        output.write('\n');
+        return output.toByteArray();
+    }
+}

@@ -1,0 +1,116 @@
+package io.seatlog.server.submission;
+
+import io.seatlog.api.Operation;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.seats.SeatCommands;
+import io.seatlog.seats.SeatOperation;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.function.IntUnaryOperator;
+
+/** Validates the commands of every API and encodes them into a batch. A valid command allocates nothing. */
+public final class CommandEncoder {
+    public static final String OPERATION_NAMES = "hold, release, purchase, extend or refund";
+    private static final long MAX_TTL_MILLIS = Duration.ofHours(24).toMillis();
+
+    private final int inventorySize;
+    private final BatchBuilder builder = new BatchBuilder();
+    private final ByteWriter payload = new ByteWriter(32);
+    private final long[] keys = new long[SeatCommands.MAX_SEATS_PER_COMMAND];
+
+    CommandEncoder(int inventorySize) {
+        this.inventorySize = inventorySize;
+    }
+
+    /** Appends a command on {@code seatCount} elements of {@code seats} from {@code seatOffset}, if it is valid. */
+    public void addCommand(
+            long requestIdHigh,
+            long requestIdLow,
+            int operationNumber,
+            IntUnaryOperator seats,
+            int seatOffset,
+            int seatCount,
+            long owner,
+            long ttlMillis)
+            throws InvalidInputException {
+        RequestIds.checkVersion(requestIdHigh, requestIdLow);
+        SeatOperation operation = convertOperation(operationNumber);
+        loadKeys(seats, seatOffset, seatCount);
+        if (owner <= 0) {
+            throw new InvalidInputException("owner", owner, "a positive integer");
+        }
+        checkTtl(operation, ttlMillis);
+        SeatCommands.writePayload(payload, operation, owner, ttlMillis);
+        builder.addCommand(requestIdHigh, requestIdLow, keys, seatCount, payload);
+    }
+
+    void addRead(UUID requestId, int seat) throws InvalidInputException {
+        if (!isSeat(seat)) {
+            throw createSeatError("seat", seat);
+        }
+        keys[0] = seat;
+        SeatCommands.writePayload(payload, SeatOperation.READ, 0, 0);
+        builder.addCommand(requestId.getMostSignificantBits(), requestId.getLeastSignificantBits(), keys, 1, payload);
+    }
+
+    public int getCommandCount() {
+        return builder.getCommandCount();
+    }
+
+    public Batch buildBatch() {
+        return builder.build();
+    }
+
+    private InvalidInputException createSeatError(String field, int seat) {
+        return new InvalidInputException(field, seat, "a seat from 0 to " + (inventorySize - 1));
+    }
+
+    private boolean isSeat(int seat) {
+        return seat >= 0 && seat < inventorySize;
+    }
+
+    private static SeatOperation convertOperation(int number) throws InvalidInputException {
+        return switch (number) {
+            case Operation.HOLD_VALUE -> SeatOperation.HOLD;
+            case Operation.RELEASE_VALUE -> SeatOperation.RELEASE;
+            case Operation.PURCHASE_VALUE -> SeatOperation.PURCHASE;
+            case Operation.EXTEND_VALUE -> SeatOperation.EXTEND;
+            case Operation.REFUND_VALUE -> SeatOperation.REFUND;
+            default -> throw new InvalidInputException("operation", number, OPERATION_NAMES);
+        };
+    }
+
+    private void loadKeys(IntUnaryOperator seats, int seatOffset, int seatCount) throws InvalidInputException {
+        if (seatCount < 1 || seatCount > keys.length) {
+            throw new InvalidInputException("seats", "has " + seatCount + " elements; expected 1 to " + keys.length);
+        }
+        int highestSeat = -1;
+        for (int index = 0; index < seatCount; index++) {
+            int seat = seats.applyAsInt(seatOffset + index);
+            if (!isSeat(seat)) {
+                throw createSeatError("seats[" + index + "]", seat);
+            }
+            // Ascending seats, the usual case, need no search.
+            for (int earlier = 0; seat <= highestSeat && earlier < index; earlier++) {
+                if (keys[earlier] == seat) {
+                    throw new InvalidInputException("seats", "has the duplicate " + seat + "; expected distinct seats");
+                }
+            }
+            keys[index] = seat;
+            highestSeat = Math.max(highestSeat, seat);
+        }
+    }
+
+    private static void checkTtl(SeatOperation operation, long ttlMillis) throws InvalidInputException {
+        if (operation != SeatOperation.HOLD && operation != SeatOperation.EXTEND) {
+            if (ttlMillis != 0) {
+                throw new InvalidInputException("ttl_ms", ttlMillis, "no TTL with the operation " + operation);
+            }
+        } else if (ttlMillis <= 0 || ttlMillis > MAX_TTL_MILLIS) {
+            throw new InvalidInputException(
+                    "ttl_ms", ttlMillis == 0 ? "0 or missing" : ttlMillis, "1 to " + MAX_TTL_MILLIS + " (24 hours)");
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.seatlog.server.submission;
+
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+
+/** A request that is invalid and changed nothing. It has no stack trace, because a client can cause one per command. */
+public final class InvalidInputException extends Exception {
+    private static final int MAX_QUOTED_CHARACTERS = 64;
+
+    private final String field;
+    private final String problem;
+
+    public InvalidInputException(String field, String problem) {
+        super(field + " " + problem, null, false, false);
+        this.field = field;
+        this.problem = problem;
+    }
+
+    public InvalidInputException(String field, Object value, String expected) {
+        this(field, "is " + value + "; expected " + expected);
+    }
+
+    /** Returns client-supplied text in quotes, truncated to bound the message length. */
+    public static String quoteText(String text) {
+        return text.length() <= MAX_QUOTED_CHARACTERS
+                ? "\"" + text + "\""
+                : "\"" + text.substring(0, MAX_QUOTED_CHARACTERS) + "...\"";
+    }
+
+    public static int parseInteger(String field, String text) throws InvalidInputException {
+        try {
+            return Integer.parseInt(text);
+        } catch (NumberFormatException exception) {
+            throw new InvalidInputException(field, quoteText(text), "a 32-bit integer");
+        }
+    }
+
+    public StatusRuntimeException createGrpcError() {
+        return Status.INVALID_ARGUMENT.withDescription(getProtoMessage()).asRuntimeException();
+    }
+
+    /** Returns the message with the field name of the protocol buffer. */
+    public String getProtoMessage() {
+        return field + " " + problem;
+    }
+
+    /** Returns the message with the field name of the JSON API. */
+    public String getJsonMessage() {
+        return field.replace("request_id", "requestId")
+                        .replace("ttl_ms", "ttlMs")
+                        .replace("first_seat", "firstSeat")
+                        .replace("seat_count", "seatCount")
+                + " " + problem;
+    }
+}

@@ -1,0 +1,155 @@
+package io.seatlog.server.submission;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import io.grpc.Drainable;
+import io.grpc.MethodDescriptor;
+import io.seatlog.api.CommandBatch;
+import io.seatlog.api.ResultBatch;
+import io.seatlog.api.Status;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * Reads and writes the messages of SubmitStream in buffers that the streams of one event loop share. It can count the
+ * commands of a batch without decoding them, which makes a refusal cheap. See journal/overload.md.
+ */
+public final class StreamCodec {
+    /** Bounds a submission, and therefore a result message. */
+    public static final int MAX_SUBMISSION_COMMANDS = 4096;
+
+    /** Leaves the encoding to this class. gRPC consumes each stream before the call that takes it returns. */
+    public static final MethodDescriptor.Marshaller<InputStream> RAW_MARSHALLER = new MethodDescriptor.Marshaller<>() {
+        @Override
+        public InputStream stream(InputStream message) {
+            return message;
+        }
+
+        @Override
+        public InputStream parse(InputStream message) {
+            return message;
+        }
+    };
+
+    /** @param commandCount 0 if it cannot be known without decoding the columns */
+    public record BatchHeader(long firstSequence, int commandCount, long firstRequestMillis) {}
+
+    private static final int MAX_VARINT_BYTES = 10;
+    private static final int MAX_COLUMN_BYTES = MAX_VARINT_BYTES * MAX_SUBMISSION_COMMANDS;
+    private static final int FIRST_SEQUENCE_TAG =
+            CommandBatch.FIRST_SEQUENCE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+    private static final int REQUEST_IDS_TAG =
+            CommandBatch.REQUEST_IDS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int OPERATIONS_TAG =
+            CommandBatch.OPERATIONS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+    private final ByteWriter sequences = new ByteWriter(MAX_COLUMN_BYTES);
+    private final ByteWriter statuses = new ByteWriter(MAX_COLUMN_BYTES);
+    private final ByteWriter details = new ByteWriter(MAX_COLUMN_BYTES);
+    private final ResultBatch.Builder errors = ResultBatch.newBuilder();
+    private final byte[] output = new byte[4 * MAX_COLUMN_BYTES];
+    private byte[] input = new byte[1 << 16];
+    private int inputLength;
+
+    /** Copies {@code message}, whose size gRPC has limited, for {@link #decodeBatch}. */
+    public BatchHeader readBatch(InputStream message) throws IOException {
+        inputLength = message.readNBytes(input, 0, input.length);
+        while (inputLength == input.length) {
+            input = Arrays.copyOf(input, 2 * input.length);
+            inputLength += message.readNBytes(input, inputLength, input.length - inputLength);
+        }
+        CodedInputStream fields = CodedInputStream.newInstance(input, 0, inputLength);
+        long firstSequence = 0;
+        int requestIdBytes = 0;
+        long firstRequestIdHigh = 0;
+        int operationBytes = 0;
+        for (int tag = fields.readTag(); tag != 0; tag = fields.readTag()) {
+            switch (tag) {
+                case FIRST_SEQUENCE_TAG -> firstSequence = fields.readInt64();
+                case REQUEST_IDS_TAG -> {
+                    requestIdBytes = skipColumn(fields);
+                    if (requestIdBytes >= Long.BYTES) {
+                        firstRequestIdHigh =
+                                ByteBuffer.wrap(input).getLong(fields.getTotalBytesRead() - requestIdBytes);
+                    }
+                }
+                case OPERATIONS_TAG -> operationBytes += skipColumn(fields);
+                default -> fields.skipField(tag);
+            }
+        }
+        // A valid operation takes one byte.
+        return new BatchHeader(
+                firstSequence,
+                requestIdBytes == RequestIds.BYTES * operationBytes ? operationBytes : 0,
+                Command.decodeRequestMillis(firstRequestIdHigh));
+    }
+
+    private static int skipColumn(CodedInputStream fields) throws IOException {
+        int byteCount = fields.readRawVarint32();
+        fields.skipRawBytes(byteCount);
+        return byteCount;
+    }
+
+    public CommandBatch decodeBatch() throws IOException {
+        return CommandBatch.parser().parseFrom(input, 0, inputLength);
+    }
+
+    /** At most {@link #MAX_SUBMISSION_COMMANDS} calls precede each {@link #takeResults}. */
+    public void addResult(long sequence, Status status, long detail) {
+        sequences.writeVarint(sequence);
+        statuses.writeVarint(status.getNumber());
+        details.writeVarint(detail);
+    }
+
+    /** Adds the message of the last result, which is INVALID. */
+    public void addError(String message) {
+        errors.addErrors(message);
+    }
+
+    /** Returns the added results as a {@link ResultBatch}, which is valid until the next call. */
+    public InputStream takeResults() {
+        CodedOutputStream fields = CodedOutputStream.newInstance(output);
+        try {
+            moveColumn(sequences, ResultBatch.SEQUENCES_FIELD_NUMBER, fields);
+            moveColumn(statuses, ResultBatch.STATUSES_FIELD_NUMBER, fields);
+            moveColumn(details, ResultBatch.DETAILS_FIELD_NUMBER, fields);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        if (errors.getErrorsCount() == 0) {
+            return new EncodedMessage(output, fields.getTotalBytesWritten());
+        }
+        // Concatenated protobuf messages decode as one message.
+        byte[] message = Bytes.concat(
+                Arrays.copyOf(output, fields.getTotalBytesWritten()),
+                errors.build().toByteArray());
+        errors.clear();
+        return new EncodedMessage(message, message.length);
+    }
+
+    private static void moveColumn(ByteWriter column, int fieldNumber, CodedOutputStream fields) throws IOException {
+        fields.writeByteArray(fieldNumber, column.getArray(), 0, column.getLength());
+        column.truncate(0);
+    }
+
+    /** gRPC copies a {@link Drainable} without an intermediate buffer. */
+    private static final class EncodedMessage extends ByteArrayInputStream implements Drainable {
+        EncodedMessage(byte[] bytes, int length) {
+            super(bytes, 0, length);
+        }
+
+        @Override
+        public int drainTo(OutputStream target) throws IOException {
+            return (int) transferTo(target);
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.seatlog.server.warmup;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
+import io.seatlog.api.CommandBatch;
+import io.seatlog.api.Operation;
+import io.seatlog.api.ResultBatch;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.SecurityConfig;
+import io.seatlog.server.connection.ClientSecurity;
+import io.seatlog.server.submission.RequestIds;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The load of {@link Warmup}: varied enough that real traffic meets few branches that the compiler has not seen. */
+final class WarmupClient implements StreamObserver<ResultBatch> {
+    private static final int MAX_IN_FLIGHT_COMMANDS = 8_000;
+    private static final int MAX_BATCH_COMMANDS = 120;
+    private static final int HOT_SEAT_COUNT = 200;
+
+    final SingleCommandWarmup singleCommands;
+
+    private final ManagedChannel channel;
+    private final StreamObserver<CommandBatch> stream;
+    private final int seatCount;
+    private final SplittableRandom random = new SplittableRandom();
+    private final AtomicLong answeredCount = new AtomicLong();
+    private long sentCount;
+
+    WarmupClient(ClusterConfig config, ReplicaConfig replica) throws IOException {
+        seatCount = config.getSeatCount();
+        NettyChannelBuilder builder =
+                NettyChannelBuilder.forAddress(replica.getGrpcAddress()).directExecutor();
+        if (config.security().isPresent()) {
+            SecurityConfig security = config.security().get();
+            var headers = new Metadata();
+            headers.put(
+                    ClientSecurity.AUTHORIZATION,
+                    ClientSecurity.BEARER_PREFIX + security.readTokens().getFirst());
+            builder.sslContext(GrpcSslContexts.forClient()
+                            .trustManager(security.getAuthorityFile().toFile())
+                            .build())
+                    .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+        } else {
+            builder.usePlaintext();
+        }
+        channel = builder.build();
+        singleCommands = new SingleCommandWarmup(channel, config, replica);
+        stream = SeatLogGrpc.newStub(channel).submitStream(this);
+    }
+
+    void sendCommands() {
+        if (sentCount - answeredCount.get() > MAX_IN_FLIGHT_COMMANDS) {
+            return;
+        }
+        // A large batch spans several network buffers and HTTP/2 frames.
+        int commandCount =
+                random.nextInt(1, random.nextInt(100) == 0 ? MAX_IN_FLIGHT_COMMANDS / 2 : MAX_BATCH_COMMANDS);
+        var requestIds = ByteBuffer.allocate(commandCount * RequestIds.BYTES);
+        CommandBatch.Builder batch = CommandBatch.newBuilder().setFirstSequence(sentCount);
+        for (int index = 0; index < commandCount; index++) {
+            UUID requestId = RequestIds.createRequestId(System.currentTimeMillis(), random);
+            requestIds.putLong(requestId.getMostSignificantBits()).putLong(requestId.getLeastSignificantBits());
+            addCommand(batch);
+        }
+        batch.setRequestIds(ByteString.copyFrom(requestIds.flip()));
+        stream.onNext(batch.build());
+        sentCount += commandCount;
+        singleCommands.sendCommands();
+        // An occasional retry takes the deduplication branch.
+        if (random.nextInt(100) == 0) {
+            stream.onNext(batch.setFirstSequence(sentCount).build());
+            sentCount += commandCount;
+        }
+    }
+
+    private void addCommand(CommandBatch.Builder batch) {
+        int operation = random.nextInt(Operation.HOLD_VALUE, Operation.REFUND_VALUE + 1);
+        int length = random.nextInt(1, 5);
+        int firstSeat = random.nextInt(random.nextBoolean() ? HOT_SEAT_COUNT : seatCount - length);
+        boolean hasTtl = operation == Operation.HOLD_VALUE || operation == Operation.EXTEND_VALUE;
+        batch.addOperationsValue(operation)
+                .addSeatCounts(length)
+                .addOwners(random.nextBoolean() ? 1 : 1 + (random.nextLong() >>> random.nextInt(2, Long.SIZE)))
+                .addTtlsMs(hasTtl ? 1L << random.nextInt(20) : 0);
+        for (int offset = 0; offset < length; offset++) {
+            batch.addSeats(firstSeat + offset);
+        }
+    }
+
+    long getAnsweredCount() {
+        return answeredCount.get();
+    }
+
+    void close() {
+        singleCommands.close();
+        channel.shutdownNow();
+    }
+
+    @Override
+    public void onNext(ResultBatch results) {
+        answeredCount.addAndGet(results.getSequencesCount());
+    }
+
+    @Override
+    public void onError(Throwable cause) {
+        // Closing the channel cancels the stream.
+    }
+
+    @Override
+    public void onCompleted() {}
+}
