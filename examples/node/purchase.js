@@ -9,7 +9,7 @@ import { promisify } from "node:util";
 import grpc from "@grpc/grpc-js";
 import { loadSync } from "@grpc/proto-loader";
 
-const PROTO_URL = new URL("../../api/src/main/proto/seatlog/v1/seatlog.proto", import.meta.url);
+const PROTO_URL = new URL("../../service/api/src/main/proto/seatlog/v1/seatlog.proto", import.meta.url);
 const RETRYABLE_STATUSES = ["OVERLOADED", "NO_QUORUM", "OUTCOME_UNKNOWN"];
 const MAX_ATTEMPTS = 5;
 const CALL_TIMEOUT_MS = 4000;

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.seatlog</groupId>
+    <artifactId>seatlog</artifactId>
+    <version>0.3.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>seatlog-applier</artifactId>
+  <description>Applies ordered commands to a state machine at most once per request ID.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-command</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-seats</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
