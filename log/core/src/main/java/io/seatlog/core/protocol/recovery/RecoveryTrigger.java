@@ -20,6 +20,10 @@ public final class RecoveryTrigger {
     private final ClusterClock clock;
     private final long[] decidedThrough;
     private final long[] advancedAt;
+
+    /** Since when the prefix has not advanced although an instance above it is known. */
+    private final long[] openSince;
+
     private final long[] neededSince;
     private int stuckMask;
     private int laggingMask;
@@ -37,6 +41,7 @@ public final class RecoveryTrigger {
         this.clock = clock;
         decidedThrough = new long[config.getReplicaCount()];
         advancedAt = new long[config.getReplicaCount()];
+        openSince = new long[config.getReplicaCount()];
         neededSince = new long[config.getReplicaCount()];
     }
 
@@ -67,6 +72,10 @@ public final class RecoveryTrigger {
                 decidedThrough[coordinator] = through;
                 advancedAt[coordinator] = now;
             }
+            if (advancedAt[coordinator] == now
+                    || store.getLog(coordinator).instances.getHigher(through) == null) {
+                openSince[coordinator] = now;
+            }
             long lag = clock.getClusterMicros() - through;
             boolean hasFailedRecently = coordinator != config.self()
                     && detector.getPeer(coordinator).getRecentFailureTime(now) > 0;
@@ -77,7 +86,8 @@ public final class RecoveryTrigger {
             // A peer may report a longer prefix and never deliver it. The own range is left to the others in that case.
             boolean hasPullFailed =
                     coordinator != config.self() && (now - advancedAt[coordinator] > Timeouts.STUCK_LAG || isFarBehind);
-            if ((isFarBehind || (hasStopped && lag > stuckLag))
+            // An instance that is stamped ahead can be overdue before its timestamp has any lag.
+            if ((isFarBehind || (hasStopped && Math.max(lag, now - openSince[coordinator]) > stuckLag))
                     && (hasPullFailed || !isPeerAhead(coordinator, through))) {
                 stuckMask |= 1 << coordinator;
             }
