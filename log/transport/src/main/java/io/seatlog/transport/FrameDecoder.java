@@ -11,8 +11,9 @@ final class FrameDecoder {
     private byte @Nullable [] message;
     private int filledBytes;
 
-    /** Returns the next message, or null once {@code input} is consumed. */
-    byte @Nullable [] decode(ByteBuf input) throws ProtocolException {
+    /** Returns the next frame, or null once {@code input} is consumed. */
+    @Nullable
+    Frame decode(ByteBuf input) throws ProtocolException {
         if (message == null) {
             filledBytes += fillArray(header.array(), input);
             if (filledBytes < Frame.HEADER_BYTES) {
@@ -30,10 +31,10 @@ final class FrameDecoder {
         if (filledBytes < message.length) {
             return null;
         }
-        byte[] completeMessage = message;
+        Frame frame = new Frame(header.getLong(Integer.BYTES), message);
         message = null;
         filledBytes = 0;
-        return completeMessage;
+        return frame;
     }
 
     private int fillArray(byte[] target, ByteBuf input) {

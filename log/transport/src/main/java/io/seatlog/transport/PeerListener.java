@@ -20,15 +20,15 @@ final class PeerListener {
     private record UdpSocket(DatagramListener listener, ChannelFuture binding) {}
 
     private final Endpoint endpoint;
-    private final Transport.Receiver receiver;
+    private final Delivery delivery;
     private final Map<InetSocketAddress, UdpSocket> udpSockets = new ConcurrentHashMap<>();
     private final HandshakeLimiter handshakes = new HandshakeLimiter();
     private final Map<LinkKey, Channel> connections = new ConcurrentHashMap<>();
     private boolean isWildcard;
 
-    PeerListener(Endpoint endpoint, Transport.Receiver receiver) {
+    PeerListener(Endpoint endpoint, Delivery delivery) {
         this.endpoint = endpoint;
-        this.receiver = receiver;
+        this.delivery = delivery;
     }
 
     void bindSockets() {
@@ -67,9 +67,7 @@ final class PeerListener {
         if (socket == null || socket.binding().cause() != null) {
             EventLoops loops = endpoint.loops();
             var listener = new DatagramListener();
-            socket = new UdpSocket(
-                    listener,
-                    listener.bind(loops.createUdpSocket(loops.getDatagramLoop(), endpoint.network()), address));
+            socket = new UdpSocket(listener, listener.bind(loops.createUdpSocket(loops.getDatagramLoop()), address));
             udpSockets.put(address, socket);
         }
         return socket;
@@ -88,7 +86,7 @@ final class PeerListener {
         if (tls != null) {
             channel.pipeline().addLast(tls.createServerHandler(channel));
         }
-        channel.pipeline().addLast(new InboundConnection(endpoint, this, receiver));
+        channel.pipeline().addLast(new InboundConnection(endpoint, this, delivery));
         InetAddress host = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         handshakes.addHandshake(channel, host, endpoint.peerAddresses().isPeerHost(host));
     }

@@ -20,7 +20,7 @@ record ClusterSetup(ClusterDirectory directory, LocalClusterOptions options) {
     }
 
     private ClusterConfig createConfig() throws IOException {
-        ClusterConfig config = ConfigResolver.createConfig(options, directory.getPeerTlsDirectory());
+        ClusterConfig config = ConfigResolver.createConfig(options);
         PortLayout.checkPortsFree(config.replicas());
         return config;
     }

@@ -11,7 +11,6 @@ import io.seatlog.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +23,7 @@ class ConfigResolverTest {
 
     @Test
     void createsTheFiveRegionsByDefault() throws IOException {
-        ClusterConfig config = createConfig(OPTIONS);
+        ClusterConfig config = ConfigResolver.createConfig(OPTIONS);
         assertThat(config.getReplicaNames()).containsExactly("sydney", "tokyo", "frankfurt", "virginia", "sao-paulo");
         assertThat(config.getReplica("frankfurt"))
                 .isEqualTo(new ReplicaConfig("frankfurt", "127.0.0.1", 9202, 9102, 9002));
@@ -33,8 +32,9 @@ class ConfigResolverTest {
 
     @Test
     void hasRoundTripTimesForNineReplicas() throws IOException {
-        assertThat(getRttMillis(createConfig(OPTIONS.withReplicaCount(9)))).hasDimensions(9, 9);
-        assertThatThrownBy(() -> createConfig(OPTIONS.withReplicaCount(10)))
+        assertThat(getRttMillis(ConfigResolver.createConfig(OPTIONS.withReplicaCount(9))))
+                .hasDimensions(9, 9);
+        assertThatThrownBy(() -> ConfigResolver.createConfig(OPTIONS.withReplicaCount(10)))
                 .hasMessageContaining("replicas is 10, expected 1 to 9");
     }
 
@@ -50,17 +50,14 @@ class ConfigResolverTest {
     @Test
     void reopeningChangesOnlyTheGivenOptions() throws IOException {
         ClusterConfig stored =
-                createConfig(OPTIONS.withReplicaCount(3).withLossRatio(0.5).withLossBurstLength(4.0));
+                ConfigResolver.createConfig(OPTIONS.withReplicaCount(3).withLossRatio(0.5));
         assertThat(ConfigResolver.updateConfig(stored, DEFAULTS)).isEqualTo(stored);
 
         ClusterConfig updated =
                 ConfigResolver.updateConfig(stored, DEFAULTS.withWan("none").withBasePort(9500));
         assertThat(updated.clusterId()).isEqualTo(stored.clusterId());
         assertThat(updated.getReplica("tokyo").httpPort()).isEqualTo(9501);
-        assertThat(updated.emulation()).contains(new EmulationConfig(new int[3][3], 0.5, 4, 0, Optional.of(directory)));
-        assertThat(ConfigResolver.updateConfig(updated, DEFAULTS.withLossBurstLength(2.0))
-                        .emulation())
-                .contains(new EmulationConfig(new int[3][3], 0.5, 2, 0, Optional.of(directory)));
+        assertThat(updated.emulation()).contains(new EmulationConfig(new int[3][3], 0.5, 0));
 
         assertThatThrownBy(() -> ConfigResolver.updateConfig(stored, DEFAULTS.withReplicaCount(5)))
                 .hasMessageContaining("replicas is 5, expected 3");
@@ -68,13 +65,9 @@ class ConfigResolverTest {
                 .hasMessageContaining("seat_count is 10, expected 3000000");
     }
 
-    private ClusterConfig createConfig(LocalClusterOptions options) throws IOException {
-        return ConfigResolver.createConfig(options, directory);
-    }
-
     private ClusterConfig createFromWanRows(String rows) throws IOException {
         Path file = Files.writeString(directory.resolve("wan.csv"), "from,to,rtt_ms\n" + rows);
-        return createConfig(OPTIONS.withWan(file.toString()));
+        return ConfigResolver.createConfig(OPTIONS.withWan(file.toString()));
     }
 
     private static int[][] getRttMillis(ClusterConfig config) {

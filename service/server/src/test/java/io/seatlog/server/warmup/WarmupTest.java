@@ -3,17 +3,14 @@ package io.seatlog.server.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.config.ClusterConfig;
-import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.server.SeatServer;
-import io.seatlog.server.connection.SecurityFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,25 +26,7 @@ class WarmupTest {
     void plaintextClusterWarmsUpWithoutTls() throws Exception {
         ClusterConfig config = Warmup.createConfig(directory, PLAINTEXT_CONFIG);
         assertThat(config.security()).isEmpty();
-        assertThat(SecurityFiles.preparePeerCredentials(
-                        config, config.getReplicaNames().getFirst()))
-                .isNull();
-    }
-
-    @Test
-    void localClusterWarmsUpWithItsCarrierAndPeerTls() throws Exception {
-        var emulation = new EmulationConfig(new int[1][1], 0, 1, 0, Optional.of(directory.resolve("real")));
-        ClusterConfig config = Warmup.createConfig(
-                directory.resolve("warmup"),
-                PLAINTEXT_CONFIG
-                        .withEmulation(emulation)
-                        .withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("tcp")));
-        assertThat(config.security()).isEmpty();
-        assertThat(getCarrier(config)).isEqualTo("tcp");
-        assertThat(SecurityFiles.preparePeerCredentials(
-                                config, config.getReplicaNames().getFirst())
-                        .certificate())
-                .startsWith(directory.resolve("warmup"));
+        assertThat(getCarrier(config)).isEqualTo("auto");
     }
 
     @Test
@@ -56,9 +35,7 @@ class WarmupTest {
         ClusterConfig config = Warmup.createConfig(
                 directory, PLAINTEXT_CONFIG.withSecurity(new SecurityConfig(directory.resolve("real-security"))));
         assertThat(config.security()).isPresent();
-        // Under emulation, auto selects UDP.
-        assertThat(config.emulation()).isPresent();
-        assertThat(getCarrier(config)).isEqualTo("auto");
+        assertThat(getCarrier(config)).isEqualTo("udp");
         List<SeatServer> servers = new ArrayList<>();
         try {
             for (String name : config.getReplicaNames()) {
