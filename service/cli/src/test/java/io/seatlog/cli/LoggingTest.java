@@ -39,16 +39,17 @@ class LoggingTest {
     }
 
     @Test
-    void warmupClusterLogsOnlyWarnings() throws InterruptedException {
+    void warmupClusterLogsOnlyErrors() throws InterruptedException {
         Runnable action = () -> List.of(
                         LoggerFactory.getLogger("io.seatlog.replica.Replica"), LoggerFactory.getLogger(Warmup.class))
                 .forEach(logger -> {
                     logger.info(MARKER);
                     logger.warn(MARKER);
+                    logger.error(MARKER);
                 });
         assertThat(captureLog(new ThreadGroup(Warmup.THREAD_GROUP_NAME), action))
-                .contains("WARN  Replica: " + MARKER, "INFO  Warmup: " + MARKER)
-                .doesNotContain("INFO  Replica: " + MARKER);
+                .contains("ERROR Replica: " + MARKER, "INFO  Warmup: " + MARKER)
+                .doesNotContain("INFO  Replica: " + MARKER, "WARN  Replica: " + MARKER);
         assertThat(captureLog(new ThreadGroup("other"), action)).contains("INFO  Replica: " + MARKER);
     }
 }
