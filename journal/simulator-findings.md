@@ -139,6 +139,7 @@ was up to date (2 of 40,000 seeds). It now releases them as the peer's prefixes 
 | 60,000 seeds | 17 | Twelve are in [cluster-time.md](cluster-time.md). In four, a stricter probe wrongly demanded a second command after a true `REQUEST_EXPIRED`; one of those also showed a laggard that waited for the answer to a lost snapshot request. One was like the last row. |
 | 80,000, on the shared pipeline | 12 | Nine of the clock and bound kinds. Two laggards spent 1.2 s on each faulty snapshot source, because all had failed once: failures now expire. One had a late replica outside the quorum, and is not fixed. |
 | 81,000 and 100,002 | 1 each | A faulty replica abandoned an instance that it had stamped a second ahead. It counted as stuck only 0.6 s after that timestamp. The wait now starts when the instance is known (`StampedAheadTest`). |
+| Another 100,002 | 1 | With two wrong clocks and a partial partition, the members of a quorum proved different provisional times. Heartbeats now carry each one's bound. |
 
 The 5 s check is stricter than the promise: it wants execution at one replica, and a refusal does not count. The slowest runs all add
 up a snapshot, a first proposal into a range that the peers are still giving up, and a stuck prefix.

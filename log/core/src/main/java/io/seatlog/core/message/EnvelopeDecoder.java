@@ -159,7 +159,7 @@ public final class EnvelopeDecoder {
 
     private Heartbeat readHeartbeat() {
         var clock = new ClockSample(
-                readValue(), readValue(), readFlag(), readValue(), readValue(), readValue(), readValue());
+                readValue(), readValue(), readFlag(), readValue(), readValue(), readValue(), readValue(), readValue());
         return new Heartbeat(
                 clock,
                 readFlag() ? new Announcement(readInterval(), readValue(), readValue()) : null,

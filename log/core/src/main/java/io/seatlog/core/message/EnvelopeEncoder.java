@@ -134,7 +134,7 @@ public final class EnvelopeEncoder {
         ClockSample clock = heartbeat.clock();
         writeValues(clock.wallMicros(), clock.clusterMicros())
                 .writeFlag(clock.isEstablished())
-                .writeValues(clock.storedMicros())
+                .writeValues(clock.storedMicros(), clock.provenMicros())
                 .writeValues(clock.monotonicMicros(), clock.echoedMicros(), clock.echoDelayMicros())
                 .writeOptional(heartbeat.announcement(), this::writeAnnouncement)
                 .writeFlag(heartbeat.hasQuorum())

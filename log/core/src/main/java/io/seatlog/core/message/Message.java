@@ -148,6 +148,7 @@ public sealed interface Message {
     /**
      * @param isEstablished whether other replicas may adopt {@code clusterMicros}
      * @param storedMicros the latest cluster time that the sender knows from any replica's durable state
+     * @param provenMicros while the sender's time is provisional, the lower bound that its samples give; otherwise 0
      * @param echoedMicros {@code monotonicMicros} of the receiver's last heartbeat, or 0
      * @param echoDelayMicros the time since the sender received that heartbeat
      */
@@ -156,6 +157,7 @@ public sealed interface Message {
             long clusterMicros,
             boolean isEstablished,
             long storedMicros,
+            long provenMicros,
             long monotonicMicros,
             long echoedMicros,
             long echoDelayMicros) {}

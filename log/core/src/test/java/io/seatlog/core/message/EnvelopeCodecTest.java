@@ -71,7 +71,7 @@ class EnvelopeCodecTest {
     private static final List<Interval> INTERVALS = List.of(new Interval(0, 9), INTERVAL);
     private static final Proposal PROPOSAL =
             new Proposal(ID, TIME - 1_000, DEPS, Request.createBatch(List.of(new Request("x", TIME, 0, 7, 8))));
-    private static final ClockSample CLOCK = new ClockSample(TIME, 10, true, 11, 12, 13, 14);
+    private static final ClockSample CLOCK = new ClockSample(TIME, 10, true, 11, 21, 12, 13, 14);
 
     /** Every type and both forms of each optional field. Neighbouring fields differ, so that a swap is detected. */
     private static final List<Message> MESSAGES = List.of(

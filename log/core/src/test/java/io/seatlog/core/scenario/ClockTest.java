@@ -189,6 +189,22 @@ class ClockTest extends Scenario {
     }
 
     @Test
+    void quorumAgreesAlthoughOnlyOneMemberHearsASecondWrongClock() {
+        startWideAreaCluster();
+        setClockOffsets(-DAY, R1);
+        setClockOffsets(-20 * SECOND, R3);
+        // The skew between the two correct clocks keeps the time provisional.
+        setClockOffsets(300 * MILLISECOND, R2);
+        crashReplicas(R4);
+        restartAfterDowntime(40 * SECOND, R0, R1, R2, R3);
+        runFor(2 * SECOND);
+        cluster.addDropRule(packet -> packet.sender() == R3 && packet.receiver() != R2);
+        runFor(SECOND);
+
+        requireProgress(R0, R1, R2);
+    }
+
+    @Test
     void repeatsNoTimestampsOfOnlyRunningReplicaWhileMajorityIsBehind() {
         startWideAreaCluster();
         setClockOffsets(-DAY, ALL);

@@ -41,7 +41,8 @@ public final class ClusterClock {
         ESTABLISHED
     }
 
-    private record Sample(long takenAt, OffsetBounds wall, OffsetBounds cluster, boolean isEstablished) {}
+    private record Sample(
+            long takenAt, OffsetBounds wall, OffsetBounds cluster, boolean isEstablished, long provenOffset) {}
 
     private final int replicaCount;
     private final int majoritySize;
@@ -54,6 +55,7 @@ public final class ClusterClock {
     private long wallOffset;
     private long offset;
     private long lastKnownMicros;
+    private long provenMicros;
     private long adjustedAt;
     private long lackedMajorityAt;
     private long leadOverMajority;
@@ -125,6 +127,7 @@ public final class ClusterClock {
                 getClusterMicros(),
                 phase == Phase.ESTABLISHED,
                 lastKnownMicros,
+                phase == Phase.PROVISIONAL ? provenMicros : 0,
                 monotonicMicros,
                 echoedMicros,
                 echoDelayMicros);
@@ -149,13 +152,15 @@ public final class ClusterClock {
                         monotonicMicros,
                         new OffsetBounds(wall, wall + roundTripMicros),
                         new OffsetBounds(cluster, cluster + roundTripMicros),
-                        sample.isEstablished()));
+                        sample.isEstablished(),
+                        sample.provenMicros() - monotonicMicros));
     }
 
     /** Applies the recent samples, if they cover a majority of all replicas. */
     public void adjustOffset() {
         long elapsedMicros = Math.min(monotonicMicros - adjustedAt, Timeouts.CONTACT);
         adjustedAt = monotonicMicros;
+        provenMicros = 0;
         samplesByPeer.values().removeIf(sample -> monotonicMicros - sample.takenAt > Timeouts.CONTACT);
         if (phase == Phase.ESTABLISHED && offset < getEarliestPossibleOffset()) {
             // The monotonic clock has stood still, which also invalidates the samples.
@@ -229,6 +234,9 @@ public final class ClusterClock {
             // Timestamps up to the highest limit may be used up, and commands would wait until they have passed again.
             proven = Math.clamp(findLatestRunningOffset(), proven, proven + Timeouts.LIMIT_LEAD);
         }
+        provenMicros = monotonicMicros + proven;
+        // A peer that hears other clocks can have proved more, and no limit is confirmed until a majority follows it.
+        proven = samplesByPeer.values().stream().mapToLong(Sample::provenOffset).reduce(proven, Math::max);
         offset = isSynchronized() ? Math.max(offset, proven) : proven;
         phase = estimates[majoritySize - 1] <= offset + OffsetBounds.TOLERANCE ? Phase.ESTABLISHED : Phase.PROVISIONAL;
     }

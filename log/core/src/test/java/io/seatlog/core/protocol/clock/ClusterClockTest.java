@@ -135,7 +135,7 @@ class ClusterClockTest {
                 clock.recordReport(peer, sentAt);
                 clock.addSample(
                         peer,
-                        new ClockSample(sentAt + wallErrors[peer], sentAt, arePeersEstablished, 0, 0, 0, 0),
+                        new ClockSample(sentAt + wallErrors[peer], sentAt, arePeersEstablished, 0, 0, 0, 0, 0),
                         ROUND_TRIP);
             }
             clock.adjustOffset();

@@ -41,7 +41,7 @@ class PeerRecordsTest {
 
     private static Heartbeat createAcknowledgement(long storedLimit, TimestampVector incarnations) {
         return new Heartbeat(
-                new ClockSample(0, 0, false, 0, 0, 0, 0),
+                new ClockSample(0, 0, false, 0, 0, 0, 0, 0),
                 null,
                 true,
                 0,
