@@ -288,7 +288,8 @@ public final class CatchUp {
         List<Interval> unknown =
                 limitIntervals(log.known.listGaps(pull.bounds.intersect(0, InstanceStore.getEnd(undecided))));
         outbox.send(pull.source.index, new Pull(coordinator, unknown, undecided));
-        pull.pulledKnownThrough = findFirstGap(log.known, pull.bounds.after());
+        // New proposals advance the known prefix too, which must not hide that a source delivers no decision.
+        pull.pulledKnownThrough = unknown.isEmpty() ? Long.MAX_VALUE : findFirstGap(log.known, pull.bounds.after());
         pull.pulledDecidedThrough = findFirstGap(log.decided, pull.bounds.after());
         pull.pulledAt = clock.getMonotonicMicros();
         pull.progressAt = pull.pulledAt;
