@@ -60,6 +60,8 @@ Counting which replicas can have lost a *matching* vote leaves only the real amb
 
 - The first trigger was "no quorum votes". It fired at every ordinary start, in the moment before the first votes, and closed
   200 ms of every replica's timestamps. 2,500 seeds passed; over 20 scripted tests failed. Heartbeats now carry the `DiskState`.
+- A unanimous ballot was dropped as soon as a quorum voted again. Its promises then blocked the first proposals for over a second
+  (`RestartLatencyTest`).
 - 43 of 64,000 seeds reported a vote on a rolled-back disk. The check was wrong, not the replica: it compared what the image had
   *sent* with what was sent later, and the image had also *synced* those records.
 

@@ -199,7 +199,8 @@ public final class Recovery {
         boolean isUnanimous = needsUnanimousBallots();
         for (int coordinator = 0; coordinator < slots.size(); coordinator++) {
             Slot slot = slots.get(coordinator);
-            if (!isUnanimous && slot.ballot != null && slot.ballot.getIncarnations() != null) {
+            // A unanimous ballot also finishes once a quorum votes again, since its promises block the first proposals.
+            if (slot.ballot != null && slot.ballot.getIncarnations() != null && !areAllPeersInContact()) {
                 slot.ballot = null;
             }
             continueBallot(slot);
@@ -248,17 +249,22 @@ public final class Recovery {
         return false;
     }
 
-    /** Whether more than f replicas rejoin, and all are in contact. A peer shows its position once it has probed. */
+    /** Whether more than f replicas rejoin, and all are in contact. */
     private boolean needsUnanimousBallots() {
-        long now = clock.getMonotonicMicros();
         int rejoiningMask =
                 detector.getPeerMask(peer -> peer.heartbeat != null && peer.heartbeat.diskState() != DiskState.CURRENT)
                         | (rejoin.getDiskState() == DiskState.CURRENT ? 0 : 1 << config.self());
         return rejoin.isVerified()
                 && Integer.bitCount(rejoiningMask) > config.thresholds().maxFailures()
-                && detector.getPeerMask(peer ->
-                                !peer.isInContact(now) || rejoin.getRecords().getPosition(peer.index) == 0)
-                        == 0;
+                && areAllPeersInContact();
+    }
+
+    /** A peer shows its position once it has probed. */
+    private boolean areAllPeersInContact() {
+        long now = clock.getMonotonicMicros();
+        return detector.getPeerMask(
+                        peer -> !peer.isInContact(now) || rejoin.getRecords().getPosition(peer.index) == 0)
+                == 0;
     }
 
     /** After a further disk loss, more than f replies to a unanimous ballot could lack records. */
