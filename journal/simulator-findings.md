@@ -141,6 +141,7 @@ was up to date (2 of 40,000 seeds). It now releases them as the peer's prefixes 
 | 81,000 and 100,002 | 1 each | A faulty replica abandoned an instance that it had stamped a second ahead. It counted as stuck only 0.6 s after that timestamp. The wait now starts when the instance is known (`StampedAheadTest`). |
 | Another 100,002 | 1 | With two wrong clocks and a partial partition, the members of a quorum proved different provisional times. Heartbeats now carry each one's bound. |
 | 600,001 to 700,002 | 2 | A replica kept pulling from a source whose decisions were lost, because new proposals counted as that pull's progress (`PullSourceTest`). Seed 675,184 is not fixed: two replicas on slow links keep proposing and competing in recovery, and each stalls execution several times. |
+| 800,001 to 900,002 | 4 | Two passed once unanimous ballots could [finish](old-disks.md#wrong-guesses). Not fixed: 899,128, where a healthy replica lacks a slow peer's decisions for 3 s and then needs a snapshot; and 871,957, where a restarted replica's own prefix is 3 s ahead of cluster time. |
 
 The 5 s check is stricter than the promise: it wants execution at one replica, and a refusal does not count. The slowest runs all add
 up a snapshot, a first proposal into a range that the peers are still giving up, and a stuck prefix.
