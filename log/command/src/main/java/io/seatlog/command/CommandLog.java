@@ -10,6 +10,21 @@ public interface CommandLog {
      */
     void submit(Batch commands, Consumer<Results> listener);
 
+    /** Like {@link #submit}, for commands that may have executed. No refusal can settle those, so they need no credits. */
+    default void submitRetries(Batch commands, Consumer<Results> listener) {
+        submit(commands, listener);
+    }
+
+    /** Returns how many more new commands the log admits now. While this is positive, it admits a batch of any size. */
+    default long getCredits() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Whether another replica would probably answer sooner, because this one has a fault. Overload is no fault. */
+    default boolean isHedgingAdvised() {
+        return false;
+    }
+
     /**
      * Returns true, and counts {@code commandCount} commands as refused, if {@link #submit} would now answer OVERLOADED.
      * The caller then refuses them without decoding them.

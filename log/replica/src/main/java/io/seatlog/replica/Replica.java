@@ -32,6 +32,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -173,11 +174,31 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     @Override
     public void submit(Batch commands, Consumer<Results> listener) {
+        submitIfRunning(commands, listener, pipeline::submit);
+    }
+
+    @Override
+    public void submitRetries(Batch commands, Consumer<Results> listener) {
+        submitIfRunning(commands, listener, pipeline::submitRetries);
+    }
+
+    private void submitIfRunning(
+            Batch commands, Consumer<Results> listener, BiConsumer<Batch, Consumer<Results>> target) {
         if (isClosed.get() || termination.isDone()) {
             listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.NO_QUORUM));
         } else {
-            pipeline.submit(commands, pendingSubmissions.addSubmission(commands.commandCount(), listener));
+            target.accept(commands, pendingSubmissions.addSubmission(commands.commandCount(), listener));
         }
+    }
+
+    @Override
+    public long getCredits() {
+        return pipeline.getCredits();
+    }
+
+    @Override
+    public boolean isHedgingAdvised() {
+        return pipeline.isHedgingAdvised();
     }
 
     @Override

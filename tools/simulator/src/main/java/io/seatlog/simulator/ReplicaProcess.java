@@ -1,6 +1,7 @@
 package io.seatlog.simulator;
 
 import io.seatlog.command.Batch;
+import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
@@ -96,6 +97,10 @@ final class ReplicaProcess implements Environment {
 
     long getClusterMicros() {
         return pipeline.readClusterMicros();
+    }
+
+    CommandLog getLog() {
+        return pipeline;
     }
 
     void submitCommands(Batch commands, Consumer<Results> listener) {

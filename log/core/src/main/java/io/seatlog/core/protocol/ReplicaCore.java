@@ -240,7 +240,12 @@ public final class ReplicaCore {
 
     /** See {@link io.seatlog.command.CommandLog#submit}. The listener is called on the thread that owns this object. */
     public void submit(Batch commands, Consumer<Results> listener) {
-        if (!admission.canAdmit(commands)) {
+        submit(commands, false, listener);
+    }
+
+    /** @param isRetry whether the commands may have executed */
+    public void submit(Batch commands, boolean isRetry, Consumer<Results> listener) {
+        if (!admission.canAdmit(commands, isRetry)) {
             submissions.refuse(commands, listener, Admission.getRefusal(admission.getState()));
         } else if (commands.commandCount() > 0) {
             submissions.admit(commands, listener);
@@ -250,6 +255,11 @@ public final class ReplicaCore {
     /** Whether this replica waits until a peer's snapshot is saved. */
     public boolean isInstallingSnapshot() {
         return pendingSnapshot != null;
+    }
+
+    /** See {@link io.seatlog.command.CommandLog#getCredits}. */
+    public long getCredits() {
+        return admission.getCredits();
     }
 
     /** Returns the earliest time in a request ID that {@link #submit} would now answer with OVERLOADED. */

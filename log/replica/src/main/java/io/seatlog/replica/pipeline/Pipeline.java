@@ -68,7 +68,22 @@ public final class Pipeline implements CommandLog {
 
     @Override
     public void submit(Batch commands, Consumer<Results> listener) {
-        protocol.submitCommands(commands, listener);
+        protocol.submitCommands(commands, false, listener);
+    }
+
+    @Override
+    public void submitRetries(Batch commands, Consumer<Results> listener) {
+        protocol.submitCommands(commands, true, listener);
+    }
+
+    @Override
+    public long getCredits() {
+        return protocol.getCredits();
+    }
+
+    @Override
+    public boolean isHedgingAdvised() {
+        return protocol.isHedgingAdvised();
     }
 
     @Override

@@ -30,6 +30,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private final AtomicLong uncountedRefusals = new AtomicLong();
     private final StageQueue<Input> queue;
     private volatile long overloadCutoffMillis = Long.MAX_VALUE;
+    private volatile long credits;
     private volatile boolean isInstallingSnapshot;
     private volatile long clusterOffsetMicros;
     private long coreMonotonicMicros;
@@ -52,11 +53,22 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         queue = environment.scheduleStage(this);
     }
 
-    void submitCommands(Batch commands, Consumer<Results> listener) {
-        if (!offerInput(new Input(commands.getByteCount(), _ -> core.submit(commands, listener)))) {
+    void submitCommands(Batch commands, boolean isRetry, Consumer<Results> listener) {
+        if (!offerInput(new Input(commands.getByteCount(), _ -> core.submit(commands, isRetry, listener)))) {
             uncountedRefusals.addAndGet(commands.commandCount());
             listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.OVERLOADED));
         }
+    }
+
+    long getCredits() {
+        return credits;
+    }
+
+    boolean isHedgingAdvised() {
+        return switch (getStatus().state()) {
+            case SERVING, OVERLOADED, STOPPING -> false;
+            case STARTING, REJOINING, CATCHING_UP, NO_QUORUM, DIVERGED -> true;
+        };
     }
 
     boolean refuseIfOverloaded(int commandCount, long requestMillis) {
@@ -136,6 +148,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
         long now = environment.readMonotonicMicros();
         overloadCutoffMillis = core.getOverloadCutoffMillis();
+        credits = core.getCredits();
         clusterOffsetMicros = core.getClusterOffsetMicros();
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);

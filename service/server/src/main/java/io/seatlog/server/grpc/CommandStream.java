@@ -184,7 +184,9 @@ final class CommandStream extends ServerCall.Listener<InputStream> {
             pendingCommandCount += encoder.getCommandCount();
             connection.requestMemory.addBytes(PENDING_COMMAND_BYTES * encoder.getCommandCount());
             dispatcher.submitBatch(
-                    encoder.buildBatch(), results -> sendResults(results, firstSequence, messageIndexes));
+                    encoder.buildBatch(),
+                    /* isRetry= */ false,
+                    results -> sendResults(results, firstSequence, messageIndexes));
         }
         if (rejections.getSequencesCount() > 0) {
             sendMessage(new ByteArrayInputStream(rejections.build().toByteArray()));

@@ -120,11 +120,14 @@ public final class Dispatcher {
         List<Consumer<ResultDecoder>> batchCallbacks = callbacks;
         callbacks = new ArrayList<>();
         clusterTimeMillis = 0;
-        submitBatch(encoder.buildBatch(), results -> {
-            for (int entry = 0; entry < results.getCount(); entry++) {
-                batchCallbacks.get(results.getCommandIndex(entry)).accept(decoder.decodeEntry(results, entry));
-            }
-        });
+        submitBatch(
+                encoder.buildBatch(),
+                /* isRetry= */ false,
+                results -> {
+                    for (int entry = 0; entry < results.getCount(); entry++) {
+                        batchCallbacks.get(results.getCommandIndex(entry)).accept(decoder.decodeEntry(results, entry));
+                    }
+                });
     }
 
     /** See {@link CommandLog#refuseIfOverloaded}. */
@@ -136,10 +139,20 @@ public final class Dispatcher {
         return isRefused;
     }
 
+    /** See {@link CommandLog#getCredits}. */
+    public long getCredits() {
+        return log.getCredits();
+    }
+
+    /** See {@link CommandLog#isHedgingAdvised}. */
+    public boolean isHedgingAdvised() {
+        return log.isHedgingAdvised();
+    }
+
     /** Results move to the event loop undecoded, so the log's threads do no work per command. */
-    public void submitBatch(Batch batch, Consumer<Results> onResults) {
+    public void submitBatch(Batch batch, boolean isRetry, Consumer<Results> onResults) {
         long startNanos = System.nanoTime();
-        log.submit(batch, results -> {
+        Consumer<Results> listener = results -> {
             try {
                 eventLoop.execute(() -> {
                     onResults.accept(results);
@@ -148,6 +161,11 @@ public final class Dispatcher {
             } catch (RejectedExecutionException stopped) {
                 // The front end has closed its connections, so no client waits for these results.
             }
-        });
+        };
+        if (isRetry) {
+            log.submitRetries(batch, listener);
+        } else {
+            log.submit(batch, listener);
+        }
     }
 }

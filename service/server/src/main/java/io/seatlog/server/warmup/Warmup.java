@@ -101,6 +101,21 @@ public final class Warmup implements CommandLog {
     }
 
     @Override
+    public void submitRetries(Batch commands, Consumer<Results> listener) {
+        log.submitRetries(commands, listener);
+    }
+
+    @Override
+    public long getCredits() {
+        return log.getCredits();
+    }
+
+    @Override
+    public boolean isHedgingAdvised() {
+        return log.isHedgingAdvised();
+    }
+
+    @Override
     public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
         return log.refuseIfOverloaded(commandCount, requestMillis);
     }

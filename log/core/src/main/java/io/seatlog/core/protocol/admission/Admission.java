@@ -67,10 +67,15 @@ public final class Admission {
                 : state;
     }
 
-    public boolean canAdmit(Batch commands) {
+    public long getCredits() {
+        return getState() == State.SERVING ? window.getLimit() - submissions.getInFlightCommandCount() : 0;
+    }
+
+    public boolean canAdmit(Batch commands, boolean isRetry) {
         return switch (getState()) {
             case SERVING -> true;
-            case OVERLOADED -> hasRequestBefore(commands, getOverloadCutoffMillis());
+            case OVERLOADED ->
+                isRetry ? getOverloadCutoffMillis() > 0 : hasRequestBefore(commands, getOverloadCutoffMillis());
             default -> false;
         };
     }
