@@ -72,7 +72,8 @@ public final class Replica implements CommandLog, AutoCloseable {
         this.disk = disk;
         this.marker = marker;
         this.transport = transport;
-        storage = ReplicaStorage.open(disk, marker, config, SEGMENT_BYTES, new SecureRandom().nextLong());
+        storage = ReplicaStorage.open(
+                new ThrottledDisk(disk, faults), marker, config, SEGMENT_BYTES, new SecureRandom().nextLong());
         decoder = ThreadLocal.withInitial(() -> new EnvelopeDecoder(config.getReplicaCount()));
         var machine = new Machine(transport, faults::readWallClock, this::stopAfterFailure);
         pipeline = new Pipeline(

@@ -58,12 +58,14 @@ final class FaultInjectionService extends FaultInjectionGrpc.FaultInjectionImplB
             throw new InvalidInputException("loss_ratio", faults.getLossRatio(), "0 to 1");
         }
         checkRange("disk_delay_ms", faults.getDiskDelayMs(), 0, MAX_DISK_DELAY_MILLIS);
+        checkRange("disk_bytes_per_second", faults.getDiskBytesPerSecond(), 0, Long.MAX_VALUE);
         checkRange("clock_offset_ms", faults.getClockOffsetMs(), -MAX_CLOCK_OFFSET_MILLIS, MAX_CLOCK_OFFSET_MILLIS);
         checkRange("bandwidth_bytes_per_second", faults.getBandwidthBytesPerSecond(), 0, Long.MAX_VALUE);
         network.setBlockedSenders(blockedSenders);
         network.setBytesPerSecond(faults.getBandwidthBytesPerSecond());
         network.setLossRatio(Math.max(configuredLossRatio, faults.getLossRatio()));
         replicaFaults.setDiskDelayMillis(faults.getDiskDelayMs());
+        replicaFaults.setDiskBytesPerSecond(faults.getDiskBytesPerSecond());
         replicaFaults.setClockOffsetMillis(faults.getClockOffsetMs());
     }
 

@@ -12,7 +12,7 @@ import java.util.Locale;
  * @param offsetMs when to apply it, from the start of the run
  * @param targets replica names; empty means every replica, for the actions that allow it
  * @param value a ratio for {@code LOSS}, milliseconds for {@code DISK_DELAY} and {@code CLOCK_OFFSET}, bytes per
- *     second for {@code BANDWIDTH}, otherwise 0
+ *     second for {@code BANDWIDTH} and {@code DISK_BANDWIDTH}, otherwise 0
  */
 public record Fault(long offsetMs, Action action, List<String> targets, double value) {
     public enum Action {
@@ -44,6 +44,8 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         BANDWIDTH,
         /** Sets the delay added to each fsync. */
         DISK_DELAY,
+        /** Limits the bytes per second that each target writes to its disk; 0 removes the limit. */
+        DISK_BANDWIDTH,
         /** Sets the offset of the wall clock. */
         CLOCK_OFFSET;
 
@@ -51,12 +53,16 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         boolean isProcessFault() {
             return switch (this) {
                 case KILL, POWER_LOSS, RESTART, ROLLING_RESTART, WIPE, PAUSE, RESUME -> true;
-                case PARTITION, ISOLATE, CUT, HEAL, LOSS, BANDWIDTH, DISK_DELAY, CLOCK_OFFSET -> false;
+                case PARTITION, ISOLATE, CUT, HEAL, LOSS, BANDWIDTH, DISK_DELAY, DISK_BANDWIDTH, CLOCK_OFFSET -> false;
             };
         }
 
         boolean hasValue() {
-            return this == LOSS || this == BANDWIDTH || this == DISK_DELAY || this == CLOCK_OFFSET;
+            return this == LOSS
+                    || this == BANDWIDTH
+                    || this == DISK_DELAY
+                    || this == DISK_BANDWIDTH
+                    || this == CLOCK_OFFSET;
         }
 
         /** Describes the targets that this action needs, or returns an empty string if {@code targets} are valid. */
@@ -68,7 +74,7 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
                             : "two different replica names, as sender;receiver";
                 case KILL, POWER_LOSS, RESTART, WIPE, PAUSE, RESUME, PARTITION, ISOLATE ->
                     targets.isEmpty() ? "one or more replica names, joined by ;" : "";
-                case ROLLING_RESTART, HEAL, LOSS, BANDWIDTH, DISK_DELAY, CLOCK_OFFSET -> "";
+                case ROLLING_RESTART, HEAL, LOSS, BANDWIDTH, DISK_DELAY, DISK_BANDWIDTH, CLOCK_OFFSET -> "";
             };
         }
 

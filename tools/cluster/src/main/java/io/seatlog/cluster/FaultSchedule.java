@@ -97,7 +97,7 @@ public final class FaultSchedule {
     private static double readValue(CsvRowReader reader, Action action) {
         return switch (action) {
             case LOSS -> reader.getDouble(VALUE, 0, 1);
-            case BANDWIDTH -> (double) reader.getLong(VALUE, 0, MAX_BYTES_PER_SECOND);
+            case BANDWIDTH, DISK_BANDWIDTH -> (double) reader.getLong(VALUE, 0, MAX_BYTES_PER_SECOND);
             case DISK_DELAY -> (double) reader.getLong(VALUE, 0, MAX_DISK_DELAY_MS);
             case CLOCK_OFFSET -> (double) reader.getLong(VALUE, -MAX_OFFSET_MS, MAX_OFFSET_MS);
             default -> {

@@ -36,6 +36,7 @@ final class FaultState {
                 case LOSS -> faults.setLossRatio(fault.value());
                 case BANDWIDTH -> faults.setBandwidthBytesPerSecond((long) fault.value());
                 case DISK_DELAY -> faults.setDiskDelayMs((int) fault.value());
+                case DISK_BANDWIDTH -> faults.setDiskBytesPerSecond((long) fault.value());
                 case CLOCK_OFFSET -> faults.setClockOffsetMs((long) fault.value());
                 default -> throw new IllegalArgumentException(fault.toString());
             }
