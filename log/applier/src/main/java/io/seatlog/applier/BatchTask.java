@@ -67,7 +67,7 @@ final class BatchTask {
     }
 
     private long getAgeMicros(long idHigh) {
-        return timestampMicros - Command.decodeRequestMillis(idHigh) * 1000;
+        return OrderedBatch.computeAgeMicros(idHigh, timestampMicros);
     }
 
     private boolean isInFuture(long idHigh) {
@@ -146,7 +146,7 @@ final class BatchTask {
                     offsets[entry],
                     offsets[entry + 1]);
         }
-        return new AppliedBatch(results, resultSum);
+        return new AppliedBatch(results, resultSum, lookups.copyHashes());
     }
 
     private void storeResult(int entry) {
@@ -157,7 +157,7 @@ final class BatchTask {
         long address = segment.arena.appendEntry(
                 commands.getRequestIdHigh(commandIndex),
                 commands.getRequestIdLow(commandIndex),
-                computeFingerprint(commandIndex),
+                Hashes.computeFingerprint(commands, commandIndex),
                 newResults.getArray(),
                 resultOffsets[entry],
                 resultOffsets[entry + 1] - resultOffsets[entry]);
@@ -173,7 +173,8 @@ final class BatchTask {
                 int position = findSlot(entry);
                 IndexSegment segment = lookups.getSegment(entry);
                 long address = segment.getAddress(position);
-                if (segment.arena.getFingerprint(address) == computeFingerprint(commandIndexes[entry])) {
+                if (segment.arena.getFingerprint(address)
+                        == Hashes.computeFingerprint(commands, commandIndexes[entry])) {
                     segment.arena.copyResult(address, allResults);
                 } else {
                     outcomes[entry] = CONFLICT;
@@ -188,13 +189,5 @@ final class BatchTask {
             offsets[entry + 1] = allResults.getLength();
         }
         return finishBatch(offsets, allResults);
-    }
-
-    private int computeFingerprint(int commandIndex) {
-        // The range starts inside the ID, which all attempts share, so that it has at least 8 bytes.
-        return Hashes.computeFingerprint(
-                commands.getBatch().data(),
-                commands.getCommandOffset(commandIndex) + Long.BYTES,
-                commands.getCommandOffset(commandIndex + 1));
     }
 }

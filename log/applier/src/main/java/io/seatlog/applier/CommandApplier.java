@@ -36,6 +36,7 @@ public final class CommandApplier {
     private final long hashSeed;
     private final Executor tableExecutor;
     private final List<BatchTask> tasks;
+    private final ResultFinder finder;
     private DeduplicationTable table;
 
     public CommandApplier(StateMachine stateMachine, long retryWindowMicros) {
@@ -59,6 +60,7 @@ public final class CommandApplier {
         tasks = IntStream.range(0, PendingCommands.BATCH_COUNT)
                 .mapToObj(index -> new BatchTask(pendingCommands, index, retryWindowMicros))
                 .toList();
+        finder = new ResultFinder(pendingCommands, retryWindowMicros);
         table = new DeduplicationTable(hashSeed, 0, List.of());
     }
 
@@ -103,6 +105,14 @@ public final class CommandApplier {
     public Results applyBatch(Batch batch, long timestampMicros, @Nullable BitSet selection) {
         return applyInSequence(new OrderedBatch(batch, timestampMicros, selection))
                 .results();
+    }
+
+    /**
+     * Returns the results of the commands that will be duplicates whenever {@code batch} is applied, because the table
+     * already has their first results. Affects no outcome and no snapshot.
+     */
+    public FoundDuplicates findDuplicates(OrderedBatch batch) {
+        return finder.findDuplicates(batch, table);
     }
 
     private static boolean isWorthHandoff(List<OrderedBatch> batches) {

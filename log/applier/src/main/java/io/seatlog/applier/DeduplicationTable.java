@@ -15,6 +15,7 @@ final class DeduplicationTable {
     // A direct-mapped cache of the map. Its length is a power of two that grows with the bucket count.
     private @Nullable TimeBucket[] bucketCache = new TimeBucket[4];
     private long firstRetainedNumber;
+    private long highestNumber;
 
     /** Creates a table that holds {@code chunks}, which come from {@link #captureChunks}. */
     DeduplicationTable(long hashSeed, long firstRetainedNumber, List<byte[]> chunks) {
@@ -54,6 +55,17 @@ final class DeduplicationTable {
         return buckets.containsKey(TimeBucket.getNumberOfId(idHigh));
     }
 
+    /** Returns null if no request ID of that time slice has an entry. Creates no bucket. */
+    @Nullable
+    EntryIndex findIndex(long idHigh) {
+        long number = TimeBucket.getNumberOfId(idHigh);
+        TimeBucket bucket = bucketCache[getCacheIndex(number)];
+        if (bucket != null && bucket.number == number) {
+            return bucket.findIndex(idHigh);
+        }
+        return number <= highestNumber && hasBucket(idHigh) ? loadBucket(number).findIndex(idHigh) : null;
+    }
+
     TimeBucket getOrCreateBucket(long idHigh) {
         long number = TimeBucket.getNumberOfId(idHigh);
         TimeBucket bucket = bucketCache[getCacheIndex(number)];
@@ -79,6 +91,7 @@ final class DeduplicationTable {
     private TimeBucket addBucket(long number, EntryArena arena) {
         var bucket = new TimeBucket(number, arena, () -> estimateEntryCount(number) / TimeBucket.SLICE_COUNT);
         buckets.put(number, bucket);
+        highestNumber = Math.max(highestNumber, number);
         if (buckets.size() > bucketCache.length) {
             bucketCache = new TimeBucket[2 * bucketCache.length];
         }

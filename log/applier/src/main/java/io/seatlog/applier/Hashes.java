@@ -1,5 +1,6 @@
 package io.seatlog.applier;
 
+import io.seatlog.command.BatchReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -17,6 +18,14 @@ final class Hashes {
 
     static long hashRequestId(long idHigh, long idLow, long seed) {
         return mixWords(mixWords(idHigh ^ seed, idLow ^ Long.rotateLeft(seed, 29) ^ CONSTANT_3), seed);
+    }
+
+    static int computeFingerprint(BatchReader commands, int commandIndex) {
+        // The range starts inside the ID, which all attempts share, so that it has at least 8 bytes.
+        return computeFingerprint(
+                commands.getBatch().data(),
+                commands.getCommandOffset(commandIndex) + Long.BYTES,
+                commands.getCommandOffset(commandIndex + 1));
     }
 
     /** Hashes {@code data} from {@code start} to {@code end}, at least 8 bytes. Snapshots store the value. */

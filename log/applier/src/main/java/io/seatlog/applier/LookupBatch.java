@@ -31,10 +31,9 @@ final class LookupBatch {
         if (index != null) {
             IndexSegment segment = index.getSegment(hash);
             segments[count] = segment;
-            hashes[count] = hash;
             positions[count] = segment.getHomePosition(hash);
         }
-        count++;
+        hashes[count++] = hash;
     }
 
     /** Loads the first cache line of each probe sequence, and the next, in which it often ends. */
@@ -74,6 +73,10 @@ final class LookupBatch {
 
     long getHash(int lookup) {
         return hashes[lookup];
+    }
+
+    long[] copyHashes() {
+        return Arrays.copyOf(hashes, count);
     }
 
     /** Removes all lookups. A stale segment would keep the memory of an expired bucket reachable. */

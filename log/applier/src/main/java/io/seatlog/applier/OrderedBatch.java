@@ -1,6 +1,7 @@
 package io.seatlog.applier;
 
 import io.seatlog.command.Batch;
+import io.seatlog.command.Command;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,10 @@ public record OrderedBatch(
             throw new IllegalArgumentException("selection has the index " + (selection.length() - 1)
                     + ", but commandCount is " + batch.commandCount());
         }
+    }
+
+    static long computeAgeMicros(long idHigh, long timestampMicros) {
+        return timestampMicros - Command.decodeRequestMillis(idHigh) * 1000;
     }
 
     int[] listCommandIndexes() {

@@ -31,8 +31,17 @@ final class TimeBucket {
         return idHigh >>> EntryArena.STORED_ID_BITS;
     }
 
+    private static int getSlice(long idHigh) {
+        return (int) (idHigh >>> (EntryArena.STORED_ID_BITS - SLICE_BITS)) & (SLICE_COUNT - 1);
+    }
+
+    @Nullable
+    EntryIndex findIndex(long idHigh) {
+        return indexes[getSlice(idHigh)];
+    }
+
     EntryIndex getOrCreateIndex(long idHigh) {
-        int slice = (int) (idHigh >>> (EntryArena.STORED_ID_BITS - SLICE_BITS)) & (SLICE_COUNT - 1);
+        int slice = getSlice(idHigh);
         EntryIndex index = indexes[slice];
         if (index == null) {
             index = new EntryIndex(this);

@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Executors;
@@ -66,6 +67,7 @@ class CommandApplierPropertyTest {
             BitSet selection = random.nextInt(4) == 0
                     ? BitSet.valueOf(new long[] {random.nextLong()}).get(0, batch.size())
                     : null;
+            Set<UUID> executedIds = Set.copyOf(reference.executions.keySet());
             List<Reply> expected = new ArrayList<>();
             for (int index = 0; index < batch.size(); index++) {
                 if (selection == null || selection.get(index)) {
@@ -73,6 +75,13 @@ class CommandApplierPropertyTest {
                 }
             }
 
+            var orderedBatch = new OrderedBatch(Request.createBatch(batch), timestampMicros, selection);
+            assertThat(Reply.listReplies(applier.findDuplicates(orderedBatch).results()))
+                    .isEqualTo(expected.stream()
+                            .filter(reply -> reply.outcome() == Outcome.DUPLICATE
+                                    && executedIds.contains(
+                                            batch.get(reply.commandIndex()).id()))
+                            .toList());
             assertThat(Reply.listReplies(applier.applyBatch(Request.createBatch(batch), timestampMicros, selection)))
                     .isEqualTo(expected);
 

@@ -6,6 +6,7 @@ public enum Metric {
     SLOW_PATH_COMMANDS_TOTAL("Commands coordinated here that needed a second round trip or recovery"),
     PROPOSED_INSTANCES_TOTAL("Instances coordinated here"),
     EXECUTED_COMMANDS_TOTAL("Commands of all coordinators that the executor has processed"),
+    JOINED_COMMANDS_TOTAL("Retries answered with the result of another attempt before their own instance executed"),
     REFUSED_COMMANDS_TOTAL("Commands refused with OVERLOADED or NO_QUORUM"),
     UNKNOWN_COMMANDS_TOTAL("Commands answered with OUTCOME_UNKNOWN"),
     RECOVERIES_TOTAL("Recovery ballots started here"),

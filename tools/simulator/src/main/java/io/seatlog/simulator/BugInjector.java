@@ -1,6 +1,10 @@
 package io.seatlog.simulator;
 
 import io.seatlog.command.Batch;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.command.ResultsBuilder;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
@@ -13,8 +17,11 @@ import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.ValidateOk;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** Plants a bug by rewriting messages or breaking the driver's rules, so that production code needs no test hook. */
 final class BugInjector {
@@ -22,6 +29,7 @@ final class BugInjector {
     private final ConsensusChecker consensus;
     private final History history;
     private final long[] syncedPositions;
+    private final Map<UUID, byte[]> firstResults = new HashMap<>();
 
     /** Per replica and coordinator, the last promised ballot and the one before it. */
     private final long[][] promisedBallots;
@@ -66,6 +74,27 @@ final class BugInjector {
                 history.markAcknowledged(history.findRequest(batch, index));
             }
         }
+    }
+
+    Results rewriteResults(Batch commands, Results results) {
+        if (bug != PlantedBug.JOIN_BY_ID_ALONE) {
+            return results;
+        }
+        var rewritten = new ResultsBuilder();
+        var reader = new ByteReader();
+        for (int entry = 0; entry < results.getCount(); entry++) {
+            UUID id = history.findRequest(commands, results.getCommandIndex(entry)).id;
+            Outcome outcome = results.getOutcome(entry);
+            byte[] result = results.readResult(entry, reader).readBytes(reader.getRemaining());
+            if (outcome == Outcome.EXECUTED) {
+                firstResults.put(id, result);
+            } else if (outcome == Outcome.REQUEST_ID_CONFLICT && firstResults.containsKey(id)) {
+                outcome = Outcome.DUPLICATE;
+                result = firstResults.get(id);
+            }
+            rewritten.addEntry(results.getCommandIndex(entry), outcome).writeBytes(result, 0, result.length);
+        }
+        return rewritten.buildResults();
     }
 
     Snapshot rewriteSnapshot(Snapshot snapshot) {

@@ -30,6 +30,7 @@ final class Coverage {
     private static final List<Metric> METRICS = List.of(
             Metric.FAST_PATH_COMMANDS_TOTAL,
             Metric.SLOW_PATH_COMMANDS_TOTAL,
+            Metric.JOINED_COMMANDS_TOTAL,
             Metric.RECOVERED_INSTANCES_TOTAL,
             Metric.SNAPSHOTS_SAVED_TOTAL,
             Metric.SNAPSHOTS_INSTALLED_TOTAL);

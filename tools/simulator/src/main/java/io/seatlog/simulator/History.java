@@ -2,6 +2,7 @@ package io.seatlog.simulator;
 
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
+import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.simulator.Violation.Property;
 import java.util.ArrayList;
@@ -70,6 +71,9 @@ final class History {
         Request.Attempts attempts = request.getAttempts(coordinator);
         attempts.executionCount++;
         attempts.unreportedReplies.add(reply);
+        if (reply.outcome() == Outcome.EXECUTED) {
+            request.joinedReply = new Reply(Outcome.DUPLICATE, reply.result());
+        }
         checkExecutionCount(coordinator, request);
     }
 
@@ -96,7 +100,7 @@ final class History {
             request.getAttempts(replica).unrefusedCount--;
             checkExecutionCount(replica, request);
         } else if (reply.isFinal()) {
-            if (!request.getAttempts(replica).unreportedReplies.remove(reply)) {
+            if (!request.getAttempts(replica).unreportedReplies.remove(reply) && !reply.equals(request.joinedReply)) {
                 throw new Violation(
                         Property.ACKNOWLEDGMENT,
                         "R%d answers %s with %s, which no execution gave",

@@ -11,6 +11,8 @@ enum PlantedBug {
     UNSYNCED_FAST_COMMIT,
     /** A command counts as acknowledged once its coordinator has committed it. */
     ACKNOWLEDGMENT_AT_COMMIT,
+    /** A command joins the first result of its request ID, whatever its payload is. */
+    JOIN_BY_ID_ALONE,
     /** A saved snapshot lacks the result sums of the commands after its last checkpoint. */
     LOST_PARTIAL_SUMS,
     /** A replica announces a lookahead lease that its proposals do not honor. */

@@ -104,7 +104,7 @@ final class ReplicaProcess implements Environment {
     }
 
     void submitCommands(Batch commands, Consumer<Results> listener) {
-        pipeline.submit(commands, listener);
+        pipeline.submit(commands, results -> listener.accept(cluster.bugInjector.rewriteResults(commands, results)));
     }
 
     void receiveEnvelope(int sender, Envelope envelope, int byteCount) {

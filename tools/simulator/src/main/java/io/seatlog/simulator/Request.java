@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** One command of a client, over all of its attempts. */
 final class Request {
@@ -26,6 +27,10 @@ final class Request {
     final long[] seats;
     final long submittedAt;
     long acknowledgedAt = NEVER;
+
+    /** The only reply that an attempt can get before its own execution; null until another attempt has executed. */
+    @Nullable
+    Reply joinedReply;
 
     private final Map<Integer, Attempts> attemptsByReplica = new HashMap<>();
 

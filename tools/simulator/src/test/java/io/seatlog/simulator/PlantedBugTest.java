@@ -54,6 +54,11 @@ class PlantedBugTest {
         assertFound(PlantedBug.LOST_PARTIAL_SUMS, Property.RESULT_COMPARISON, _ -> true);
     }
 
+    @Test
+    void joinByIdAloneBreaksAcknowledgment() {
+        assertFound(PlantedBug.JOIN_BY_ID_ALONE, Property.ACKNOWLEDGMENT, _ -> true);
+    }
+
     /** Random seeds need several hundred runs for this bug, so its schedule is scripted. */
     @Test
     void skippedValidationBreaksVisibility() {

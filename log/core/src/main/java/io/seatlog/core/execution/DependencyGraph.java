@@ -61,13 +61,14 @@ final class DependencyGraph {
         }
     }
 
-    void addProposal(Proposal proposal) {
+    Node addProposal(Proposal proposal) {
         var node = new Node(proposal);
         nodeCount++;
         commandCount += proposal.batch().commandCount();
         getTimeline(node.id.coordinator()).add(node);
         indexes.get(node.id.coordinator()).add(node);
         narrowNodes.get(node.id.coordinator()).add(node);
+        return node;
     }
 
     /** Returns the node, or null if the instance is not in the graph. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes decided instances on the state machine. Deterministic, and owned by one thread. */
 public final class Executor {
-    /** At a higher rate the filter, which reads every key, would take a fifth of this thread, the bottleneck. */
+    /** At a higher rate this thread is the bottleneck, so it neither executes early nor joins retries. */
     private static final long MAX_EARLY_COMMANDS_PER_SECOND = 1_200_000;
 
     private static final long EXPIRY_INTERVAL_MICROS = 50_000;
@@ -48,6 +48,7 @@ public final class Executor {
 
     private DependencyGraph graph;
     private EarlyExecutionFilter filter;
+    private RetryJoiner joiner;
     private long watermark;
     private long deduplicationBytes;
     private long executedCommandCount;
@@ -75,6 +76,7 @@ public final class Executor {
         applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity(), tableExecutor);
         graph = new DependencyGraph(config.getReplicaCount(), 0);
         filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
+        joiner = new RetryJoiner(applier, output);
     }
 
     /** Records {@code input}. Call {@link #executeReadyInstances} after one or more inputs. */
@@ -82,7 +84,10 @@ public final class Executor {
         switch (input) {
             case ExecutorInput.Proposed(Proposal proposal) -> {
                 if (proposal.id().timestamp() > watermark) {
-                    graph.addProposal(proposal);
+                    Node node = graph.addProposal(proposal);
+                    if (isOwn(node.id)) {
+                        joiner.addOwnNode(node);
+                    }
                 }
             }
             case ExecutorInput.Committed committed -> {
@@ -121,6 +126,10 @@ public final class Executor {
             }
         }
         advanceWatermark();
+        joiner.releaseRemovedNodes();
+        if (!isRateHigh) {
+            joiner.watchNewNodes(executedCommands.keySet());
+        }
         output.accept(new ExecutorOutput.Progress(
                 watermark,
                 executedCommandCount,
@@ -200,8 +209,11 @@ public final class Executor {
             listener.onExecuted(id.coordinator(), id.timestamp(), batch, results);
             if (isOwn(id)) {
                 ownResults.reportResults(id.timestamp(), batch, results, newWatermark);
+                joiner.onOwnResults(id.timestamp(), results);
             }
+            joiner.matchRequests(appliedBatches.get(index));
         }
+        joiner.reportMatches();
         orderedBatches.clear();
         orderedIds.clear();
     }
@@ -215,6 +227,7 @@ public final class Executor {
         earlyCandidates.clear();
         graph = new DependencyGraph(config.getReplicaCount(), watermark);
         filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
+        joiner = new RetryJoiner(applier, output);
         listener.onSnapshotRestored(watermark, snapshot.getHorizon());
     }
 

@@ -8,6 +8,12 @@ public sealed interface ExecutorOutput {
     /** Some or all commands of the own instance at {@code timestamp} have executed. */
     record Executed(long timestamp, Results results) implements ExecutorOutput {}
 
+    /**
+     * Other attempts of some commands of the own instance at {@code timestamp} have executed. None of these commands has
+     * been reported for this instance before, and {@link Executed} or {@link NotExecuted} will still include them.
+     */
+    record Joined(long timestamp, Results results) implements ExecutorOutput {}
+
     /** The own instance at {@code timestamp} will never execute. */
     record NotExecuted(long timestamp) implements ExecutorOutput {}
 

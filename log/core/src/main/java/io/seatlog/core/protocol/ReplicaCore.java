@@ -289,6 +289,7 @@ public final class ReplicaCore {
     public void onExecutorOutput(ExecutorOutput output) {
         switch (output) {
             case ExecutorOutput.Executed executed -> submissions.onExecuted(executed.timestamp(), executed.results());
+            case ExecutorOutput.Joined joined -> submissions.onJoined(joined.timestamp(), joined.results());
             case ExecutorOutput.NotExecuted(long timestamp) -> submissions.onNotExecuted(timestamp);
             case ExecutorOutput.Progress progress -> feed.onProgress(progress);
             case ExecutorOutput.SnapshotCaptured(Snapshot snapshot)

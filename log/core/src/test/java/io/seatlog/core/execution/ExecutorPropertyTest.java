@@ -3,7 +3,10 @@ package io.seatlog.core.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.ByteReader;
 import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.InstanceId;
@@ -15,6 +18,7 @@ import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +35,7 @@ class ExecutorPropertyTest {
     private static final Batch LARGE_BATCH =
             Request.createBatch(Collections.nCopies(10_000, new Request("large", 0, 0, new long[] {0})));
 
-    private record Checkpoint(Snapshot snapshot, Set<String> appliedCommands) {}
+    private record Checkpoint(Snapshot snapshot, Set<String> appliedCommands, Set<Batch> executedRequests) {}
 
     /** Feeds one replica's executor in a random order that respects the contract of {@link ExecutorInput}. */
     private static final class Feeder implements ExecutionListener {
@@ -41,6 +45,9 @@ class ExecutorPropertyTest {
         final List<ExecutorOutput> outputs = new ArrayList<>();
         final List<DecidedInstance> undecided = new ArrayList<>();
         final Set<String> appliedCommands = new HashSet<>();
+        final Set<Batch> executedRequests = new HashSet<>();
+        final Map<String, String> joinedReplies = new HashMap<>();
+        final int self;
         final long[] knownThrough;
         final Executor executor;
 
@@ -48,7 +55,8 @@ class ExecutorPropertyTest {
             this.instances = instances;
             this.random = random;
             knownThrough = new long[config.getReplicaCount()];
-            executor = new Executor(config, stateMachine, this, outputs::add);
+            self = config.self();
+            executor = new Executor(config, stateMachine, this, this::checkOutput);
         }
 
         @Override
@@ -58,6 +66,58 @@ class ExecutorPropertyTest {
                 assertThat(appliedCommands.add(command))
                         .as("first execution of %s", command)
                         .isTrue();
+                if (results.getOutcome(entry) == Outcome.EXECUTED) {
+                    int index = results.getCommandIndex(entry);
+                    executedRequests.add(new BatchReader().load(batch).copyCommands(index, index + 1));
+                }
+            }
+        }
+
+        /** A command joins at most once, before its own execution, and with the result that this execution has. */
+        private void checkOutput(ExecutorOutput output) {
+            outputs.add(output);
+            if (output instanceof ExecutorOutput.Joined(long timestamp, Results results)) {
+                describeReplies(timestamp, results).forEach((command, reply) -> {
+                    assertThat(appliedCommands).doesNotContain(command);
+                    assertThat(joinedReplies.put(command, reply))
+                            .as("earlier join of %s", command)
+                            .isNull();
+                });
+            } else if (output instanceof ExecutorOutput.Executed(long timestamp, Results results)) {
+                describeReplies(timestamp, results)
+                        .forEach((command, reply) -> assertThat(joinedReplies.getOrDefault(command, reply))
+                                .as(command)
+                                .isEqualTo(reply));
+            }
+        }
+
+        private Map<String, String> describeReplies(long timestamp, Results results) {
+            Map<String, String> replies = new HashMap<>();
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                ByteReader result = results.readResult(entry, new ByteReader());
+                replies.put(
+                        new InstanceId(self, timestamp) + "/" + results.getCommandIndex(entry),
+                        results.getOutcome(entry) + Arrays.toString(result.readBytes(result.getRemaining())));
+            }
+            return replies;
+        }
+
+        private void checkJoinsOfUndecidedInstances() {
+            for (DecidedInstance instance : undecided) {
+                // No client waits for an instance that a restored snapshot reflects.
+                if (appliedCommands.stream().anyMatch(command -> command.startsWith(instance.getId() + "/"))) {
+                    continue;
+                }
+                for (int index = 0;
+                        instance.getId().coordinator() == self
+                                && index < instance.requests().size();
+                        index++) {
+                    Batch command =
+                            Request.createBatch(List.of(instance.requests().get(index)));
+                    assertThat(joinedReplies.containsKey(instance.getId() + "/" + index))
+                            .as("%s/%d has joined", instance.getId(), index)
+                            .isEqualTo(executedRequests.contains(command));
+                }
             }
         }
 
@@ -91,13 +151,19 @@ class ExecutorPropertyTest {
         Checkpoint captureSnapshot() {
             executor.addInput(new ExecutorInput.CaptureSnapshot());
             Snapshot snapshot = ((ExecutorOutput.SnapshotCaptured) outputs.getLast()).snapshot();
-            return new Checkpoint(Snapshot.decodeParts(snapshot.encodeParts()), Set.copyOf(appliedCommands));
+            return new Checkpoint(
+                    Snapshot.decodeParts(snapshot.encodeParts()),
+                    Set.copyOf(appliedCommands),
+                    Set.copyOf(executedRequests));
         }
 
         void restoreSnapshot(Checkpoint checkpoint) {
             executor.addInput(new ExecutorInput.RestoreSnapshot(checkpoint.snapshot));
             appliedCommands.clear();
             appliedCommands.addAll(checkpoint.appliedCommands);
+            executedRequests.clear();
+            executedRequests.addAll(checkpoint.executedRequests);
+            joinedReplies.clear();
             undecided.clear();
             Arrays.fill(knownThrough, checkpoint.snapshot.watermark());
         }
@@ -105,6 +171,7 @@ class ExecutorPropertyTest {
         /** Checks that each key has a prefix of its history, which includes everything up to the watermark. */
         long executeAndCheck(Map<Long, List<String>> expected) {
             executor.executeReadyInstances();
+            checkJoinsOfUndecidedInstances();
             Set<String> executedNames = new HashSet<>();
             for (long key : stateMachine.getHistories().keySet()) {
                 List<String> names = stateMachine.listNames(key);

@@ -7,6 +7,7 @@ import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.results.JoinableListener;
 import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.ArrayDeque;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 /** Packs admitted commands into batches, and reports each command to its submitter exactly once. */
 public final class Submissions {
     /** Consecutive commands of one submission, starting at its {@code firstIndex}. */
-    private record Part(Batch commands, int firstIndex, Consumer<Results> listener, long deadline) {}
+    private record Part(Batch commands, int firstIndex, JoinableListener listener, long deadline) {}
 
     /** The parts in one proposed batch, and the indexes in that batch that have been reported. */
     private record Flight(List<Part> parts, int commandCount, long deadline, BitSet reported) {}
@@ -61,7 +62,8 @@ public final class Submissions {
         return queuedCommandCount >= maxBatchCommands;
     }
 
-    public void admit(Batch commands, Consumer<Results> listener) {
+    public void admit(Batch commands, Consumer<Results> submitter) {
+        var listener = new JoinableListener(submitter);
         long deadline = clock.getMonotonicMicros() + Timeouts.REQUEST_DEADLINE;
         int count = commands.commandCount();
         queuedCommandCount += count;
@@ -134,6 +136,17 @@ public final class Submissions {
             }
         }
         reportResults(flight, results);
+    }
+
+    /** Answers commands with the results of other attempts. They stay in flight, since their instance still has to execute. */
+    public void onJoined(long timestamp, Results results) {
+        Flight flight = flightsByTimestamp.get(timestamp);
+        int batchIndex = 0;
+        for (Part part : flight == null ? List.<Part>of() : flight.parts) {
+            Results selected = results.selectCommands(batchIndex, part.commands.commandCount(), part.firstIndex);
+            counters.add(Metric.JOINED_COMMANDS_TOTAL, part.listener.reportJoinedResults(selected));
+            batchIndex += part.commands.commandCount();
+        }
     }
 
     /** Queues the commands of an instance that became Nop again, ahead of newer ones. */

@@ -1,0 +1,10 @@
+package io.seatlog.applier;
+
+import io.seatlog.command.Results;
+
+/**
+ * The answer of {@link CommandApplier#findDuplicates}.
+ *
+ * @param requestHashes for each selected command, found or not, the hash that {@link AppliedBatch} has for its request ID
+ */
+public record FoundDuplicates(Results results, long[] requestHashes) {}

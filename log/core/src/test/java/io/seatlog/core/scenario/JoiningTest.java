@@ -1,0 +1,103 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A retry is answered by the execution of another attempt. {@link Attempt} fails a test at any second answer. */
+class JoiningTest extends Scenario {
+    @Test
+    void retryOfExecutedRequestNeedsNoMessage() {
+        startCluster();
+        Proposed retry = proposeRetryOfExecutedRequest();
+        assertUndecided(retry);
+
+        settleCluster();
+        assertThat(getReplica(R1).getMetric(Metric.JOINED_COMMANDS_TOTAL)).isOne();
+        assertThat(getReplica(R1).getMetric(Metric.IN_FLIGHT_COMMANDS)).isZero();
+    }
+
+    @Test
+    void retryDoesNotWaitForTheRestOfItsBatch() {
+        startCluster(new Settings().setMaxBatchCommands(3));
+        List<Request> requests = IntStream.range(0, 6)
+                .mapToObj(index -> createRequest("x" + index, KEY))
+                .toList();
+        Proposed first = propose(R0, requests.get(4));
+        commitFast(first, R1, R2);
+        List<Attempt> hedges = cluster.submitRequests(R1, requests);
+        runFor(10 * MILLISECOND, _ -> true);
+        assertThat(hedges).as("before R1 knows the commit").allMatch(hedge -> hedge.outcome == null);
+
+        deliverMessages(Commit.class, R0, R1);
+        assertThat(hedges).filteredOn(hedge -> hedge.outcome != null).containsExactly(hedges.get(4));
+        assertThat(hedges.get(4).result).isEqualTo(first.attempt().result);
+
+        settleCluster();
+        assertThat(hedges).allMatch(Attempt::isAcknowledged);
+    }
+
+    @Test
+    void otherPayloadWaitsForItsOwnInstance() {
+        startCluster();
+        Request request = executeAtBothReplicas(createRequest("x", KEY));
+        Proposed conflict = propose(R1, new Request("x", request.createdMicros(), 1, KEY));
+        assertThat(conflict.attempt().outcome).isNull();
+
+        commitFast(conflict, R0, R2);
+        assertThat(conflict.attempt().outcome).isEqualTo(Outcome.REQUEST_ID_CONFLICT);
+    }
+
+    @Test
+    void expiredRetryDoesNotJoinAlthoughTheResultIsStillStored() {
+        startCluster();
+        Request request =
+                executeAtBothReplicas(new Request("x", cluster.getTime() - 60 * SECOND + 3 * MILLISECOND, 0, KEY));
+        Proposed retry = propose(R1, request);
+
+        settleCluster();
+        assertThat(retry.attempt().outcome).isEqualTo(Outcome.REQUEST_EXPIRED);
+    }
+
+    @Test
+    void joinedRetryGetsNoUnknownOutcome() {
+        startCluster();
+        proposeRetryOfExecutedRequest();
+
+        partitionReplicas(R1);
+        runUntil(() -> getReplica(R1).getMetric(Metric.IN_FLIGHT_COMMANDS) == 0);
+    }
+
+    @Test
+    void joinedRetryGetsNoSecondAnswerAfterNop() {
+        startCluster();
+        Proposed retry = proposeRetryOfExecutedRequest();
+        collectPromises(R2, retry, R3, R4);
+        collectNopAccepts(R2, R3, R4);
+        assertNop(retry);
+
+        settleCluster();
+        assertThat(getReplica(R1).getMetric(Metric.JOINED_COMMANDS_TOTAL)).isOne();
+        assertThat(getReplica(R1).getMetric(Metric.IN_FLIGHT_COMMANDS)).isZero();
+    }
+
+    private Proposed proposeRetryOfExecutedRequest() {
+        Proposed retry = propose(R1, executeAtBothReplicas(createRequest("x", KEY)));
+        assertThat(retry.attempt().outcome).isEqualTo(Outcome.DUPLICATE);
+        return retry;
+    }
+
+    private Request executeAtBothReplicas(Request request) {
+        commitFast(propose(R0, request), R1, R2);
+        deliverMessages(Commit.class, R0, R1);
+        assertThat(hasExecuted(R1, request)).isTrue();
+        return request;
+    }
+}
