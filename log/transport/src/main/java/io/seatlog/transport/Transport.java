@@ -27,6 +27,11 @@ public interface Transport extends AutoCloseable {
      */
     void send(int peer, Lane lane, byte[] message);
 
+    /** Returns how long the oldest unsent consensus message for {@code peer} has waited for bandwidth, or 0. Thread-safe. */
+    default long getQueueDelayMicros(int peer) {
+        return 0;
+    }
+
     @Override
     void close();
 }
