@@ -1,12 +1,15 @@
 package io.seatlog.applier;
 
+import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
+
 /**
  * Maps the request IDs of one time slice to addresses in its {@link EntryArena}, by extendible hashing.
  *
  * <p>The leading bits of a hash select an {@link IndexSegment} of bounded size. Only a full segment is rehashed, so no
  * insertion is slow however large the index is.
  */
-final class EntryIndex {
+final class EntryIndex implements IndexSegment.Directory {
     private static final int MAX_SEGMENT_SLOTS = 16_000;
     private static final int MAX_DEPTH = 16;
     private static final int MIN_CAPACITY = 8;
@@ -14,20 +17,28 @@ final class EntryIndex {
     private static final double TARGET_LOAD = 0.72;
     private static final int MAX_GROWTH_FACTOR = 16;
 
-    private final TimeBucket bucket;
+    private final EntryArena arena;
+    private final IntSupplier expectedEntryCount;
+    private final LongConsumer onAllocation;
     private IndexSegment[] directory;
     private int directoryDepth;
 
-    EntryIndex(TimeBucket bucket) {
-        this.bucket = bucket;
-        directory = new IndexSegment[] {new IndexSegment(this, bucket.arena, 0, 0)};
-        replaceSegment(0, Math.clamp(bucket.estimateSliceEntryCount(), MIN_CAPACITY, MAX_INITIAL_CAPACITY));
+    /**
+     * @param expectedEntryCount a good estimate saves rehashing and memory
+     * @param onAllocation receives each change of the size in bytes
+     */
+    EntryIndex(EntryArena arena, IntSupplier expectedEntryCount, LongConsumer onAllocation) {
+        this.arena = arena;
+        this.expectedEntryCount = expectedEntryCount;
+        this.onAllocation = onAllocation;
+        directory = new IndexSegment[] {new IndexSegment(this, arena, 0, 0)};
+        replaceSegment(0, Math.clamp(expectedEntryCount.getAsInt(), MIN_CAPACITY, MAX_INITIAL_CAPACITY));
     }
 
-    /** Replaces the full segment of {@code hash}. */
-    void growSegment(long hash) {
+    @Override
+    public void growSegment(long hash) {
         IndexSegment fullSegment = getSegment(hash);
-        int capacity = bucket.estimateSliceEntryCount() >> fullSegment.depth;
+        int capacity = expectedEntryCount.getAsInt() >> fullSegment.depth;
         // Approaching the estimate in steps bounds both the pause and the memory that a wrong estimate wastes.
         while (capacity > (long) MAX_GROWTH_FACTOR * fullSegment.getEntryCount()) {
             capacity /= MAX_GROWTH_FACTOR / 2;
@@ -49,11 +60,10 @@ final class EntryIndex {
         int newSpan = 1 << (directoryDepth - depth);
         int start = getDirectoryIndex(hash) & -oldSpan;
         for (int index = start; index < start + oldSpan; index++) {
-            directory[index] = index % newSpan == 0
-                    ? new IndexSegment(this, bucket.arena, slotCount, depth)
-                    : directory[index - 1];
+            directory[index] =
+                    index % newSpan == 0 ? new IndexSegment(this, arena, slotCount, depth) : directory[index - 1];
         }
-        bucket.addIndexBytes(Long.BYTES * ((long) slotCount * (oldSpan / newSpan) - oldSegment.slots.length));
+        onAllocation.accept(Long.BYTES * ((long) slotCount * (oldSpan / newSpan) - oldSegment.slots.length));
         for (long slot : oldSegment.slots) {
             if (slot != 0) {
                 getSegment(slot).insertAddress(slot, slot);
@@ -72,7 +82,8 @@ final class EntryIndex {
         }
     }
 
-    IndexSegment getSegment(long hash) {
+    @Override
+    public IndexSegment getSegment(long hash) {
         return directory[getDirectoryIndex(hash)];
     }
 

@@ -1,26 +1,34 @@
 package io.seatlog.applier;
 
 /**
- * A linear-probing table for the request IDs of one {@link EntryIndex} whose hashes share {@link #depth} leading bits.
+ * A linear-probing table for the request IDs of one index whose hashes share {@link #depth} leading bits.
  *
  * <p>A slot holds the leading 30 bits of the hash and an address in {@link #arena} or {@link PendingCommands}, so neither a miss nor a rehash
  * reads the arena. An empty slot is 0, which is no entry's address.
  */
 final class IndexSegment {
+    /** Selects among the segments of one index. */
+    interface Directory {
+        IndexSegment getSegment(long hash);
+
+        /** Replaces the full segment of {@code hash}. */
+        void growSegment(long hash);
+    }
+
     // One more bit marks a pending address.
     private static final int ADDRESS_BITS = EntryArena.ADDRESS_BITS + 1;
     private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
     private static final double MAX_LOAD = 0.8;
 
-    final EntryIndex index;
+    final Directory directory;
     final EntryArena arena;
     final long[] slots;
     final int depth;
     private final int maxEntryCount;
     private int entryCount;
 
-    IndexSegment(EntryIndex index, EntryArena arena, int slotCount, int depth) {
-        this.index = index;
+    IndexSegment(Directory directory, EntryArena arena, int slotCount, int depth) {
+        this.directory = directory;
         this.arena = arena;
         this.depth = depth;
         slots = new long[slotCount];
@@ -69,7 +77,7 @@ final class IndexSegment {
     void writeSlot(int position, long hash, long address) {
         setSlot(position, hash, address);
         if (++entryCount > maxEntryCount) {
-            index.growSegment(hash);
+            directory.growSegment(hash);
         }
     }
 

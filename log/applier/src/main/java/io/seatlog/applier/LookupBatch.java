@@ -53,7 +53,7 @@ final class LookupBatch {
     /** Returns the current segment of a lookup; an earlier insertion may have replaced the collected one. */
     IndexSegment getSegment(int lookup) {
         IndexSegment segment = Objects.requireNonNull(segments[lookup]);
-        return segment.isReplaced() ? segment.index.getSegment(hashes[lookup]) : segment;
+        return segment.isReplaced() ? segment.directory.getSegment(hashes[lookup]) : segment;
     }
 
     boolean isEmpty(int lookup) {

@@ -44,7 +44,7 @@ final class TimeBucket {
         int slice = getSlice(idHigh);
         EntryIndex index = indexes[slice];
         if (index == null) {
-            index = new EntryIndex(this);
+            index = new EntryIndex(arena, expectedSliceEntryCount, byteCount -> indexBytes += byteCount);
             indexes[slice] = index;
         }
         return index;
@@ -52,15 +52,6 @@ final class TimeBucket {
 
     boolean hasIndexes() {
         return indexBytes > 0;
-    }
-
-    /** A good estimate saves rehashing and memory. */
-    int estimateSliceEntryCount() {
-        return expectedSliceEntryCount.getAsInt();
-    }
-
-    void addIndexBytes(long byteCount) {
-        indexBytes += byteCount;
     }
 
     long getAllocatedBytes() {

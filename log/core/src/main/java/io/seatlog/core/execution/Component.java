@@ -11,31 +11,31 @@ import org.jspecify.annotations.Nullable;
  * close a cycle in the forest merges that cycle instead. This finds strongly connected components incrementally, with
  * no recursion and no repeated walk.
  */
-final class Component {
-    List<Node> members = new ArrayList<>(1);
+final class Component<N> {
+    List<N> members = new ArrayList<>(1);
 
     /** Edges whose targets may not have executed. */
-    List<Node> edges = new ArrayList<>(0);
+    List<N> edges = new ArrayList<>(0);
 
     /** Components to resume once this one is removed. May hold stale entries. */
-    List<Component> waiters = new ArrayList<>(0);
+    List<Component<N>> waiters = new ArrayList<>(0);
 
     boolean hasEdges;
     boolean isRemoved;
 
-    private @Nullable Component mergedInto;
-    private @Nullable Component blocker;
+    private @Nullable Component<N> mergedInto;
+    private @Nullable Component<N> blocker;
 
     /** A component that this one waits for, transitively. Shortens the search for the root. */
-    private @Nullable Component shortcut;
+    private @Nullable Component<N> shortcut;
 
-    Component(Node node) {
+    Component(N node) {
         members.add(node);
     }
 
     /** Returns the component that contains this one. */
-    Component findRepresentative() {
-        Component representative = this;
+    Component<N> findRepresentative() {
+        Component<N> representative = this;
         while (representative.mergedInto != null) {
             representative = representative.mergedInto;
         }
@@ -48,19 +48,19 @@ final class Component {
 
     /** Waits for {@code target}, unless that waits for this component: then merges the cycle and returns the result. */
     @Nullable
-    Component waitOrMerge(Component target) {
+    Component<N> waitOrMerge(Component<N> target) {
         if (waiters.isEmpty() || target.findRoot() != this) {
             blocker = target;
             shortcut = null;
             target.waiters.add(this);
             return null;
         }
-        List<Component> cycle = new ArrayList<>();
-        for (Component next = target; next != null && next != this; next = resolveLive(next.blocker)) {
+        List<Component<N>> cycle = new ArrayList<>();
+        for (Component<N> next = target; next != null && next != this; next = resolveLive(next.blocker)) {
             cycle.add(next);
         }
-        Component merged = this;
-        for (Component member : cycle) {
+        Component<N> merged = this;
+        for (Component<N> member : cycle) {
             merged = merged.members.size() >= member.members.size() ? merged.absorb(member) : member.absorb(merged);
         }
         merged.blocker = null;
@@ -78,7 +78,7 @@ final class Component {
         shortcut = null;
     }
 
-    private Component absorb(Component other) {
+    private Component<N> absorb(Component<N> other) {
         members = concatenate(members, other.members);
         edges = concatenate(edges, other.edges);
         waiters = concatenate(waiters, other.waiters);
@@ -87,23 +87,23 @@ final class Component {
         return this;
     }
 
-    private Component findRoot() {
-        Component root = this;
-        for (Component next = findAncestor(); next != null; next = root.findAncestor()) {
-            Component afterNext = next.findAncestor();
+    private Component<N> findRoot() {
+        Component<N> root = this;
+        for (Component<N> next = findAncestor(); next != null; next = root.findAncestor()) {
+            Component<N> afterNext = next.findAncestor();
             root.shortcut = afterNext != null ? afterNext : next;
             root = next;
         }
         return root;
     }
 
-    private @Nullable Component findAncestor() {
-        Component ancestor = resolveLive(shortcut);
+    private @Nullable Component<N> findAncestor() {
+        Component<N> ancestor = resolveLive(shortcut);
         return ancestor != null ? ancestor : resolveLive(blocker);
     }
 
-    private static @Nullable Component resolveLive(@Nullable Component component) {
-        Component representative = component == null ? null : component.findRepresentative();
+    private static <N> @Nullable Component<N> resolveLive(@Nullable Component<N> component) {
+        Component<N> representative = component == null ? null : component.findRepresentative();
         return representative == null || representative.isRemoved ? null : representative;
     }
 

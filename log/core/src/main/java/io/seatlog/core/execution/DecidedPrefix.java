@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * visited once, instead of once per search that passes it.
  */
 final class DecidedPrefix {
-    final long key;
+    private final long key;
     private final ConflictIndex<Node> index;
 
     /**
@@ -77,7 +77,7 @@ final class DecidedPrefix {
                 node = index.findNext(key, through)) {
             if (node.timestamp > observedThrough) {
                 observedThrough = node.timestamp;
-                node.prefixes.add(this);
+                node.prefixKeys.add(key);
             }
             TimestampVector deps = node.deps;
             if (deps == null) {

@@ -10,7 +10,9 @@ import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
@@ -42,8 +44,9 @@ final class DependencyGraph {
     /** Per coordinator, the nodes that wait until its proposals are known through a timestamp. */
     private final List<NavigableMap<Long, List<Node>>> knownWaiters = new ArrayList<>();
 
+    private final Map<InstanceId, EdgeSearch> pausedSearches = new HashMap<>();
     private final Queue<Node> nodesToSearch = new ArrayDeque<>();
-    private final Queue<Component> componentsToResume = new ArrayDeque<>();
+    private final Queue<Component<Node>> componentsToResume = new ArrayDeque<>();
     private final BatchReader reader = new BatchReader();
     private TimestampVector knownThrough;
     private int largestComponentSize;
@@ -186,24 +189,28 @@ final class DependencyGraph {
     }
 
     private void updatePrefixes(Node node) {
-        for (DecidedPrefix prefix : node.prefixes) {
-            prefix.update(nodesToSearch);
-            if (prefix.isEmpty()) {
-                prefixes.get(node.id.coordinator()).remove(prefix.key);
+        var prefixesByKey = prefixes.get(node.id.coordinator());
+        for (long key : node.prefixKeys) {
+            DecidedPrefix prefix = prefixesByKey.get(key);
+            if (prefix != null) {
+                prefix.update(nodesToSearch);
+                if (prefix.isEmpty()) {
+                    prefixesByKey.remove(key);
+                }
             }
         }
     }
 
     private void searchEdges(Node node) {
-        EdgeSearch search = node.edgeSearch != null ? node.edgeSearch : startEdgeSearch(node);
+        EdgeSearch pausedSearch = pausedSearches.remove(node.id);
+        EdgeSearch search = pausedSearch != null ? pausedSearch : startEdgeSearch(node);
         if (search == null) {
             return;
         }
         if (!search.resume(indexes, prefixes)) {
-            node.edgeSearch = search;
+            pausedSearches.put(node.id, search);
             return;
         }
-        node.edgeSearch = null;
         node.component.edges.addAll(search.getTargets());
         node.component.hasEdges = true;
         componentsToResume.add(node.component);
@@ -235,16 +242,16 @@ final class DependencyGraph {
         return new EdgeSearch(node, keys, bounds);
     }
 
-    private void resumeComponent(Component component, Consumer<Node> execute) {
+    private void resumeComponent(Component<Node> component, Consumer<Node> execute) {
         if (component.isRemoved || !component.hasEdges || component.isBlocked()) {
             return;
         }
         while (!component.edges.isEmpty()) {
             Node target = component.edges.removeLast();
-            Component targetComponent = target.component.findRepresentative();
+            Component<Node> targetComponent = target.component.findRepresentative();
             if (!target.isRemoved && targetComponent != component) {
                 activateNode(target);
-                Component merged = component.waitOrMerge(targetComponent);
+                Component<Node> merged = component.waitOrMerge(targetComponent);
                 if (merged == null) {
                     return;
                 }

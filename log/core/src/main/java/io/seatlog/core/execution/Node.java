@@ -19,13 +19,10 @@ final class Node extends Timeline.Entry {
     /** Whether its edges are needed now. See {@link DependencyGraph}. */
     boolean isActive;
 
-    @Nullable
-    EdgeSearch edgeSearch;
+    /** The keys of the decided prefixes that contain this node, or wait for its decision. */
+    final List<Long> prefixKeys = new ArrayList<>(0);
 
-    /** The prefixes that contain this node, or wait for its decision. */
-    final List<DecidedPrefix> prefixes = new ArrayList<>(0);
-
-    final Component component = new Component(this);
+    final Component<Node> component = new Component<>(this);
 
     Node(Proposal proposal) {
         super(proposal);
