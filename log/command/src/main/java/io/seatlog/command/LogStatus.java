@@ -54,6 +54,11 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
         SERVING,
         STOPPING,
         /** Its results differ from those of a quorum. It serves nothing, also after a restart. */
-        DIVERGED
+        DIVERGED;
+
+        /** Whether the replica coordinates commands, even if it has no capacity for more. */
+        public boolean isServing() {
+            return this == SERVING || this == OVERLOADED;
+        }
     }
 }

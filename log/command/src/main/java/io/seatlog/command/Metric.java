@@ -29,6 +29,7 @@ public enum Metric {
     DISK_LOST("1 while the replica rejoins because its disk was empty, damaged or rolled back"),
     LOOKAHEAD_ON("1 while lookahead is on"),
     WARMING_UP("1 while the process compiles its code on synthetic load; a peak would still be served slowly"),
+    WARM_PEERS("Peers in contact that serve commands and have finished their warm-up"),
     GRAPH_INSTANCES("Instances in the dependency graph"),
     LARGEST_COMPONENT_INSTANCES("Instances in the largest strongly connected component since process start"),
     RETAINED_BYTES("Memory of the instances that the protocol retains"),

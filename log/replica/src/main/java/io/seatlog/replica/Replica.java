@@ -258,6 +258,11 @@ public final class Replica implements CommandLog, AutoCloseable {
         return pipeline.readClusterMicros();
     }
 
+    /** Tells the peers that this process can serve at full speed; see {@link Metric#WARM_PEERS}. */
+    public void announceWarm() {
+        pipeline.announceWarm();
+    }
+
     public ReplicaFaults getFaults() {
         return faults;
     }

@@ -58,11 +58,10 @@ final class ServerCommand implements Callable<Integer> {
         if (pidFile.findProcess().isEmpty()) {
             pidFile.write(pid);
         }
-        try (SeatServer server = SeatServer.start(config, name, replica.dataDirectory);
+        try (SeatServer server = SeatServer.startWithWarmup(config, name, replica.dataDirectory);
                 var _ = new ShutdownHandler(server)) {
             pidFile.write(pid);
             confirmation.recordStart(replica.dataDirectory);
-            server.startWarmup();
             server.awaitTermination();
         }
         return ExitCode.OK;

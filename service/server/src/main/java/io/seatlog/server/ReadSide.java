@@ -6,7 +6,6 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
-import io.seatlog.replica.Replica;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.feed.ChangeFeedService;
 import io.seatlog.server.feed.CursorCodec;
@@ -87,8 +86,8 @@ final class ReadSide implements AutoCloseable {
                 executionLog::getRetainedMicros);
     }
 
-    void startSampling(Replica log, FrontEnd frontEnd) {
-        readClusterMicros = log::readClusterMicros;
+    void startSampling(CommandLog log, LongSupplier clusterClock, FrontEnd frontEnd) {
+        readClusterMicros = clusterClock;
         getStatus = log::getStatus;
         var _ = sampler.scheduleWithFixedDelay(
                 () -> takeSample(log, frontEnd), 0, Overview.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -45,7 +45,7 @@ public final class SeatServer implements AutoCloseable {
         this.frontEnd = frontEnd;
         this.readSide = readSide;
         readSide.registerMetrics(frontEnd.getMetrics());
-        readSide.startSampling(replica, frontEnd);
+        readSide.startSampling(warmup.getGatedLog(), replica::readClusterMicros, frontEnd);
     }
 
     /**
@@ -79,6 +79,17 @@ public final class SeatServer implements AutoCloseable {
      * @throws IOException if the gRPC or HTTP address is unavailable
      */
     public static SeatServer start(ClusterConfig config, String name, Path dataDirectory) throws IOException {
+        return startWithWarmup(config.withSetting(Setting.WARMUP_MS, 0), name, dataDirectory);
+    }
+
+    /** Implements {@link io.seatlog.server.warmup.ServerLauncher}. */
+    public static Runnable startNewServer(ClusterConfig config, String name, Path dataDirectory) throws IOException {
+        initializeDataDirectory(config, name, dataDirectory);
+        return start(config, name, dataDirectory)::close;
+    }
+
+    /** Like {@link #start}, and runs the {@link Warmup} in the background. */
+    public static SeatServer startWithWarmup(ClusterConfig config, String name, Path dataDirectory) throws IOException {
         config.requireSecurityBeyondLoopback();
         ClientSecurity security = config.security().isPresent()
                 ? new ClientSecurity(config.security().get(), name)
@@ -112,9 +123,10 @@ public final class SeatServer implements AutoCloseable {
                     self.getHttpAddress(),
                     services,
                     security);
-            var warmup = new Warmup(replica, config, dataDirectory.resolve("warmup"));
-            return new SeatServer(
-                    replica, warmup, FrontEnd.start(warmup, options, readSide.createHttpResources()), readSide);
+            var warmup = new Warmup(replica, config, dataDirectory.resolve("warmup"), SeatServer::startNewServer);
+            FrontEnd frontEnd = FrontEnd.start(warmup.getGatedLog(), options, readSide.createHttpResources());
+            warmup.start(replica::announceWarm);
+            return new SeatServer(replica, warmup, frontEnd, readSide);
         } catch (IOException | RuntimeException exception) {
             replica.close();
             throw exception;
@@ -159,11 +171,6 @@ public final class SeatServer implements AutoCloseable {
         return network.isPresent()
                 ? Transports.createEmulated(options, carrier, network.get())
                 : Transports.create(options, carrier);
-    }
-
-    /** Starts the {@link Warmup} in the background. */
-    public void startWarmup() {
-        warmup.start();
     }
 
     /**

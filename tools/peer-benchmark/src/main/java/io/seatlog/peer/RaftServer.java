@@ -5,6 +5,7 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.FrontEnd;
+import io.seatlog.server.SeatServer;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.heap.SoftHeapLimit;
 import io.seatlog.server.history.HistoryRecorder;
@@ -59,9 +60,9 @@ public final class RaftServer implements Callable<Integer> {
                 replica.getHttpAddress(),
                 List.of(new HistoryService(recorder)));
         // Compiles the per-command code, which the two systems share.
-        var warmup = new Warmup(log, config, dataDirectory.resolve("warmup"));
-        warmup.start();
-        try (var _ = FrontEnd.start(warmup, options)) {
+        var warmup = new Warmup(log, config, dataDirectory.resolve("warmup"), SeatServer::startNewServer);
+        warmup.start(() -> {});
+        try (var _ = FrontEnd.start(warmup.getGatedLog(), options)) {
             LoggerFactory.getLogger(RaftServer.class).error("The replica has failed and stops", log.awaitFailure());
         }
         return 1;

@@ -149,7 +149,8 @@ final class BugInjector {
                 heartbeat.requestedLimit(),
                 heartbeat.storedLimit(),
                 heartbeat.incarnations(),
-                heartbeat.diskState());
+                heartbeat.diskState(),
+                heartbeat.isWarm());
     }
 
     private static RecoverOk raiseAcceptedBallots(RecoverOk ok, long promisedBallot) {

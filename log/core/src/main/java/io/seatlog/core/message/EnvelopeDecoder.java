@@ -171,7 +171,8 @@ public final class EnvelopeDecoder {
                 readValue(),
                 readValue(),
                 readVector(0),
-                readDiskState());
+                readDiskState(),
+                readFlag());
     }
 
     private InstanceReport readReport() {

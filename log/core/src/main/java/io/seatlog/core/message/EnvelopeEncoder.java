@@ -143,7 +143,8 @@ public final class EnvelopeEncoder {
                 .writeVector(heartbeat.decidedThrough(), clock.wallMicros())
                 .writeValues(heartbeat.requestedLimit(), heartbeat.storedLimit())
                 .writeVector(heartbeat.incarnations(), 0)
-                .writeValues(heartbeat.diskState().ordinal());
+                .writeValues(heartbeat.diskState().ordinal())
+                .writeFlag(heartbeat.isWarm());
     }
 
     private void writeAnnouncement(Announcement announcement) {

@@ -130,6 +130,7 @@ public sealed interface Message {
      * @param stuckMask the coordinators whose decided prefix does not advance at the sender
      * @param requestedLimit the timestamp limit that the sender asks the receiver to store
      * @param storedLimit the receiver's limit as the sender has stored it
+     * @param isWarm whether the sender serves commands and has finished its warm-up
      */
     record Heartbeat(
             ClockSample clock,
@@ -142,7 +143,8 @@ public sealed interface Message {
             long requestedLimit,
             long storedLimit,
             TimestampVector incarnations,
-            DiskState diskState)
+            DiskState diskState,
+            boolean isWarm)
             implements Message {}
 
     /**

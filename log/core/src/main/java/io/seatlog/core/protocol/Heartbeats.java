@@ -59,7 +59,7 @@ final class Heartbeats {
                 : dueTime;
     }
 
-    void sendHeartbeats(boolean isLookaheadOn, int stuckMask, boolean isSuspended) {
+    void sendHeartbeats(boolean isLookaheadOn, int stuckMask, boolean isSuspended, boolean isWarm) {
         long now = clock.getMonotonicMicros();
         sentAt = now;
         long leadMicros = rejoin.isVoting() && !isSuspended ? lead.updateLead() : 0;
@@ -87,7 +87,8 @@ final class Heartbeats {
                             records.getLimit(config.self()),
                             records.getLimit(peer.index),
                             incarnations,
-                            rejoin.getDiskState()));
+                            rejoin.getDiskState(),
+                            isWarm));
         }
     }
 

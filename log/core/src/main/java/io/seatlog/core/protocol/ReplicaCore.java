@@ -100,6 +100,7 @@ public final class ReplicaCore {
     /** The snapshot to restore at the start, or a peer's snapshot that is being saved. */
     private @Nullable Snapshot pendingSnapshot;
 
+    private boolean hasWarmedUp;
     private long requiredWatermark;
     private long logStallMicros;
     private long proposedAt;
@@ -224,6 +225,11 @@ public final class ReplicaCore {
         logStallMicros = stallMicros;
     }
 
+    /** From now on, peers count this replica in {@link Metric#WARM_PEERS} while it serves. */
+    public void announceWarm() {
+        hasWarmedUp = true;
+    }
+
     public void start() {
         if (comparison.hasDiverged()) {
             return;
@@ -341,7 +347,7 @@ public final class ReplicaCore {
         dispatcher.finishStep();
         proposeBatches();
         if (isHeartbeatDue) {
-            heartbeats.sendHeartbeats(policy.isOn(), trigger.getStuckMask(), backlogLimit.isSuspended());
+            heartbeats.sendHeartbeats(policy.isOn(), trigger.getStuckMask(), backlogLimit.isSuspended(), isWarm());
             comparison.sendReportIfDue();
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
@@ -399,6 +405,7 @@ public final class ReplicaCore {
         metrics.put(Metric.GRAPH_INSTANCES, (long) progress.graphInstanceCount());
         metrics.put(Metric.LARGEST_COMPONENT_INSTANCES, (long) progress.largestComponentSize());
         metrics.put(Metric.LOOKAHEAD_ON, policy.isOn() ? 1L : 0L);
+        metrics.put(Metric.WARM_PEERS, (long) Integer.bitCount(getWarmPeerMask()));
         metrics.put(Metric.DISK_LOST, rejoin.getDiskState() == DiskState.LOST ? 1L : 0L);
         metrics.put(Metric.RETAINED_BYTES, store.getRetainedBytes());
         metrics.put(Metric.DEDUPLICATION_BYTES, progress.deduplicationBytes());
@@ -467,6 +474,15 @@ public final class ReplicaCore {
             proposer.propose(proposal, allocator.isLatestProposalLeased());
             dispatcher.finishStep();
         }
+    }
+
+    private boolean isWarm() {
+        return hasWarmedUp && admission.getState().isServing();
+    }
+
+    private int getWarmPeerMask() {
+        return detector.getContactMask()
+                & detector.getPeerMask(peer -> peer.heartbeat != null && peer.heartbeat.isWarm());
     }
 
     /** From here on, the replica takes no part in the protocol. It only saves its final state and reports its status. */

@@ -120,8 +120,10 @@ class EnvelopeCodecTest {
                     16,
                     17,
                     createVector(1, 2, 3),
-                    DiskState.CURRENT),
-            new Heartbeat(CLOCK, null, false, 0, 15, DEPS, OTHER_DEPS, 16, 17, createVector(1, 2, 3), DiskState.LOST),
+                    DiskState.CURRENT,
+                    true),
+            new Heartbeat(
+                    CLOCK, null, false, 0, 15, DEPS, OTHER_DEPS, 16, 17, createVector(1, 2, 3), DiskState.LOST, false),
             new ResultReport(new ResultSums(250_000, TIME, List.of(new ResultSums.Entry(500_000, -3)))),
             new Diverged(TIME, 6),
             new Probe(Long.MIN_VALUE),

@@ -125,6 +125,11 @@ public final class Pipeline implements CommandLog {
         executor.requestStep();
     }
 
+    /** See {@link ReplicaCore#announceWarm}. */
+    public void announceWarm() {
+        protocol.addAction(ReplicaCore::announceWarm);
+    }
+
     /** Refuses all further commands. */
     public void stopAdmission() {
         isStopping = true;

@@ -15,7 +15,18 @@ import org.junit.jupiter.api.Test;
 class IdleHeartbeatsTest {
     private static final TimestampVector ZERO = TimestampVector.createZero(3);
     private static final Heartbeat HEARTBEAT = new Heartbeat(
-            new ClockSample(1, 1, true, 0, 0, 1, 0, 0), null, true, 0, 0, ZERO, ZERO, 0, 0, ZERO, DiskState.CURRENT);
+            new ClockSample(1, 1, true, 0, 0, 1, 0, 0),
+            null,
+            true,
+            0,
+            0,
+            ZERO,
+            ZERO,
+            0,
+            0,
+            ZERO,
+            DiskState.CURRENT,
+            true);
 
     private static final ClockReading ARRIVAL = new ClockReading(5, 6);
 

@@ -1,19 +1,16 @@
 package io.seatlog.server.warmup;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
-import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
-import io.seatlog.command.Results;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
-import io.seatlog.server.SeatServer;
 import io.seatlog.server.connection.SecurityFiles;
 import io.seatlog.server.heap.HeapPreTouch;
 import java.io.IOException;
@@ -25,11 +22,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +34,9 @@ import org.slf4j.LoggerFactory;
  * Has the JIT compile the command path by loading a disposable cluster in this process. A cold replica needs seconds to
  * reach the peak rate, and a sale opens at the peak. See journal/cold-start.md.
  *
- * <p>The real replica serves meanwhile. This class passes calls on to it, and adds {@link Metric#WARMING_UP}.
+ * <p>The real replica votes meanwhile, and its {@link ReadinessGate} decides whether it serves clients.
  */
-public final class Warmup implements CommandLog {
+public final class Warmup {
     /** The threads of the disposable cluster inherit this group. */
     public static final String THREAD_GROUP_NAME = "warmup";
 
@@ -66,7 +62,14 @@ public final class Warmup implements CommandLog {
     /** A round with this many commands counts as load: synthetic load is needless beside as much real load. */
     private static final long LOADED_COMMAND_COUNT = 10_000;
 
-    private final CommandLog log;
+    /** A busy machine can need the whole warm-up time, during which the clients pay for a more distant replica. */
+    private static final Duration MAX_READINESS_DELAY = Duration.ofSeconds(10);
+
+    /** Twice the lag of a replica that has caught up, at round trips of 250 ms. */
+    private static final long CAUGHT_UP_LAG_MICROS = 500_000;
+
+    private final ReadinessGate gate;
+    private final ServerLauncher launcher;
     private final ClusterConfig realConfig;
     private final Path directory;
     private final Thread thread = Thread.ofPlatform()
@@ -74,19 +77,34 @@ public final class Warmup implements CommandLog {
             .name("warmup")
             .daemon()
             .unstarted(this::runWarmup);
+    private Runnable onFinished = () -> {};
     private volatile boolean isStopped;
     private boolean hasRealLoad;
+    private long readinessDeadline;
 
-    public Warmup(CommandLog log, ClusterConfig realConfig, Path directory) {
-        this.log = log;
+    public Warmup(CommandLog log, ClusterConfig realConfig, Path directory, ServerLauncher launcher) {
         this.realConfig = realConfig;
         this.directory = directory;
+        this.launcher = launcher;
+        gate = new ReadinessGate(log, isEnabled(realConfig));
     }
 
-    public void start() {
-        if (realConfig.getSetting(Setting.WARMUP_MS) > 0
-                && Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT) {
+    private static boolean isEnabled(ClusterConfig config) {
+        return config.getSetting(Setting.WARMUP_MS) > 0 && Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT;
+    }
+
+    /** Returns the log as the clients should see it. */
+    public CommandLog getGatedLog() {
+        return gate;
+    }
+
+    /** @param listener runs at the end, or at once if the warm-up is off */
+    public void start(Runnable listener) {
+        if (isEnabled(realConfig)) {
+            onFinished = listener;
             thread.start();
+        } else {
+            listener.run();
         }
     }
 
@@ -95,46 +113,16 @@ public final class Warmup implements CommandLog {
         Uninterruptibles.joinUninterruptibly(thread);
     }
 
-    @Override
-    public void submit(Batch commands, Consumer<Results> listener) {
-        log.submit(commands, listener);
-    }
-
-    @Override
-    public void submitRetries(Batch commands, Consumer<Results> listener) {
-        log.submitRetries(commands, listener);
-    }
-
-    @Override
-    public long getCredits() {
-        return log.getCredits();
-    }
-
-    @Override
-    public boolean isHedgingAdvised() {
-        return log.isHedgingAdvised();
-    }
-
-    @Override
-    public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
-        return log.refuseIfOverloaded(commandCount, requestMillis);
-    }
-
-    @Override
-    public LogStatus getStatus() {
-        LogStatus status = log.getStatus();
-        Map<Metric, Long> metrics = new EnumMap<>(Metric.class);
-        metrics.putAll(status.metrics());
-        metrics.put(Metric.WARMING_UP, thread.isAlive() ? 1L : 0L);
-        return new LogStatus(status.state(), status.suspectedReplicas(), metrics, status.notices());
-    }
-
     private void runWarmup() {
         try {
             deleteDirectory(directory);
-            // A replica that restarts during a sale is warmed by the sale, and needs its cores to catch up.
-            waitWhileStarting();
-            if (!isStopped && !runRound(List.of())) {
+            waitUntil(() -> gate.getLogStatus().state().isServing());
+            readinessDeadline = System.nanoTime() + MAX_READINESS_DELAY.toNanos();
+            // A replica that restarts during a sale needs its cores to catch up.
+            waitUntil(() -> getMetric(Metric.EXECUTION_LAG_MICROS) < CAUGHT_UP_LAG_MICROS
+                    || System.nanoTime() >= readinessDeadline);
+            runRound(_ -> {});
+            if (!isCancelled()) {
                 LOGGER.info("Warming up on a disposable cluster");
                 long deadline =
                         System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(realConfig.getSetting(Setting.WARMUP_MS));
@@ -147,12 +135,15 @@ public final class Warmup implements CommandLog {
             deleteDirectory(directory);
         } catch (IOException | RuntimeException exception) {
             LOGGER.warn("The warm-up failed, so the first seconds of load will be slow: {}", exception.toString());
+        } finally {
+            gate.finishWarmup();
+            onFinished.run();
         }
     }
 
     /** Another process can take a port between its reservation and its use. */
     private void runClusterWithRetries(long deadline) throws IOException {
-        for (int attempt = 1; !isStopped && !hasRealLoad; attempt++) {
+        for (int attempt = 1; !isCancelled(); attempt++) {
             try {
                 runCluster(deadline);
                 deleteDirectory(directory);
@@ -166,54 +157,48 @@ public final class Warmup implements CommandLog {
         }
     }
 
-    private void waitWhileStarting() {
-        while (!isStopped && log.getStatus().state() != LogStatus.State.SERVING) {
+    /** The load of the peers does not compile the client interfaces, so only a replica that serves can rely on real load. */
+    private boolean isCancelled() {
+        return isStopped || (hasRealLoad && gate.isOpen());
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        while (!isStopped && !condition.getAsBoolean()) {
             LockSupport.parkNanos(50 * SEND_INTERVAL.toNanos());
         }
     }
 
-    /** Returns whether the real replica was under load. */
-    private boolean runRound(List<WarmupClient> clients) {
-        long executedBefore = countRealCommands();
-        for (long end = System.nanoTime() + ROUND_DURATION.toNanos(); !isStopped && System.nanoTime() < end; ) {
-            clients.forEach(WarmupClient::sendCommands);
+    /** @param step receives the time since the start of the round */
+    private void runRound(Consumer<Duration> step) {
+        long executedBefore = getMetric(Metric.EXECUTED_COMMANDS_TOTAL);
+        for (var stopwatch = Stopwatch.createStarted();
+                !isStopped && stopwatch.elapsed().compareTo(ROUND_DURATION) < 0; ) {
+            step.accept(stopwatch.elapsed());
             LockSupport.parkNanos(SEND_INTERVAL.toNanos());
         }
-        hasRealLoad = countRealCommands() - executedBefore >= LOADED_COMMAND_COUNT;
-        return hasRealLoad;
+        hasRealLoad = getMetric(Metric.EXECUTED_COMMANDS_TOTAL) - executedBefore >= LOADED_COMMAND_COUNT;
     }
 
-    private long countRealCommands() {
-        return log.getStatus().metrics().getOrDefault(Metric.EXECUTED_COMMANDS_TOTAL, 0L);
-    }
-
-    private void runRounds(List<WarmupClient> clients, long deadline) {
-        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        boolean isDone = false;
-        while (!isDone && !isStopped && System.nanoTime() < deadline) {
-            long compiledBefore = compiler.getTotalCompilationTime();
-            long answeredBefore = clients.getFirst().getAnsweredCount();
-            isDone = runRound(clients)
-                    || (compiler.getTotalCompilationTime() - compiledBefore < IDLE_COMPILATION_MILLIS
-                            && clients.getFirst().getAnsweredCount() - answeredBefore >= LOADED_COMMAND_COUNT);
-        }
+    private long getMetric(Metric metric) {
+        return gate.getLogStatus().metrics().getOrDefault(metric, 0L);
     }
 
     private void runCluster(long deadline) throws IOException {
-        ClusterConfig config = createConfig(directory, realConfig);
-        List<SeatServer> servers = new ArrayList<>();
-        List<WarmupClient> clients = new ArrayList<>();
-        try {
-            for (ReplicaConfig replica : config.replicas()) {
-                SeatServer.initializeDataDirectory(config, replica.name(), directory.resolve(replica.name()));
-                servers.add(SeatServer.start(config, replica.name(), directory.resolve(replica.name())));
-                clients.add(new WarmupClient(config, replica));
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        try (var cluster = new WarmupCluster(createConfig(directory, realConfig), directory, launcher)) {
+            boolean isCompiled = false;
+            while (!isCompiled && !isCancelled() && System.nanoTime() < deadline) {
+                long compiledBefore = compiler.getTotalCompilationTime();
+                long answeredBefore = cluster.getAnsweredCount();
+                cluster.startRound(hasRealLoad);
+                runRound(cluster::runStep);
+                isCompiled = cluster.hasRunEveryFault()
+                        && compiler.getTotalCompilationTime() - compiledBefore < IDLE_COMPILATION_MILLIS
+                        && cluster.getAnsweredCount() - answeredBefore >= LOADED_COMMAND_COUNT;
+                if (System.nanoTime() >= readinessDeadline) {
+                    gate.openGate();
+                }
             }
-            runRounds(clients, deadline);
-        } finally {
-            clients.forEach(WarmupClient::close);
-            // Together, since a replica that stops last would wait for commands that no quorum can decide.
-            servers.parallelStream().forEach(SeatServer::close);
         }
     }
 

@@ -8,6 +8,8 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.CommandBatch;
+import io.seatlog.api.FaultInjectionGrpc;
+import io.seatlog.api.Faults;
 import io.seatlog.api.Operation;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.SeatLogGrpc;
@@ -27,14 +29,16 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
     private static final int MAX_IN_FLIGHT_COMMANDS = 8_000;
     private static final int MAX_BATCH_COMMANDS = 120;
     private static final int HOT_SEAT_COUNT = 200;
+    private static final int STEPS_PER_HEDGE = 30;
 
     final SingleCommandWarmup singleCommands;
 
-    private final ManagedChannel channel;
+    final ManagedChannel channel;
     private final StreamObserver<CommandBatch> stream;
     private final int seatCount;
     private final SplittableRandom random = new SplittableRandom();
     private final AtomicLong answeredCount = new AtomicLong();
+    private CommandBatch.Builder olderBatch = CommandBatch.newBuilder();
     private long sentCount;
 
     WarmupClient(ClusterConfig config, ReplicaConfig replica) throws IOException {
@@ -59,7 +63,8 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         stream = SeatLogGrpc.newStub(channel).submitStream(this);
     }
 
-    void sendCommands() {
+    /** @param fallback gets an occasional hedge */
+    void sendCommands(WarmupClient fallback) {
         if (sentCount - answeredCount.get() > MAX_IN_FLIGHT_COMMANDS) {
             return;
         }
@@ -67,21 +72,29 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         int commandCount =
                 random.nextInt(1, random.nextInt(100) == 0 ? MAX_IN_FLIGHT_COMMANDS / 2 : MAX_BATCH_COMMANDS);
         var requestIds = ByteBuffer.allocate(commandCount * RequestIds.BYTES);
-        CommandBatch.Builder batch = CommandBatch.newBuilder().setFirstSequence(sentCount);
+        CommandBatch.Builder batch = CommandBatch.newBuilder();
         for (int index = 0; index < commandCount; index++) {
             UUID requestId = RequestIds.createRequestId(System.currentTimeMillis(), random);
             requestIds.putLong(requestId.getMostSignificantBits()).putLong(requestId.getLeastSignificantBits());
             addCommand(batch);
         }
         batch.setRequestIds(ByteString.copyFrom(requestIds.flip()));
-        stream.onNext(batch.build());
-        sentCount += commandCount;
+        sendBatch(batch);
         singleCommands.sendCommands();
-        // An occasional retry takes the deduplication branch.
-        if (random.nextInt(100) == 0) {
-            stream.onNext(batch.setFirstSequence(sentCount).build());
-            sentCount += commandCount;
+        if (random.nextInt(STEPS_PER_HEDGE) == 0) {
+            // The first attempts of the older batch have mostly executed, and those of the new one have not.
+            fallback.sendBatch(random.nextBoolean() ? batch : olderBatch);
+            olderBatch = batch;
         }
+    }
+
+    private void sendBatch(CommandBatch.Builder batch) {
+        stream.onNext(batch.setFirstSequence(sentCount).build());
+        sentCount += batch.getOperationsCount();
+    }
+
+    void setFaults(Faults.Builder faults) {
+        var _ = FaultInjectionGrpc.newFutureStub(channel).setFaults(faults.build());
     }
 
     private void addCommand(CommandBatch.Builder batch) {

@@ -2,6 +2,9 @@ package io.seatlog.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.api.GetStatusRequest;
+import io.seatlog.api.ReplicaStatus;
+import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
@@ -9,8 +12,8 @@ import io.seatlog.config.Setting;
 import io.seatlog.server.SeatServer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,23 +39,35 @@ class WarmupTest {
                 directory, PLAINTEXT_CONFIG.withSecurity(new SecurityConfig(directory.resolve("real-security"))));
         assertThat(config.security()).isPresent();
         assertThat(getCarrier(config)).isEqualTo("udp");
-        List<SeatServer> servers = new ArrayList<>();
-        try {
-            for (String name : config.getReplicaNames()) {
-                SeatServer.initializeDataDirectory(config, name, directory.resolve(name));
-                servers.add(SeatServer.start(config, name, directory.resolve(name)));
+        try (var cluster = new WarmupCluster(config, directory, SeatServer::startNewServer)) {
+            cluster.startRound(true);
+            while (cluster.getAnsweredCount() == 0
+                    || !cluster.clients.getFirst().singleCommands.hasHttpSuccess()) {
+                cluster.runStep(Duration.ZERO);
+                Thread.sleep(Duration.ofMillis(50));
             }
-            var client = new WarmupClient(config, config.replicas().getFirst());
-            try {
-                while (client.getAnsweredCount() == 0 || !client.singleCommands.hasHttpSuccess()) {
-                    client.sendCommands();
-                    Thread.sleep(Duration.ofMillis(50));
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void loadHasJoinsAndSuspicions() throws Exception {
+        ClusterConfig config = Warmup.createConfig(directory, PLAINTEXT_CONFIG);
+        try (var cluster = new WarmupCluster(config, directory, SeatServer::startNewServer)) {
+            var stub = SeatLogGrpc.newBlockingStub(cluster.clients.get(1).channel);
+            List<Predicate<ReplicaStatus>> conditionsByRound = List.of(
+                    status -> status.getMetricsOrDefault("joined_commands_total", 0) > 0
+                            && status.getSuspectedReplicasCount() == 0,
+                    status -> status.getSuspectedReplicasList()
+                            .contains(config.getReplicaNames().getLast()));
+            for (Predicate<ReplicaStatus> condition : conditionsByRound) {
+                cluster.startRound(true);
+                while (!condition.test(stub.getStatus(GetStatusRequest.getDefaultInstance()))) {
+                    cluster.runStep(Duration.ZERO);
+                    Thread.sleep(Duration.ofMillis(10));
                 }
-            } finally {
-                client.close();
             }
-        } finally {
-            servers.parallelStream().forEach(SeatServer::close);
+            cluster.runStep(Duration.ofSeconds(1));
         }
     }
 

@@ -51,6 +51,7 @@ class PeerRecordsTest {
                 0,
                 storedLimit,
                 incarnations,
-                DiskState.CURRENT);
+                DiskState.CURRENT,
+                true);
     }
 }
