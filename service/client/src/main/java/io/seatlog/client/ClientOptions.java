@@ -7,20 +7,17 @@ import java.util.function.Consumer;
 /**
  * Settings of a {@link BatchClient} or {@link SeatClient}.
  *
- * <p>With the default timeouts, a command whose first two replicas fail reaches the third after at most 3.6 s, which
- * leaves 1.4 s of the 5 s promise for the round trip and the execution.
- *
  * @param endpoints the replicas, nearest first
  * @param requestTimeout the time after which a command gets its final status, executed or not
- * @param silenceTimeout a replica that executes none of the outstanding commands for this long is suspected. A
- *     quarter of it is the longest time that a command waits to be sent to a saturated replica.
- * @param attemptTimeout a command that has no answer for this long is also sent to the next replica
+ * @param silenceTimeout after a replica has sent nothing for this long plus its round trip, its outstanding commands
+ *     are also sent to another one
+ * @param attemptTimeout the same for one command that a responsive replica has not answered, except in an overload
  * @param maxAttempts how often one command is sent at most, if every attempt is refused
  * @param maxUnresolvedAttempts the same once an attempt may have executed. It is higher, because only a result settles
  *     such a command.
  * @param maxInFlight the limit on commands that the client holds; a batch counts in full until its last result
  * @param credentials required by every cluster beyond loopback
- * @param eagerRetries retries without backoff or budget. Off by default, because it multiplies an overload by up to
+ * @param eagerRetries ignores credits and retry delays. Off by default, because it multiplies an overload by up to
  *     {@code maxAttempts} and executes nothing more; turn it on to test a cluster. See journal/overload.md.
  */
 public record ClientOptions(
@@ -70,7 +67,7 @@ public record ClientOptions(
         this(
                 endpoints,
                 Duration.ofSeconds(10),
-                Duration.ofSeconds(1),
+                Duration.ofMillis(40),
                 Duration.ofMillis(1_800),
                 6,
                 30,

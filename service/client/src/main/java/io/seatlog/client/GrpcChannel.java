@@ -11,8 +11,6 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
-import io.seatlog.api.GetStatusRequest;
-import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.client.internal.ReplicaChannel;
 import java.lang.System.Logger.Level;
@@ -29,6 +27,9 @@ final class GrpcChannel implements ReplicaChannel {
                             new EncodedMessageMarshaller(), new EncodedMessageMarshaller())
                     .build();
 
+    /** A stream takes no further batch while this much waits for the socket or the flow control window. */
+    private static final int MAX_UNSENT_BYTES = 4 << 20;
+
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final ManagedChannel channel;
@@ -41,30 +42,17 @@ final class GrpcChannel implements ReplicaChannel {
     }
 
     @Override
-    public Stream openStream(int maxUnsentBytes, StreamListener listener) {
-        ClientCall<ByteString, ByteString> call =
-                channel.newCall(SUBMIT_STREAM, CallOptions.DEFAULT.withOnReadyThreshold(maxUnsentBytes));
-        GrpcStream stream = new GrpcStream(call, listener);
-        call.start(stream, new Metadata());
-        call.request(64);
-        return stream;
-    }
-
-    @Override
-    public void requestStatus(long timeoutNanos, Consumer<ReplicaStatus> onStatus, Runnable onFailure) {
+    public Stream openStream(StreamListener listener) {
         // Discards gRPC's backoff, which grows to two minutes, and its cached address, which may have moved.
         if (channel.getState(/* requestConnection= */ false) == ConnectivityState.TRANSIENT_FAILURE) {
             channel.enterIdle();
         }
-        callUnary(
-                SeatLogGrpc.getGetStatusMethod(),
-                GetStatusRequest.getDefaultInstance(),
-                timeoutNanos,
-                onStatus,
-                status -> {
-                    logStatusFailure(status);
-                    onFailure.run();
-                });
+        ClientCall<ByteString, ByteString> call =
+                channel.newCall(SUBMIT_STREAM, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
+        GrpcStream stream = new GrpcStream(call, listener);
+        call.start(stream, new Metadata());
+        call.request(64);
+        return stream;
     }
 
     @Override
@@ -111,8 +99,7 @@ final class GrpcChannel implements ReplicaChannel {
                 observer));
     }
 
-    private void logStatusFailure(Status status) {
-        LOGGER.log(Level.DEBUG, "GetStatus on {0} failed: {1}", endpoint, status);
+    private void logCredentialFailure(Status status) {
         if (!credentialFailureLogged && ClientCredentials.isCredentialFailure(status)) {
             credentialFailureLogged = true;
             LOGGER.log(
@@ -136,6 +123,8 @@ final class GrpcChannel implements ReplicaChannel {
         private final ClientCall<ByteString, ByteString> call;
         private final StreamListener listener;
         private boolean cancelled;
+        /** Bytes in the emulated delay, which gRPC's flow control does not see. */
+        private long delayedBytes;
 
         GrpcStream(ClientCall<ByteString, ByteString> call, StreamListener listener) {
             this.call = call;
@@ -144,12 +133,16 @@ final class GrpcChannel implements ReplicaChannel {
 
         @Override
         public boolean isWritable() {
-            return call.isReady();
+            return call.isReady() && delayedBytes < MAX_UNSENT_BYTES;
         }
 
         @Override
         public void sendCommands(ByteString commands) {
-            runUnlessCancelled(() -> call.sendMessage(commands));
+            delayedBytes += commands.size();
+            runUnlessCancelled(() -> {
+                delayedBytes -= commands.size();
+                call.sendMessage(commands);
+            });
         }
 
         @Override
@@ -165,14 +158,8 @@ final class GrpcChannel implements ReplicaChannel {
         }
 
         @Override
-        public void onReady() {
-            if (!cancelled) {
-                listener.onWritable();
-            }
-        }
-
-        @Override
         public void onClose(Status status, Metadata trailers) {
+            logCredentialFailure(status);
             runUnlessCancelled(() -> listener.onClosed(status.toString()));
         }
 

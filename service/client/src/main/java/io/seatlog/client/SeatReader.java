@@ -4,7 +4,6 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
 import io.seatlog.client.internal.Backoff;
-import io.seatlog.client.internal.Dispatcher;
 import io.seatlog.client.internal.ReplicaConnection;
 import io.seatlog.client.internal.ReplicaSet;
 import java.util.List;
@@ -75,11 +74,11 @@ final class SeatReader {
                 return;
             }
             long remainingNanos = deadlineNanos - System.nanoTime();
-            ReplicaConnection replica = replicas.selectReplica(triedReplicas);
+            ReplicaConnection replica = replicas.selectReplica(triedReplicas, System.nanoTime());
             if (remainingNanos <= 0) {
                 future.completeExceptionally(lastFailure.asRuntimeException());
             } else if (replica == null) {
-                scheduleAttempt(Dispatcher.TICK_NANOS);
+                scheduleAttempt(Backoff.computeDelayNanos(1, 0, ThreadLocalRandom.current()));
             } else {
                 attemptCount++;
                 triedReplicas |= replica.bit;

@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientFixture.Result;
-import io.seatlog.client.internal.ReplicaConnection;
-import io.seatlog.client.internal.SendQueue;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -85,49 +83,6 @@ class BacklogTest {
         assertThat(fixture.results.get(1L).status()).isEqualTo(Status.OUTCOME_UNKNOWN);
         // A batch needs a refusal and an expiry. A poll every 5 ms would start thousands of groups.
         assertThat(groupCount).hasValueLessThanOrEqualTo(5 * batchCount);
-    }
-
-    @Test
-    void sendsABacklogOfUnresolvedCommandsOnceAReplicaIsReady() throws Exception {
-        fixture.first.script = ScriptedReplica.IGNORE;
-        fixture.second.ready = false;
-        fixture.third.ready = false;
-        fixture.connectClient();
-        int batchCount = 4 * SendQueue.MAX_TRANSMISSIONS_PER_CALL;
-        for (int batch = 0; batch < batchCount; batch++) {
-            fixture.sendCommands(1);
-        }
-        waitUntil(() -> fixture.first.requests.size() == batchCount);
-        fixture.first.close();
-        ReplicaConnection firstConnection =
-                fixture.client.getReplicas().connections.get(0);
-        waitUntil(() -> !callOnEventLoop(firstConnection::isReachable));
-
-        fixture.third.ready = true;
-        fixture.awaitAllResults();
-
-        fixture.results.forEach((tag, result) -> assertThat(result).isEqualTo(new Result(Status.OK, tag, 2)));
-        assertThat(fixture.second.requests).isEmpty();
-    }
-
-    @Test
-    void stopsWaitingForAReadyReplicaOnceTheUnresolvedAttemptIsRefused() throws Exception {
-        fixture.second.ready = false;
-        fixture.third.ready = false;
-        fixture.second.script = ScriptedReplica.answerWith(Status.NO_QUORUM, 5);
-        fixture.connectClient(
-                options -> options.withSilenceTimeout(SHORT_TIMEOUT).withMaxAttempts(2));
-        ReplicaConnection firstConnection =
-                fixture.client.getReplicas().connections.get(0);
-        waitUntil(() -> callOnEventLoop(firstConnection::hasCompletedInitialProbes));
-        fixture.first.pauseServer();
-        long tag = fixture.sendCommands(1);
-        waitUntil(() -> !fixture.first.requests.isEmpty() && !callOnEventLoop(firstConnection::isReachable));
-        assertThat(fixture.second.requests).isEmpty();
-
-        fixture.first.requests.element().sendResult(Status.NO_QUORUM, 5);
-
-        assertThat(fixture.awaitResult(tag)).isEqualTo(new Result(Status.NO_QUORUM, 5, 2));
     }
 
     private <T> T callOnEventLoop(Callable<T> task) {

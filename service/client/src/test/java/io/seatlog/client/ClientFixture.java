@@ -34,14 +34,19 @@ final class ClientFixture implements ResultHandler, AutoCloseable {
     private final Queue<Long> duplicateTags = new ConcurrentLinkedQueue<>();
     private long lastTag;
 
+    ClientFixture() {
+        // Keeps the order of the fallbacks independent of the round trips that a slow machine measures.
+        second.commitLatencyMicros = 1;
+        third.commitLatencyMicros = TIMEOUT.toNanos() / 1_000;
+    }
+
     /** Returns options whose timeouts never expire in a test, so that a slow machine causes no retry. */
     ClientOptions createOptions() {
         return new ClientOptions(
                         replicas.stream().map(ScriptedReplica::getEndpoint).toList())
                 .withRequestTimeout(TIMEOUT.multipliedBy(2))
                 .withSilenceTimeout(TIMEOUT.multipliedBy(2))
-                // A stall of a twentieth of this counts as saturation, and ends retries.
-                .withAttemptTimeout(TIMEOUT.multipliedBy(40));
+                .withAttemptTimeout(TIMEOUT.multipliedBy(2));
     }
 
     void connectClient() throws InterruptedException {
@@ -51,7 +56,8 @@ final class ClientFixture implements ResultHandler, AutoCloseable {
     void connectClient(UnaryOperator<ClientOptions> customizer) throws InterruptedException {
         client = new BatchClient(customizer.apply(createOptions()), this);
         assertThat(client.awaitConnected(TIMEOUT)).isTrue();
-        waitUntil(() -> replicas.stream().allMatch(replica -> replica.streamCount.get() > 0));
+        // A second ping shows that the client has the answer to the first.
+        waitUntil(() -> replicas.stream().allMatch(replica -> replica.pongCount.get() > 1));
     }
 
     /** The command of a tag. Every field depends on the tag, and the owner equals it. */

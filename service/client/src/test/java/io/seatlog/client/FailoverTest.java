@@ -11,10 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientFixture.Result;
-import io.seatlog.client.ScriptedReplica.Payload;
 import io.seatlog.client.ScriptedReplica.Request;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -92,44 +90,19 @@ class FailoverTest {
     }
 
     @Test
-    void retriesEachCommandOfASilentReplicaAfterItsOwnTimeout() throws Exception {
-        Duration silenceTimeout = Duration.ofSeconds(1);
-        fixture.connectClient(options -> options.withSilenceTimeout(silenceTimeout));
-        fixture.first.pauseServer();
-        Map<Long, Long> flushNanosByTag = new HashMap<>();
-        waitUntil(() -> {
-            long flushNanos = System.nanoTime();
-            flushNanosByTag.put(fixture.sendCommands(1), flushNanos);
-            return !fixture.second.requests.isEmpty();
-        });
-        fixture.awaitAllResults();
-
-        // A burst of all outstanding commands would include those that were sent just before the suspicion.
-        List<Payload> firstAttempts = fixture.first.getPayloads();
-        assertThat(fixture.second.requests)
-                .filteredOn(request -> firstAttempts.contains(request.payload()))
-                .hasSizeGreaterThan(1)
-                .allSatisfy(retry -> assertThat(retry.receivedNanos()
-                                - flushNanosByTag.get(retry.payload().owner()))
-                        .isGreaterThanOrEqualTo(silenceTimeout.toNanos()));
-        assertThat(fixture.results.values()).allMatch(result -> result.status() == Status.OK);
-    }
-
-    @Test
-    void keepsTheRetryBudgetWhenOnlyTheNextReplicaRefusesAFailover() throws Exception {
+    void reachesTheThirdReplicaWhenTheSecondRefusesAFailover() throws Exception {
         fixture.first.script = IGNORE;
         fixture.second.script = answerWith(Status.OVERLOADED, 1);
         fixture.connectClient();
-        // Twice the budget.
-        fixture.sendCommands(2_000);
-        waitUntil(() -> fixture.first.requests.size() == 2_000);
+        fixture.sendCommands(200);
+        waitUntil(() -> fixture.first.requests.size() == 200);
         fixture.first.close();
-        waitUntil(() -> fixture.second.requests.size() == 2_000);
+        waitUntil(() -> fixture.second.requests.size() == 200);
         fixture.sendCommands(100);
         fixture.awaitAllResults();
 
         assertThat(fixture.results.values()).extracting(Result::status).containsOnly(Status.OK);
-        assertThat(fixture.third.requests).hasSize(2_100);
+        assertThat(fixture.third.requests).hasSize(300);
     }
 
     @Test
@@ -148,7 +121,7 @@ class FailoverTest {
     void acceptsALateAnswerOfTheFirstAttempt() throws Exception {
         fixture.replicas.forEach(replica -> replica.script = IGNORE);
         fixture.connectClient(
-                options -> options.withSilenceTimeout(SHORT_TIMEOUT).withMaxAttempts(2));
+                options -> options.withAttemptTimeout(SHORT_TIMEOUT).withMaxAttempts(2));
         fixture.sendCommands(2);
         waitUntil(() -> fixture.second.requests.size() == 2);
 
@@ -186,7 +159,7 @@ class FailoverTest {
         fixture.first.script = IGNORE;
         fixture.second.script = answerWith(Status.NO_QUORUM, 5);
         fixture.connectClient(
-                options -> options.withSilenceTimeout(SHORT_TIMEOUT).withMaxAttempts(2));
+                options -> options.withAttemptTimeout(SHORT_TIMEOUT).withMaxAttempts(2));
         long tag = fixture.sendCommands(1);
         waitUntil(() -> fixture.second.requests.size() == 1);
         assertThat(fixture.results).isEmpty();
@@ -211,20 +184,6 @@ class FailoverTest {
                         .isGreaterThanOrEqualTo(400_000_000);
             }
         }
-    }
-
-    @Test
-    void stopsRetryingWhenTheWholeClusterIsOverloaded() throws Exception {
-        fixture.replicas.forEach(replica -> replica.script = answerWith(Status.OVERLOADED, 1));
-        fixture.connectClient();
-        for (int round = 0; round < 10; round++) {
-            fixture.sendCommands(1_000);
-            fixture.awaitAllResults();
-        }
-
-        assertThat(fixture.results.values()).allMatch(result -> result.status() == Status.OVERLOADED);
-        // Without the retry budget there would be 60,000.
-        assertThat(fixture.countRequests()).isBetween(10_001, 15_000);
     }
 
     @Test

@@ -44,7 +44,7 @@ public final class OutageBenchmark {
             for (long offsetNanos = 0; offsetNanos < DURATION_NANOS; offsetNanos += flushIntervalNanos) {
                 LockSupport.parkNanos(startNanos + offsetNanos - System.nanoTime());
                 if (offsetNanos >= OUTAGE_NANOS) {
-                    replicas.forEach(replica -> replica.answersProbes = true);
+                    replicas.forEach(replica -> replica.answersPings = true);
                 }
                 long submitNanos = System.nanoTime();
                 for (int index = 0; index < commandsPerFlush; index++) {

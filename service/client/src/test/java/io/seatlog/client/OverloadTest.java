@@ -4,14 +4,11 @@ import static io.seatlog.client.ClientFixture.waitUntil;
 import static io.seatlog.client.ScriptedReplica.answerWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientFixture.Result;
-import io.seatlog.client.internal.Dispatcher;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -33,7 +30,7 @@ class OverloadTest {
         fixture.client = new BatchClient(
                 new ClientOptions(List.of(
                                 new Endpoint(endpoint.host(), endpoint.port(), Duration.ofMillis(roundTripMillis))))
-                        .withRequestTimeout(ClientFixture.TIMEOUT.multipliedBy(2))
+                        .withRequestTimeout(Duration.ofSeconds(20))
                         .withAttemptTimeout(ClientFixture.TIMEOUT.multipliedBy(2))
                         .withSilenceTimeout(Duration.ofSeconds(8)),
                 fixture);
@@ -58,68 +55,14 @@ class OverloadTest {
     }
 
     @Test
-    void doesNotRetryAnOverloadRefusalAfterTheAttemptTimeout() throws Exception {
-        fixture.replicas.forEach(replica -> replica.script = answerWith(Status.OVERLOADED, 100));
-        fixture.connectClient(
-                options -> options.withAttemptTimeout(Duration.ofSeconds(1)).withMaxAttempts(100));
-
-        // The backoff allows 5 attempts in that second; a slow machine adds those that time out.
-        Result result = fixture.runCommand();
-        assertThat(result.status()).isEqualTo(Status.OVERLOADED);
-        assertThat(result.attemptCount()).isLessThan(10);
-    }
-
-    @Test
-    void saturatedClientRefusesNewCommandsOnlyForAReplicaThatShedsLoad() throws Exception {
-        fixture.connectClient(options -> options.withAttemptTimeout(Duration.ofSeconds(10)));
-        assertThat(runCommandOnSaturatedLoop()).isEqualTo(new Result(Status.OK, 1, 1));
-
-        fixture.first.script = answerWith(Status.OVERLOADED, 1);
-        fixture.runCommand();
-        fixture.first.script = ScriptedReplica.EXECUTE;
-
-        assertThat(runCommandOnSaturatedLoop()).isEqualTo(new Result(Status.OVERLOADED, 100, 0));
-        assertThat(fixture.first.requests).hasSize(2);
-    }
-
-    private Result runCommandOnSaturatedLoop() throws Exception {
-        var loop = fixture.client.getEventLoop();
-        // No tick runs between two tasks that the loop itself has queued.
-        var tag = loop.submit(() -> {
-            loop.execute(() -> Uninterruptibles.sleepUninterruptibly(550, TimeUnit.MILLISECONDS));
-            return fixture.sendCommands(1);
-        });
-        return fixture.awaitResult(tag.get());
-    }
-
-    @Test
-    void tickIntervalOfAnIdleClientIsNotSaturationWithAShortAttemptTimeout() {
-        assertThat(Dispatcher.computeMaxTickGapNanos(Duration.ofMillis(200).toNanos()))
-                .isGreaterThan(Dispatcher.TICK_NANOS);
-        assertThat(Dispatcher.computeMaxTickGapNanos(Duration.ofSeconds(2).toNanos()))
-                .isEqualTo(Duration.ofMillis(100).toNanos());
-    }
-
-    @Test
-    void doesNotRetryALateNoQuorumThatFollowsAnOverloadRefusal() throws Exception {
-        fixture.first.script = answerWith(Status.OVERLOADED, 1_500);
-        // The answer of a replica that the overload has left behind.
-        fixture.second.script = answerWith(Status.NO_QUORUM, 1);
-        fixture.connectClient(options -> options.withAttemptTimeout(Duration.ofSeconds(2)));
-
-        assertThat(fixture.runCommand().status()).isIn(Status.NO_QUORUM, Status.OVERLOADED);
-        assertThat(fixture.third.requests).isEmpty();
-    }
-
-    @Test
-    void eagerRetriesIgnoreTheBudgetAndTheRetryDelay() throws Exception {
+    void eagerRetriesIgnoreTheRetryDelay() throws Exception {
         // With the delay, the second attempt alone would take most of the test's timeout.
         fixture.replicas.forEach(replica -> replica.script = answerWith(Status.OVERLOADED, 25_000));
         fixture.connectClient(options -> options.withEagerRetries(true).withMaxAttempts(4));
-        fixture.sendCommands(2_000);
+        fixture.sendCommands(20);
         fixture.awaitAllResults();
 
         assertThat(fixture.results.values()).containsOnly(new Result(Status.OVERLOADED, 25_000, 4));
-        assertThat(fixture.countRequests()).isEqualTo(8_000);
+        assertThat(fixture.countRequests()).isEqualTo(80);
     }
 }

@@ -6,14 +6,13 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.GetSeatRequest;
-import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.Operation;
-import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Seat;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.SeatState;
 import io.seatlog.api.Status;
+import io.seatlog.api.StreamState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -61,14 +60,16 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
     final AtomicInteger batchCount = new AtomicInteger();
     final AtomicInteger streamCount = new AtomicInteger();
+    final AtomicInteger pongCount = new AtomicInteger();
     volatile Consumer<Request> script = EXECUTE;
     volatile BiConsumer<Integer, StreamObserver<Seat>> readScript = (seat, response) -> {
         response.onNext(Seat.newBuilder().setSeat(seat).setState(SeatState.FREE).build());
         response.onCompleted();
     };
     volatile boolean readsCommands = true;
+    volatile long commitLatencyMicros;
     volatile boolean ready = true;
-    volatile boolean answersProbes = true;
+    volatile boolean answersPings = true;
 
     private final int port;
     private Server server;
@@ -93,7 +94,7 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
     /** Stops all answers and keeps the connection open, as SIGSTOP does. */
     void pauseServer() {
         script = IGNORE;
-        answersProbes = false;
+        answersPings = false;
     }
 
     void restartServer() {
@@ -110,14 +111,6 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
     }
 
     @Override
-    public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
-        if (answersProbes) {
-            response.onNext(ReplicaStatus.newBuilder().setReady(ready).build());
-            response.onCompleted();
-        }
-    }
-
-    @Override
     public void getSeat(GetSeatRequest request, StreamObserver<Seat> response) {
         readScript.accept(request.getSeat(), response);
     }
@@ -127,11 +120,17 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
         ((ServerCallStreamObserver<ResultBatch>) results).setOnCancelHandler(() -> {});
         if (!readsCommands) {
             ((ServerCallStreamObserver<ResultBatch>) results).disableAutoRequest();
+            // The first ping.
+            ((ServerCallStreamObserver<ResultBatch>) results).request(1);
         }
         streamCount.incrementAndGet();
         return new StreamObserver<>() {
             @Override
             public void onNext(CommandBatch batch) {
+                if (batch.getPing() != 0) {
+                    answerPing(batch.getPing(), results);
+                    return;
+                }
                 batchCount.incrementAndGet();
                 ByteBuffer requestIds = batch.getRequestIds().asReadOnlyByteBuffer();
                 int seatOffset = 0;
@@ -156,6 +155,20 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
             @Override
             public void onCompleted() {}
         };
+    }
+
+    private void answerPing(long ping, StreamObserver<ResultBatch> results) {
+        if (answersPings) {
+            var state = StreamState.newBuilder()
+                    .setPong(ping)
+                    .setCreditLimit(Long.MAX_VALUE)
+                    .setHedgingAdvised(!ready)
+                    .setCommitLatencyUs(commitLatencyMicros);
+            synchronized (results) {
+                results.onNext(ResultBatch.newBuilder().setState(state).build());
+            }
+            pongCount.incrementAndGet();
+        }
     }
 
     private Server startServer(int requestedPort) {

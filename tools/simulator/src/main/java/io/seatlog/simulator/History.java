@@ -43,22 +43,30 @@ final class History {
     /** Submits one attempt of each request, and passes each checked reply to {@code listener}. */
     void submitRequests(
             int replica, ReplicaProcess process, List<Request> requests, BiConsumer<Request, Reply> listener) {
-        submitBatch(replica, process, requests, results -> {
-            for (int entry = 0; entry < results.getCount(); entry++) {
-                listener.accept(requests.get(results.getCommandIndex(entry)), Reply.readEntry(results, entry));
-            }
-        });
+        submitBatch(
+                replica,
+                process,
+                requests,
+                /* isRetry= */ false,
+                results -> {
+                    for (int entry = 0; entry < results.getCount(); entry++) {
+                        listener.accept(requests.get(results.getCommandIndex(entry)), Reply.readEntry(results, entry));
+                    }
+                });
     }
 
     /** Like {@link #submitRequests}, but passes on the checked replies in the groups in which the replica reports them. */
-    void submitBatch(int replica, ReplicaProcess process, List<Request> requests, Consumer<Results> listener) {
+    void submitBatch(
+            int replica, ReplicaProcess process, List<Request> requests, boolean isRetry, Consumer<Results> listener) {
         var submission = new Submission(replica, process, requests, new BitSet());
         submissions.add(submission);
         context.trace().printEvent(() -> "R" + replica + " gets " + requests);
         requests.forEach(request -> request.getAttempts(replica).unrefusedCount++);
         Batch commands = Batch.concatenate(
                 requests.stream().map(request -> request.command).toList());
-        process.submitCommands(commands, results -> {
+        BiConsumer<Batch, Consumer<Results>> target =
+                isRetry ? process.getLog()::submitRetries : process::submitCommands;
+        target.accept(commands, results -> {
             for (int entry = 0; entry < results.getCount(); entry++) {
                 checkReply(submission, results.getCommandIndex(entry), Reply.readEntry(results, entry));
             }

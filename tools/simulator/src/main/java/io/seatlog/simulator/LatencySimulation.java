@@ -79,7 +79,7 @@ final class LatencySimulation {
         outages = options.faults.drawOutages(inputRandom, LOAD_START_MICROS, LOAD_END_MICROS);
         workload = new SaleWorkload(cluster, inputRandom);
         servers = cluster.hosts.stream()
-                .map(host -> new SimulatedServer(cluster, host, workload::findRequest))
+                .map(host -> new SimulatedServer(cluster, host))
                 .toList();
         // A separate event, because the client catches the exceptions of its handler, violations included.
         ResultHandler handler = (tag, status, _, attemptCount) ->

@@ -51,6 +51,6 @@ final class Request {
 
     @Override
     public String toString() {
-        return "request " + id.getLeastSignificantBits() + " on seats " + Arrays.toString(seats);
+        return "request " + (int) id.getLeastSignificantBits() + " on seats " + Arrays.toString(seats);
     }
 }

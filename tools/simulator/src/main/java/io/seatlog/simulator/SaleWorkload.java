@@ -19,6 +19,7 @@ final class SaleWorkload {
 
     private static final int HOT_SEAT_COUNT = 2_000;
     private static final double HOT_SEAT_PROBABILITY = 0.3;
+    private static final long UUID_VARIANT = 0b10L << 62;
     private static final long TTL_MILLIS = 5_000;
 
     final List<Command> commands = new ArrayList<>();
@@ -33,10 +34,6 @@ final class SaleWorkload {
         this.random = random;
     }
 
-    Request findRequest(UUID id) {
-        return commands.get((int) id.getLeastSignificantBits()).request;
-    }
-
     /** Draws the time between two arrivals of a Poisson process with {@code rate} commands per second. */
     double drawGapMicros(int rate) {
         return random.drawExponential((double) Scheduler.SECOND / rate);
@@ -45,7 +42,7 @@ final class SaleWorkload {
     /** Appends a command that is due now, and returns its index. */
     int addCommand() {
         long time = cluster.context.getTime();
-        var id = new UUID((((Trace.EPOCH_MICROS + time) / MILLISECOND) << 16) | 0x7000, commands.size());
+        var id = new UUID((((Trace.EPOCH_MICROS + time) / MILLISECOND) << 16) | 0x7000, UUID_VARIANT | commands.size());
         int seatCount = random.chooseValue(1, 1, 2, 4);
         int firstSeat = random.drawIndex(
                 (random.drawBoolean(HOT_SEAT_PROBABILITY) ? HOT_SEAT_COUNT : SEAT_COUNT) - seatCount + 1);

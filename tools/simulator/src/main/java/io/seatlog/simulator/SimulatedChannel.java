@@ -1,9 +1,7 @@
 package io.seatlog.simulator;
 
 import com.google.protobuf.ByteString;
-import io.seatlog.api.ReplicaStatus;
 import io.seatlog.client.internal.ReplicaChannel;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A client's connection to one server: ordered and lossless, with a constant delay and no bandwidth limit. */
@@ -19,80 +17,52 @@ final class SimulatedChannel implements ReplicaChannel {
     }
 
     @Override
-    public Stream openStream(int maxUnsentBytes, StreamListener listener) {
-        var call = new Call(() -> listener.onClosed("connection reset"));
-        call.scheduleCallback(0, listener::onWritable);
-        return new Stream() {
-            @Override
-            public boolean isWritable() {
-                return true;
-            }
-
-            @Override
-            public void sendCommands(ByteString commands) {
-                call.sendToServer(() -> server.submitCommands(
-                        commands, results -> call.sendToClient(() -> listener.onResults(results))));
-            }
-
-            @Override
-            public void cancelStream(String reason) {
-                call.endCall();
-            }
-        };
-    }
-
-    @Override
-    public void requestStatus(long timeoutNanos, Consumer<ReplicaStatus> onStatus, Runnable onFailure) {
-        var call = new Call(onFailure);
-        call.scheduleCallback(TimeUnit.NANOSECONDS.toMicros(timeoutNanos), call::failCall);
-        call.sendToServer(() -> {
-            ReplicaStatus status = server.getStatus();
-            call.sendToClient(() -> {
-                call.endCall();
-                onStatus.accept(status);
-            });
-        });
+    public Stream openStream(StreamListener listener) {
+        return new Call(listener);
     }
 
     /** Calls share no connection state, so there is none to discard. */
     @Override
     public void resetConnection() {}
 
-    private final class Call {
-        private final Runnable onFailure;
+    /** Carries one event in either direction. */
+    private void transmitEvent(Runnable onArrival) {
+        scheduler.schedule(oneWayMicros, onArrival);
+    }
+
+    private final class Call implements Stream {
+        private final Consumer<ByteString> session;
         private final Runnable onReset;
-        private boolean isEnded;
+        private boolean isCancelled;
 
-        Call(Runnable onFailure) {
-            this.onFailure = onFailure;
-            onReset = () -> sendToClient(this::failCall);
-            scheduler.schedule(oneWayMicros, () -> server.acceptCall(onReset));
+        Call(StreamListener listener) {
+            session = server.createSession(results -> sendToClient(() -> listener.onResults(results)));
+            onReset = () -> sendToClient(() -> listener.onClosed("connection reset"));
+            transmitEvent(() -> server.acceptCall(onReset));
         }
 
-        void sendToServer(Runnable task) {
-            scheduler.schedule(oneWayMicros, () -> server.executeTask(task));
+        @Override
+        public boolean isWritable() {
+            return true;
         }
 
-        void sendToClient(Runnable callback) {
-            scheduleCallback(oneWayMicros, callback);
+        @Override
+        public void sendCommands(ByteString commands) {
+            transmitEvent(() -> server.executeTask(() -> session.accept(commands)));
         }
 
-        void scheduleCallback(long delayMicros, Runnable callback) {
-            scheduler.schedule(delayMicros, () -> {
-                if (!isEnded) {
+        @Override
+        public void cancelStream(String reason) {
+            isCancelled = true;
+            transmitEvent(() -> server.endCall(onReset));
+        }
+
+        private void sendToClient(Runnable callback) {
+            transmitEvent(() -> {
+                if (!isCancelled) {
                     callback.run();
                 }
             });
-        }
-
-        void failCall() {
-            endCall();
-            onFailure.run();
-        }
-
-        void endCall() {
-            isEnded = true;
-            scheduler.schedule(oneWayMicros, () -> server.endCall(onReset));
         }
     }
 }

@@ -1,37 +1,44 @@
 package io.seatlog.simulator;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.seatlog.api.CommandBatch;
-import io.seatlog.api.ReplicaStatus;
-import io.seatlog.api.ResultBatch;
-import io.seatlog.command.LogStatus;
+import io.seatlog.command.Batch;
 import io.seatlog.command.Results;
-import io.seatlog.server.submission.ResultDecoder;
-import java.nio.ByteBuffer;
+import io.seatlog.server.submission.BatchSubmitter;
+import io.seatlog.server.submission.CommandEncoder;
+import io.seatlog.server.submission.CommitLatencyEstimator;
+import io.seatlog.server.submission.MalformedBatchException;
+import io.seatlog.server.submission.StreamCodec;
+import io.seatlog.server.submission.StreamSession;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The client interface of one host. It starts, pauses and stops together with the replica's process. */
-final class SimulatedServer {
+final class SimulatedServer implements BatchSubmitter {
     private final Cluster cluster;
     private final Host host;
-    private final Function<UUID, Request> findRequest;
-    private final ResultDecoder decoder = new ResultDecoder();
+    private final StreamSession.Resources resources;
     private final Set<Runnable> resetListeners = new LinkedHashSet<>();
     private final List<Runnable> deferredTasks = new ArrayList<>();
     private boolean isPaused;
 
-    SimulatedServer(Cluster cluster, Host host, Function<UUID, Request> findRequest) {
+    SimulatedServer(Cluster cluster, Host host) {
         this.cluster = cluster;
         this.host = host;
-        this.findRequest = findRequest;
+        resources = new StreamSession.Resources(
+                this,
+                new CommandEncoder(cluster.context.scenario().seatCount()),
+                new StreamCodec(),
+                new CommitLatencyEstimator(),
+                () -> TimeUnit.MICROSECONDS.toNanos(cluster.context.getTime()));
     }
 
     void startProcess() {
@@ -80,43 +87,58 @@ final class SimulatedServer {
         }
     }
 
-    ReplicaStatus getStatus() {
-        LogStatus.State state = getProcess().getStatus().state();
-        return ReplicaStatus.newBuilder()
-                .setReady(state == LogStatus.State.SERVING)
-                .setState(state.name())
-                .build();
+    /** Returns the server's side of a stream, which takes and gives encoded messages. */
+    Consumer<ByteString> createSession(Consumer<ByteString> onResults) {
+        var session = new StreamSession(resources, new StreamSession.Transport() {
+            @Override
+            public void sendMessage(InputStream results) {
+                try {
+                    onResults.accept(ByteString.readFrom(results));
+                } catch (IOException exception) {
+                    throw new UncheckedIOException(exception);
+                }
+            }
+
+            @Override
+            public boolean isOpen() {
+                return true;
+            }
+        });
+        return message -> {
+            try {
+                session.receiveMessage(message.newInput());
+            } catch (MalformedBatchException exception) {
+                throw new IllegalArgumentException(exception);
+            }
+        };
     }
 
-    /** Submits an encoded {@link CommandBatch}, and passes each encoded {@link ResultBatch} to {@code onResults}. */
-    void submitCommands(ByteString message, Consumer<ByteString> onResults) {
-        CommandBatch batch;
-        try {
-            batch = CommandBatch.parseFrom(message);
-        } catch (InvalidProtocolBufferException exception) {
-            throw new IllegalArgumentException("message is not a CommandBatch", exception);
-        }
-        List<Request> requests = new ArrayList<>();
-        ByteBuffer requestIds = batch.getRequestIds().asReadOnlyByteBuffer();
-        while (requestIds.hasRemaining()) {
-            requests.add(findRequest.apply(new UUID(requestIds.getLong(), requestIds.getLong())));
-        }
+    @Override
+    public void submitBatch(Batch batch, boolean isRetry, Consumer<Results> onResults) {
+        List<Request> requests = IntStream.range(0, batch.commandCount())
+                .mapToObj(index -> cluster.history.findRequest(batch, index))
+                .toList();
         cluster.history.submitBatch(
                 host.index,
                 getProcess(),
                 requests,
-                results -> executeTask(() -> onResults.accept(encodeResults(results, batch.getFirstSequence()))));
+                isRetry,
+                results -> cluster.context.scheduler().schedule(0, () -> executeTask(() -> onResults.accept(results))));
     }
 
-    private ByteString encodeResults(Results results, long firstSequence) {
-        ResultBatch.Builder message = ResultBatch.newBuilder();
-        for (int entry = 0; entry < results.getCount(); entry++) {
-            decoder.decodeEntry(results, entry);
-            message.addSequences(firstSequence + results.getCommandIndex(entry))
-                    .addStatuses(decoder.getStatus())
-                    .addDetails(decoder.getDetail());
-        }
-        return message.build().toByteString();
+    @Override
+    public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
+        return getProcess().getLog().refuseIfOverloaded(commandCount, requestMillis);
+    }
+
+    @Override
+    public long getCredits() {
+        return getProcess().getLog().getCredits();
+    }
+
+    @Override
+    public boolean isHedgingAdvised() {
+        return getProcess().getLog().isHedgingAdvised();
     }
 
     private ReplicaProcess getProcess() {

@@ -30,10 +30,10 @@ class LatencySimulationTest {
     }
 
     @Test
-    void clientLeavesAPausedReplicaAfterTheSilenceTimeout() {
+    void clientHedgesWhenAReplicaPauses() {
         LatencyReport report = runSeeds(FaultSchedule.PAUSE, 2);
 
-        assertThat(report.getOverallPercentiles().maxMillis()).isBetween(1_000L, 1_600L);
+        assertThat(report.getOverallPercentiles().maxMillis()).isBetween(290L, 700L);
         assertThat(report.getOtherRegionPercentiles().maxMillis()).isLessThan(450);
         assertThat(report.getRetriedCount()).isPositive();
     }
@@ -42,8 +42,8 @@ class LatencySimulationTest {
     void stutterKeepsLatencyBounded() {
         LatencyReport report = runSeeds(FaultSchedule.STUTTER, 2);
 
-        assertThat(report.getOverallPercentiles().p99Millis()).isBetween(250L, 700L);
-        assertThat(report.getOverallPercentiles().maxMillis()).isLessThan(1_100);
+        assertThat(report.getOverallPercentiles().p99Millis()).isBetween(250L, 440L);
+        assertThat(report.getOverallPercentiles().maxMillis()).isLessThan(695);
         assertThat(report.getOtherRegionPercentiles().maxMillis()).isLessThan(695);
     }
 

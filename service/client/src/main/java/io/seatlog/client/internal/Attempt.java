@@ -4,7 +4,6 @@ package io.seatlog.client.internal;
 final class Attempt {
     final long id;
     final PendingBatch batch;
-    final ReplicaConnection replica;
     /** For each position in the transmission, the command's index in {@link #batch}. */
     final int[] indexes;
     /** One bit per replica that these commands were sent to, this one included. */
@@ -17,10 +16,9 @@ final class Attempt {
     private final boolean[] answered;
     private int unansweredCount;
 
-    Attempt(long id, PendingBatch batch, ReplicaConnection replica, int[] indexes, long triedReplicas, long sentNanos) {
+    Attempt(long id, PendingBatch batch, int[] indexes, long triedReplicas, long sentNanos) {
         this.id = id;
         this.batch = batch;
-        this.replica = replica;
         this.indexes = indexes;
         this.triedReplicas = triedReplicas;
         this.sentNanos = sentNanos;

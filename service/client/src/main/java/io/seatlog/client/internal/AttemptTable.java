@@ -27,13 +27,14 @@ final class AttemptTable {
     }
 
     void markSuperseded(Attempt attempt) {
-        removeAttempt(attempt);
+        activeById.remove(attempt.id);
         attempt.superseded = true;
         supersededById.put(attempt.id, attempt);
     }
 
-    void removeAttempt(Attempt attempt) {
-        (attempt.superseded ? supersededById : activeById).remove(attempt.id);
+    void removeAttempt(Long id) {
+        activeById.remove(id);
+        supersededById.remove(id);
     }
 
     void removeSupersededAttempts() {

@@ -19,10 +19,9 @@ public final class ClientCore {
     private final InFlightLimit inFlightLimit;
     private final CommandBuffer buffer = new CommandBuffer();
     private final Dispatcher dispatcher;
-    private boolean stopped;
 
     /**
-     * Starts to probe all replicas.
+     * Starts to connect to all replicas.
      *
      * @param random used only on the event loop
      * @param channels one per element of {@link ClientOptions#endpoints}
@@ -39,7 +38,7 @@ public final class ClientCore {
         this.handler = new GuardedHandler(handler);
         inFlightLimit = new InFlightLimit(options.maxInFlight());
         dispatcher = new Dispatcher(options, order, scheduler, random, channels, this.handler, inFlightLimit);
-        scheduler.scheduleTask(0, this::runTick);
+        scheduler.executeTask(dispatcher::runPoll);
     }
 
     public boolean awaitConnected(long timeoutNanos) throws InterruptedException {
@@ -107,21 +106,13 @@ public final class ClientCore {
     public Runnable createStopTask() {
         PendingBatch unsent = takeBatch();
         return () -> {
-            stopped = true;
-            dispatcher.failAllBatches();
+            dispatcher.stopDispatching();
             dispatcher.failBatch(unsent);
         };
     }
 
-    private void runTick() {
-        if (!stopped) {
-            dispatcher.runTick();
-            scheduler.scheduleTask(Dispatcher.TICK_NANOS, this::runTick);
-        }
-    }
-
     private PendingBatch takeBatch() {
         return buffer.takeBatch(
-                scheduler.getTimeNanos() + options.requestTimeout().toNanos());
+                scheduler.getTimeNanos(), options.requestTimeout().toNanos());
     }
 }

@@ -65,7 +65,7 @@ public final class CommandBuffer {
     }
 
     /** Returns the buffered commands and empties the buffer. */
-    PendingBatch takeBatch(long deadlineNanos) {
+    PendingBatch takeBatch(long flushNanos, long timeoutNanos) {
         int byteCount = 0;
         for (Column column : columns) {
             byteCount += CodedOutputStream.computeBytesSize(column.fieldNumber, column.getContent());
@@ -81,7 +81,7 @@ public final class CommandBuffer {
             throw new UncheckedIOException(e);
         }
         PendingBatch batch = new PendingBatch(
-                UnsafeByteOperations.unsafeWrap(encoded), Arrays.copyOf(tags, commandCount), deadlineNanos);
+                UnsafeByteOperations.unsafeWrap(encoded), Arrays.copyOf(tags, commandCount), flushNanos, timeoutNanos);
         commandCount = 0;
         return batch;
     }

@@ -3,10 +3,14 @@ package io.seatlog.client.internal;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The incomplete batches, in order of their deadlines. It reads no clock. */
 final class DeadlineQueue {
+    private static final long LOCAL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long SUSPENSION_NANOS = SilenceDetector.MIN_TICK_COUNT * SilenceDetector.TICK_NANOS;
+
     private final Set<PendingBatch> batches = new LinkedHashSet<>();
     private long lastCheckNanos;
     private long suspendedUntilNanos;
@@ -24,18 +28,22 @@ final class DeadlineQueue {
         batches.remove(batch);
     }
 
+    boolean isEmpty() {
+        return batches.isEmpty();
+    }
+
     List<PendingBatch> listBatches() {
         return List.copyOf(batches);
     }
 
     /**
      * Removes each batch whose deadline has passed, and passes it to {@code onExpired}. After a pause of this process,
-     * expiry is suspended for one tick interval, so that the answers in the socket are read first.
+     * expiry is suspended briefly, so that the answers in the socket are read first.
      */
     void expireBatches(long nowNanos, Consumer<PendingBatch> onExpired) {
         boolean wasSuspended = lastCheckNanos - suspendedUntilNanos < 0;
-        if (!wasSuspended && nowNanos - lastCheckNanos > Dispatcher.LOCAL_PAUSE_NANOS) {
-            suspendedUntilNanos = nowNanos + Dispatcher.TICK_NANOS;
+        if (!wasSuspended && nowNanos - lastCheckNanos > LOCAL_PAUSE_NANOS) {
+            suspendedUntilNanos = nowNanos + SUSPENSION_NANOS;
         }
         lastCheckNanos = nowNanos;
         if (nowNanos - suspendedUntilNanos < 0) {

@@ -14,8 +14,9 @@ public final class PendingBatch {
     /** The retry delay that goes with a refusal by the client itself. */
     public static final int LOCAL_RETRY_DELAY_MILLIS = 100;
 
+    final long flushNanos;
     final long deadlineNanos;
-    final List<Attempt> attempts = new ArrayList<>(1);
+    final List<Long> attemptIds = new ArrayList<>(1);
 
     /** A {@link CommandBatch} without its first sequence number. */
     private final ByteString encodedCommands;
@@ -30,10 +31,11 @@ public final class PendingBatch {
     private long retryDelayMillis = LOCAL_RETRY_DELAY_MILLIS;
     private int remainingCount;
 
-    PendingBatch(ByteString encodedCommands, long[] tags, long deadlineNanos) {
+    PendingBatch(ByteString encodedCommands, long[] tags, long flushNanos, long timeoutNanos) {
         this.encodedCommands = encodedCommands;
         this.tags = tags;
-        this.deadlineNanos = deadlineNanos;
+        this.flushNanos = flushNanos;
+        deadlineNanos = flushNanos + timeoutNanos;
         completed = new boolean[tags.length];
         attemptCounts = new byte[tags.length];
         refusalCounts = new byte[tags.length];
@@ -96,8 +98,11 @@ public final class PendingBatch {
         return isUnresolved(index) ? 0 : retryDelayMillis;
     }
 
-    void recordAttempt(int index) {
-        attemptCounts[index]++;
+    void recordAttempt(long attemptId, int[] indexes) {
+        attemptIds.add(attemptId);
+        for (int index : indexes) {
+            attemptCounts[index]++;
+        }
     }
 
     void recordRefusal(int index, Status status, long delayMillis) {
@@ -106,9 +111,9 @@ public final class PendingBatch {
         retryDelayMillis = delayMillis;
     }
 
-    /** Makes OVERLOADED the final status of a command that has no unresolved attempt. */
-    void recordLocalRefusal(int index) {
-        overloaded[index] = true;
+    /** Makes {@code refusal} the final status of a command that has no unresolved attempt. */
+    void recordLocalRefusal(int index, Status refusal) {
+        overloaded[index] = refusal == Status.OVERLOADED;
     }
 
     void markCompleted(int index) {
@@ -117,10 +122,11 @@ public final class PendingBatch {
     }
 
     /** Returns an encoded {@link CommandBatch} of the commands at {@code indexes}, which must ascend. */
-    ByteString encodeCommands(int[] indexes, long firstSequence) {
+    ByteString encodeCommands(int[] indexes, long firstSequence, boolean mayHaveExecuted) {
         // Concatenated protobuf messages decode as one message.
         ByteString header = CommandBatch.newBuilder()
                 .setFirstSequence(firstSequence)
+                .setMayHaveExecuted(mayHaveExecuted)
                 .build()
                 .toByteString();
         try {

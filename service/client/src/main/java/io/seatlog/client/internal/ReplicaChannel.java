@@ -1,17 +1,15 @@
 package io.seatlog.client.internal;
 
 import com.google.protobuf.ByteString;
-import io.seatlog.api.ReplicaStatus;
-import java.util.function.Consumer;
 
 /** The transport to one replica. It never retries. Calls and callbacks run on the event loop, in separate tasks. */
 public interface ReplicaChannel {
     /** One SubmitStream call. Each direction keeps the order of its messages. */
     interface Stream {
-        /** Returns false before the stream is established, and while it holds {@code maxUnsentBytes} or more. */
+        /** Returns false before the stream is established, and while its send buffer is full. */
         boolean isWritable();
 
-        /** @param commands an encoded CommandBatch */
+        /** @param commands an encoded CommandBatch, which is buffered if the stream is not writable */
         void sendCommands(ByteString commands);
 
         /** The listener gets no further call. Commands that were sent may still execute. */
@@ -19,19 +17,14 @@ public interface ReplicaChannel {
     }
 
     interface StreamListener {
-        void onWritable();
-
         /** @param results an encoded ResultBatch */
         void onResults(ByteString results);
 
         void onClosed(String reason);
     }
 
-    Stream openStream(int maxUnsentBytes, StreamListener listener);
+    Stream openStream(StreamListener listener);
 
-    /** Calls GetStatus, and then exactly one of the callbacks. */
-    void requestStatus(long timeoutNanos, Consumer<ReplicaStatus> onStatus, Runnable onFailure);
-
-    /** Makes the next call use a new connection. */
+    /** Makes the next stream use a new connection. */
     void resetConnection();
 }

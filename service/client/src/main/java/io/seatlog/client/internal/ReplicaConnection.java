@@ -1,15 +1,17 @@
 package io.seatlog.client.internal;
 
 import com.google.protobuf.ByteString;
-import io.seatlog.api.ReplicaStatus;
+import io.seatlog.api.CommandBatch;
+import io.seatlog.api.StreamState;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.internal.ReplicaChannel.Stream;
 import java.lang.System.Logger.Level;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The command stream and status probes of one replica. Confined to the event loop. */
+/** The stream to one replica, with its pings and credits. Confined to the event loop. */
 public final class ReplicaConnection {
     interface Listener {
         /** @param results an encoded ResultBatch */
@@ -17,19 +19,14 @@ public final class ReplicaConnection {
 
         /** No further answer will come for the attempts on {@code replica}. */
         void onStreamClosed(ReplicaConnection replica);
-
-        void onProbeCompleted();
     }
 
-    private static final System.Logger LOGGER = System.getLogger("io.seatlog.client.BatchClient");
-    private static final long HEALTHY_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long UNHEALTHY_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-    private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-    /** The first probe includes connection setup, so the next ones follow at once to measure the round trip. */
-    private static final int INITIAL_PROBE_COUNT = 3;
+    /** The interval between attempts to connect, and between pings of a replica that advises hedging. */
+    static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** The stream takes no further batch while this much waits for the socket or the flow control window. */
-    private static final int MAX_UNSENT_BYTES = 4 << 20;
+    private static final System.Logger LOGGER = System.getLogger("io.seatlog.client.BatchClient");
+    private static final long IDLE_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MIN_STREAM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
     /** The index in {@link ClientOptions#endpoints}. */
     public final int index;
@@ -38,148 +35,134 @@ public final class ReplicaConnection {
     public final long bit;
 
     final ReplicaHealth health = new ReplicaHealth();
+    final RoundTripEstimator roundTrip = new RoundTripEstimator();
     final AttemptTable attempts = new AttemptTable();
 
+    private final SilenceDetector silence = new SilenceDetector();
     private final Endpoint endpoint;
-    private final ClientOptions options;
     private final TaskScheduler scheduler;
     private final Listener listener;
     private final ReplicaChannel channel;
-    private @Nullable Stream stream;
-    private long lastExecutedNanos;
-    private long lastOverloadedNanos;
-    private long lastWritableNanos;
-    private long lastProbeAnswerNanos;
-    private long lastProbeEndNanos;
-    /** Bytes that have entered the emulated delay since the last tick. The stream cannot count them as unsent. */
-    private long delayedBytes;
+    private final long pingDelayNanos;
+    private final long pingTimeoutNanos;
+    private final long streamTimeoutNanos;
+    /** A ping holds its send time relative to this, which is never 0. */
+    private final long originNanos;
 
-    private int initialProbesLeft = INITIAL_PROBE_COUNT;
-    private boolean streamEstablished;
-    private boolean probing;
+    private @Nullable Stream stream;
+    private long reconnectNanos;
+    private long usedCredits;
+    private long creditLimit;
+    private long commitLatencyNanos;
 
     ReplicaConnection(
             int index, ClientOptions options, TaskScheduler scheduler, ReplicaChannel channel, Listener listener) {
         this.index = index;
         this.bit = 1L << index;
         this.endpoint = options.endpoints().get(index);
-        this.options = options;
         this.scheduler = scheduler;
         this.listener = listener;
         this.channel = channel;
-        lastExecutedNanos = scheduler.getTimeNanos() - options.silenceTimeout().toNanos();
-        lastOverloadedNanos = lastExecutedNanos;
+        pingDelayNanos = Math.min(options.silenceTimeout().toNanos() * 3 / 8, POLL_INTERVAL_NANOS);
+        pingTimeoutNanos = options.silenceTimeout().toNanos() - pingDelayNanos;
+        streamTimeoutNanos = Math.max(options.requestTimeout().toNanos(), MIN_STREAM_TIMEOUT_NANOS);
+        reconnectNanos = scheduler.getTimeNanos();
+        originNanos = reconnectNanos - 1;
     }
 
-    public boolean hasCompletedInitialProbes() {
-        return initialProbesLeft == 0;
+    /** Returns true if the replica is ready and its stream is writable. */
+    boolean canSend() {
+        return stream != null && health.isReady() && stream.isWritable();
     }
 
-    /** Only executed answers count: a replica without a quorum refuses new commands while it holds older ones. */
-    boolean isExecuting(long nowNanos) {
-        return nowNanos - lastExecutedNanos < options.silenceTimeout().toNanos();
+    boolean hasCredits() {
+        return usedCredits < creditLimit;
     }
 
-    boolean isOverloaded(long nowNanos) {
-        return nowNanos - lastOverloadedNanos < options.silenceTimeout().toNanos();
+    /** Returns 0 if the replica has not reported one. */
+    long getCommitLatencyNanos() {
+        return commitLatencyNanos;
     }
 
-    boolean isCongested() {
-        return stream != null && streamEstablished && (!stream.isWritable() || delayedBytes >= MAX_UNSENT_BYTES);
-    }
-
-    void recordExecuted(long nowNanos) {
-        lastExecutedNanos = nowNanos;
-    }
-
-    void recordOverloaded(long nowNanos) {
-        lastOverloadedNanos = nowNanos;
-    }
-
-    void sendCommands(ByteString commands) {
-        if (!endpoint.emulatedRoundTrip().isZero()) {
-            delayedBytes += commands.size();
+    /** Requires {@link #canSend}. */
+    void sendAttempt(Attempt attempt, boolean mayHaveExecuted) {
+        attempts.addAttempt(attempt);
+        if (!mayHaveExecuted) {
+            usedCredits += attempt.indexes.length;
         }
-        if (stream != null) {
-            stream.sendCommands(commands);
-        }
+        Objects.requireNonNull(stream)
+                .sendCommands(
+                        attempt.batch.encodeCommands(attempt.indexes, attempt.getFirstSequence(), mayHaveExecuted));
     }
 
-    /** Sends a probe if one is due, and replaces a stream that has stopped working. */
-    void maintainConnection(long nowNanos) {
-        delayedBytes = 0;
-        if (stream != null) {
-            if (stream.isWritable()) {
-                lastWritableNanos = nowNanos;
-            }
-            // Ends a stream that the replica does not read, and a TCP connection whose peer has lost power.
-            long timeoutNanos = Math.max(options.requestTimeout().toNanos(), 3 * PROBE_TIMEOUT_NANOS);
-            boolean unresponsive = nowNanos - lastProbeAnswerNanos > timeoutNanos && !isExecuting(nowNanos);
-            if (unresponsive || nowNanos - lastWritableNanos > timeoutNanos) {
-                closeStream("the replica does not read or answer");
-                channel.resetConnection();
-            }
+    /** Records the arrival of a ResultBatch, and its state if it has one. */
+    void recordMessage(@Nullable StreamState state, long nowNanos) {
+        silence.recordMessage(nowNanos);
+        if (state == null) {
+            return;
         }
-        long intervalNanos = health.getState() == ReplicaHealth.State.HEALTHY
-                ? HEALTHY_PROBE_INTERVAL_NANOS
-                : UNHEALTHY_PROBE_INTERVAL_NANOS;
-        if (!probing && (initialProbesLeft > 0 || nowNanos - lastProbeEndNanos >= intervalNanos)) {
-            sendProbe();
-        }
-    }
-
-    private void sendProbe() {
-        probing = true;
-        long startNanos = scheduler.getTimeNanos();
-        channel.requestStatus(
-                PROBE_TIMEOUT_NANOS, status -> handleProbeAnswer(status, startNanos), this::handleProbeFailure);
-    }
-
-    private void handleProbeAnswer(ReplicaStatus status, long startNanos) {
-        long nowNanos = scheduler.getTimeNanos();
-        lastProbeAnswerNanos = nowNanos;
-        health.recordRoundTrip(nowNanos - startNanos);
-        if (stream == null) {
-            openStream(nowNanos);
-        }
-        // An overloaded replica still executes what it admits; moving all its traffic would overload the next.
-        if (status.getReady() || status.getState().equals("OVERLOADED")) {
-            health.recordReady(nowNanos);
+        creditLimit = state.getCreditLimit();
+        commitLatencyNanos = TimeUnit.MICROSECONDS.toNanos(state.getCommitLatencyUs());
+        if (state.getHedgingAdvised()) {
+            health.recordHedgingAdvice(nowNanos);
         } else {
-            health.recordNotReady();
+            health.recordReady(nowNanos);
         }
-        initialProbesLeft = Math.max(0, initialProbesLeft - 1);
-        completeProbe(nowNanos);
-        if (initialProbesLeft > 0) {
-            sendProbe();
+        if (state.getPong() != 0) {
+            roundTrip.recordSample(nowNanos - originNanos - state.getPong());
+            if (!roundTrip.hasEnoughSamples()) {
+                sendPing(nowNanos);
+            }
         }
     }
 
-    private void handleProbeFailure() {
-        long nowNanos = scheduler.getTimeNanos();
-        if (!isExecuting(nowNanos)) {
-            health.recordUnreachable();
+    /**
+     * Opens or replaces the stream, sends a ping if one is due, and detects silence.
+     *
+     * @param hasWaitingCommands whether the client holds commands that it cannot send
+     * @param silenceExtensionNanos added to the silence timeout
+     */
+    void maintainStream(long nowNanos, boolean hasWaitingCommands, long silenceExtensionNanos) {
+        if (stream == null) {
+            if (nowNanos - reconnectNanos >= 0) {
+                openStream(nowNanos);
+            }
+            return;
         }
-        initialProbesLeft = 0;
-        completeProbe(nowNanos);
+        silence.recordTick(nowNanos);
+        if (silence.isPingOverdue(streamTimeoutNanos)) {
+            // TCP takes minutes to notice that its peer has lost power.
+            closeStream("the replica does not read or answer");
+            channel.resetConnection();
+        } else if (health.isReachable()
+                && silence.isPingOverdue(pingTimeoutNanos + roundTrip.getRoundTripNanos() + silenceExtensionNanos)) {
+            LOGGER.log(Level.DEBUG, "{0} is silent", endpoint);
+            health.recordUnreachable(nowNanos);
+        } else if (silence.isPingDue(nowNanos, getPingIntervalNanos(hasWaitingCommands))) {
+            sendPing(nowNanos);
+        }
     }
 
-    private void completeProbe(long nowNanos) {
-        probing = false;
-        lastProbeEndNanos = nowNanos;
-        listener.onProbeCompleted();
+    private long getPingIntervalNanos(boolean hasWaitingCommands) {
+        if (!health.isReady()) {
+            return POLL_INTERVAL_NANOS;
+        }
+        boolean isNeeded = attempts.findOldestActiveAttempt() != null || (hasWaitingCommands && !hasCredits());
+        return isNeeded ? pingDelayNanos : IDLE_PING_INTERVAL_NANOS;
+    }
+
+    private void sendPing(long nowNanos) {
+        silence.recordPing(nowNanos);
+        Objects.requireNonNull(stream)
+                .sendCommands(CommandBatch.newBuilder()
+                        .setPing(nowNanos - originNanos)
+                        .build()
+                        .toByteString());
     }
 
     private void openStream(long nowNanos) {
-        streamEstablished = false;
-        lastWritableNanos = nowNanos;
-        stream = channel.openStream(MAX_UNSENT_BYTES, new ReplicaChannel.StreamListener() {
-            @Override
-            public void onWritable() {
-                lastWritableNanos = scheduler.getTimeNanos();
-                streamEstablished = true;
-            }
-
+        usedCredits = 0;
+        stream = channel.openStream(new ReplicaChannel.StreamListener() {
             @Override
             public void onResults(ByteString results) {
                 listener.onResults(ReplicaConnection.this, results);
@@ -190,6 +173,7 @@ public final class ReplicaConnection {
                 closeStream(reason);
             }
         });
+        sendPing(nowNanos);
     }
 
     void closeStream(String reason) {
@@ -197,13 +181,10 @@ public final class ReplicaConnection {
             LOGGER.log(Level.DEBUG, "Stream to {0} closed: {1}", endpoint, reason);
             stream.cancelStream(reason);
             stream = null;
-            health.recordUnreachable();
+            long nowNanos = scheduler.getTimeNanos();
+            reconnectNanos = nowNanos + POLL_INTERVAL_NANOS;
+            health.recordUnreachable(nowNanos);
             listener.onStreamClosed(this);
         }
-    }
-
-    /** Returns true if the replica can be sent commands. */
-    public boolean isReachable() {
-        return stream != null && health.getState() != ReplicaHealth.State.UNREACHABLE;
     }
 }

@@ -1,79 +1,62 @@
 package io.seatlog.client.internal;
 
-import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
-/** What a client believes about one replica. It does no I/O and reads no clock. */
+/** Whether a client can use one replica. It does no I/O and reads no clock. */
 final class ReplicaHealth {
-    enum State {
-        /** No stream, or no answer. Gets no commands. */
+    private enum State {
+        CONNECTING,
         UNREACHABLE,
-        /** Answers, but does not accept commands. Gets them only if no replica is ready. */
-        NOT_READY,
-        /** Ready again after a failure, but not for long enough to take the traffic back. */
-        PROBATION,
-        HEALTHY
+        HEDGING_ADVISED,
+        READY
     }
 
-    private static final long MIN_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final int MAX_PROBATION_DOUBLINGS = 4;
-    private static final long FAILURE_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long MAX_PROBATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final long[] roundTripSamplesNanos = new long[8];
-    private long sampleCount;
-    private long roundTripNanos;
-    private State state = State.UNREACHABLE;
-    private int failureCount;
-    private long readySinceNanos;
+    private State state = State.CONNECTING;
+    private boolean wasEverReady;
+    private long outageStartNanos;
+    private long probationEndNanos;
 
-    State getState() {
-        return state;
+    boolean isConnecting() {
+        return state == State.CONNECTING;
+    }
+
+    boolean isReachable() {
+        return state == State.HEDGING_ADVISED || state == State.READY;
     }
 
     boolean isReady() {
-        return state == State.PROBATION || state == State.HEALTHY;
+        return state == State.READY;
     }
 
-    /** Returns the minimum of the recent samples, which excludes connection setup and queueing. */
-    long getRoundTripNanos() {
-        return roundTripNanos;
+    /** Returns true if the replica has been ready for long enough to get its traffic back. */
+    boolean isStable(long nowNanos) {
+        return isReady() && nowNanos - probationEndNanos >= 0;
     }
 
-    void recordRoundTrip(long sampleNanos) {
-        if (sampleCount == 0) {
-            Arrays.fill(roundTripSamplesNanos, sampleNanos);
-        }
-        roundTripSamplesNanos[(int) (sampleCount++ % roundTripSamplesNanos.length)] = sampleNanos;
-        roundTripNanos = Arrays.stream(roundTripSamplesNanos).min().orElseThrow();
-    }
-
-    /** Records a ready status. Each recent failure doubles the probation, which prevents flapping. */
+    /** The probation lasts as long as the outage did, because so does the replica's backlog. */
     void recordReady(long nowNanos) {
         if (!isReady()) {
-            state = State.PROBATION;
-            readySinceNanos = nowNanos;
-        }
-        long readyNanos = nowNanos - readySinceNanos;
-        if (failureCount == 0
-                || readyNanos >= MIN_PROBATION_NANOS << Math.min(failureCount - 1, MAX_PROBATION_DOUBLINGS)) {
-            state = State.HEALTHY;
-        }
-        if (readyNanos >= FAILURE_MEMORY_NANOS) {
-            failureCount = 0;
+            long outageNanos = wasEverReady ? nowNanos - outageStartNanos : 0;
+            probationEndNanos = nowNanos + Math.min(outageNanos, MAX_PROBATION_NANOS);
+            state = State.READY;
+            wasEverReady = true;
         }
     }
 
-    void recordNotReady() {
-        recordFailure(State.NOT_READY);
+    void recordHedgingAdvice(long nowNanos) {
+        recordFailure(State.HEDGING_ADVISED, nowNanos);
     }
 
-    void recordUnreachable() {
-        recordFailure(State.UNREACHABLE);
+    void recordUnreachable(long nowNanos) {
+        recordFailure(State.UNREACHABLE, nowNanos);
     }
 
-    private void recordFailure(State newState) {
-        if (state == State.HEALTHY) {
-            failureCount++;
+    /** A failure during the probation continues the outage, so a flapping replica gets ever longer probations. */
+    private void recordFailure(State newState, long nowNanos) {
+        if (isStable(nowNanos)) {
+            outageStartNanos = nowNanos;
         }
         state = newState;
     }

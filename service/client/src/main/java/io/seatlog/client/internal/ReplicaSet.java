@@ -3,22 +3,27 @@ package io.seatlog.client.internal;
 import io.seatlog.client.ClientOptions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The connections of one client, and the choice among them. Confined to the event loop. */
 public final class ReplicaSet {
+    /** How the nearest replica is determined. */
     public enum Order {
         LISTED,
         MEASURED_ROUND_TRIP
     }
 
     /** A smaller difference is measurement noise, and the listed order decides. */
-    private static final long ROUND_TRIP_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long LATENCY_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    public final List<ReplicaConnection> connections;
+    private static final long MAX_MEASUREMENT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    final List<ReplicaConnection> connections;
 
     private final Order order;
+    private final long startNanos;
 
     ReplicaSet(
             ClientOptions options,
@@ -27,65 +32,95 @@ public final class ReplicaSet {
             List<? extends ReplicaChannel> channels,
             ReplicaConnection.Listener listener) {
         this.order = order;
+        startNanos = scheduler.getTimeNanos();
         connections = IntStream.range(0, options.endpoints().size())
                 .mapToObj(index -> new ReplicaConnection(index, options, scheduler, channels.get(index), listener))
                 .toList();
     }
 
-    /** Returns the nearest reachable replica of the best rank, or null if none is reachable. */
-    public @Nullable ReplicaConnection selectReplica(long triedReplicas) {
-        return selectBestReplica(triedReplicas, false);
+    /** Returns the best reachable replica, or null if there is none. */
+    public @Nullable ReplicaConnection selectReplica(long triedReplicas, long nowNanos) {
+        return selectReplica(triedReplicas, nowNanos, replica -> replica.health.isReachable());
     }
 
-    /** Like {@link #selectReplica}, among the replicas that are ready and not congested. */
+    /** Among the eligible replicas of the best rank, returns the nearest of all, or else the one that answers soonest. */
     @Nullable
-    ReplicaConnection selectWritableReplica(long triedReplicas) {
-        return selectBestReplica(triedReplicas, true);
-    }
-
-    private @Nullable ReplicaConnection selectBestReplica(long triedReplicas, boolean mustBeWritable) {
+    ReplicaConnection selectReplica(long triedReplicas, long nowNanos, Predicate<ReplicaConnection> isEligible) {
+        ReplicaConnection nearest = findNearestReplica();
         ReplicaConnection best = null;
         int bestRank = Integer.MAX_VALUE;
+        long bestLatencyNanos = 0;
         for (ReplicaConnection candidate : connections) {
-            if (candidate.isReachable()
-                    && (!mustBeWritable || (candidate.health.isReady() && !candidate.isCongested()))) {
-                int rank = computeRank(candidate, triedReplicas);
-                if (best == null || rank < bestRank || (rank == bestRank && isNearer(candidate, best))) {
+            if (isEligible.test(candidate)) {
+                int rank = 2 * computeRank(candidate, triedReplicas, nowNanos)
+                        + (candidate.index == nearest.index ? 0 : 1);
+                long latencyNanos = estimateLatencyNanos(candidate);
+                if (rank < bestRank || (rank == bestRank && latencyNanos + LATENCY_MARGIN_NANOS < bestLatencyNanos)) {
                     best = candidate;
                     bestRank = rank;
+                    bestLatencyNanos = latencyNanos;
                 }
             }
         }
         return best;
     }
 
-    boolean hasReadyUntriedReplica(long triedReplicas) {
-        ReplicaConnection best = selectReplica(triedReplicas);
-        return best != null && best.health.isReady() && (best.bit & triedReplicas) == 0;
+    /** Returns the round trip plus the commit latency. A replica that reports none is taken to be as slow as any. */
+    long estimateLatencyNanos(ReplicaConnection replica) {
+        long commitLatencyNanos = replica.getCommitLatencyNanos();
+        if (commitLatencyNanos == 0) {
+            for (ReplicaConnection other : connections) {
+                commitLatencyNanos = Math.max(commitLatencyNanos, other.getCommitLatencyNanos());
+            }
+        }
+        return replica.roundTrip.getRoundTripNanos() + commitLatencyNanos;
     }
 
-    /** Returns true if a replica is ready and no nearer one can result from the initial probes. */
-    boolean isNearestReplicaKnown() {
+    boolean hasReadyUntriedReplica(long triedReplicas) {
+        for (ReplicaConnection replica : connections) {
+            if (replica.health.isReady() && (replica.bit & triedReplicas) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns true if a replica is ready and the first pings can find no nearer one. */
+    boolean isNearestReplicaKnown(long nowNanos) {
         for (ReplicaConnection replica : connections) {
             if (order == Order.LISTED && replica.health.isReady()) {
                 return true;
             }
-            if (!replica.hasCompletedInitialProbes()) {
+            boolean isMeasuring = replica.health.isConnecting()
+                    || (replica.health.isReachable() && !replica.roundTrip.hasEnoughSamples());
+            if (isMeasuring && nowNanos - startNanos < MAX_MEASUREMENT_NANOS) {
                 return false;
             }
         }
         return hasReadyUntriedReplica(0);
     }
 
-    /** Lower is better. Readiness matters most, then being untried, then being past probation. */
-    private static int computeRank(ReplicaConnection replica, long triedReplicas) {
-        return (replica.health.isReady() ? 0 : 4)
-                + ((replica.bit & triedReplicas) == 0 ? 0 : 2)
-                + (replica.health.getState() == ReplicaHealth.State.HEALTHY ? 0 : 1);
+    /** Commit latency is left out, so that load on a replica does not move its own region's clients away. */
+    private ReplicaConnection findNearestReplica() {
+        ReplicaConnection nearest = connections.get(0);
+        if (order == Order.MEASURED_ROUND_TRIP) {
+            for (ReplicaConnection candidate : connections) {
+                if (getDistanceNanos(candidate) < getDistanceNanos(nearest) - LATENCY_MARGIN_NANOS) {
+                    nearest = candidate;
+                }
+            }
+        }
+        return nearest;
     }
 
-    private boolean isNearer(ReplicaConnection candidate, ReplicaConnection best) {
-        return order == Order.MEASURED_ROUND_TRIP
-                && candidate.health.getRoundTripNanos() + ROUND_TRIP_MARGIN_NANOS < best.health.getRoundTripNanos();
+    private static long getDistanceNanos(ReplicaConnection replica) {
+        return replica.roundTrip.hasSample() ? replica.roundTrip.getRoundTripNanos() : Long.MAX_VALUE;
+    }
+
+    /** Lower is better. Readiness matters most, then being untried, then being past probation. */
+    private static int computeRank(ReplicaConnection replica, long triedReplicas, long nowNanos) {
+        return (replica.health.isReady() ? 0 : 4)
+                + ((replica.bit & triedReplicas) == 0 ? 0 : 2)
+                + (replica.health.isStable(nowNanos) ? 0 : 1);
     }
 }

@@ -5,10 +5,12 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
+import io.seatlog.api.StreamState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes a {@link ResultBatch} into reused arrays. The generated parser would grow three new lists per message. */
 final class ResultColumns {
@@ -16,6 +18,7 @@ final class ResultColumns {
     private final Column statuses = new Column();
     private final Column details = new Column();
     private final List<String> errors = new ArrayList<>();
+    private @Nullable StreamState state;
 
     /** @throws IOException if the message is malformed, or its columns differ in length */
     void decodeMessage(ByteString message) throws IOException {
@@ -23,6 +26,7 @@ final class ResultColumns {
         statuses.size = 0;
         details.size = 0;
         errors.clear();
+        state = null;
         CodedInputStream input = message.newCodedInput();
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
             switch (WireFormat.getTagFieldNumber(tag)) {
@@ -30,6 +34,7 @@ final class ResultColumns {
                 case ResultBatch.STATUSES_FIELD_NUMBER -> statuses.readField(input, tag);
                 case ResultBatch.DETAILS_FIELD_NUMBER -> details.readField(input, tag);
                 case ResultBatch.ERRORS_FIELD_NUMBER -> errors.add(input.readString());
+                case ResultBatch.STATE_FIELD_NUMBER -> state = StreamState.parseFrom(input.readByteArray());
                 default -> input.skipField(tag);
             }
         }
@@ -37,6 +42,11 @@ final class ResultColumns {
             throw new IOException("ResultBatch has " + sequences.size + " sequences, " + statuses.size
                     + " statuses and " + details.size + " details");
         }
+    }
+
+    @Nullable
+    StreamState getState() {
+        return state;
     }
 
     int getResultCount() {

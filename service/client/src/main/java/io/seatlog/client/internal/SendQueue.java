@@ -1,154 +1,146 @@
 package io.seatlog.client.internal;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.seatlog.api.Status;
+import io.seatlog.client.ClientOptions;
+import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds transmissions until they are due and a replica can take them. Confined to the event loop. The work of one call
  * does not depend on the size of the backlog; see journal/request-timeout.md.
  */
-public final class SendQueue {
+final class SendQueue {
     /** Between two calls, the event loop writes to the sockets, reads answers and expires batches. */
-    public static final int MAX_TRANSMISSIONS_PER_CALL = 256;
+    static final int MAX_TRANSMISSIONS_PER_CALL = 256;
 
-    private static final long CONGESTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final Comparator<Transmission> OLDEST_FIRST =
+            (left, right) -> Long.signum(left.batch.flushNanos - right.batch.flushNanos);
 
     private final ReplicaSet replicas;
-    private final long maxSendDelayNanos;
-    private final LongPredicate isLoopSaturated;
-    private final Consumer<Transmission> refuseResolvedCommands;
-    private final Queue<Transmission> scheduled =
+    private final OverloadDetector overload;
+    private final RetryPolicy policy;
+    private final boolean ignoresCredits;
+    private final BiConsumer<Transmission, Status> refuseCommands;
+    private final Queue<Transmission> delayed =
             new PriorityQueue<>((left, right) -> Long.signum(left.dueNanos - right.dueNanos));
-    /** Transmissions with unresolved commands, which wait for any writable replica. Only the oldest is polled. */
-    private final Map<PendingBatch, Queue<Transmission>> blockedByBatch = new LinkedHashMap<>();
+    /** Commands that may have executed. They go first, need no credits and are never refused. */
+    private final Queue<Transmission> unresolved = new PriorityQueue<>(OLDEST_FIRST);
 
+    private final Queue<Transmission> refusable = new PriorityQueue<>(OLDEST_FIRST);
     private long nextAttemptId;
 
     SendQueue(
+            ClientOptions options,
             ReplicaSet replicas,
-            long maxSendDelayNanos,
-            LongPredicate isLoopSaturated,
-            Consumer<Transmission> refuseResolvedCommands) {
+            OverloadDetector overload,
+            RetryPolicy policy,
+            BiConsumer<Transmission, Status> refuseCommands) {
         this.replicas = replicas;
-        this.maxSendDelayNanos = maxSendDelayNanos;
-        this.isLoopSaturated = isLoopSaturated;
-        this.refuseResolvedCommands = refuseResolvedCommands;
+        this.overload = overload;
+        this.policy = policy;
+        this.refuseCommands = refuseCommands;
+        ignoresCredits = options.eagerRetries();
     }
 
-    void addTransmission(Transmission transmission) {
-        scheduled.add(transmission);
-    }
-
-    /** Call when {@code batch} completes, or one of its commands is no longer unresolved. */
-    void unblockTransmissions(PendingBatch batch) {
-        Queue<Transmission> transmissions = blockedByBatch.remove(batch);
-        if (transmissions != null && !batch.isCompleted()) {
-            scheduled.addAll(transmissions);
+    void addTransmission(Transmission transmission, long nowNanos) {
+        if (nowNanos - transmission.dueNanos < 0) {
+            delayed.add(transmission);
+        } else {
+            (transmission.mayHaveExecuted ? unresolved : refusable).add(transmission);
         }
     }
 
+    boolean hasWaitingCommands() {
+        return !refusable.isEmpty();
+    }
+
     void removeAllTransmissions() {
-        scheduled.clear();
-        blockedByBatch.clear();
+        delayed.clear();
+        unresolved.clear();
+        refusable.clear();
     }
 
     /** Returns true if it stopped at {@link #MAX_TRANSMISSIONS_PER_CALL}, so that more may be due. */
     boolean sendDueTransmissions(long nowNanos) {
         for (int count = 0; count < MAX_TRANSMISSIONS_PER_CALL; count++) {
-            if (!dispatchBlockedTransmission(nowNanos) && !dispatchScheduledTransmission(nowNanos)) {
+            if (!delayed.isEmpty() && nowNanos - delayed.element().dueNanos >= 0) {
+                addTransmission(delayed.remove(), nowNanos);
+            } else if (!unresolved.isEmpty() && dispatchUnresolved(unresolved.element(), nowNanos)) {
+                unresolved.remove();
+            } else if (!refusable.isEmpty() && dispatchRefusable(refusable.element(), nowNanos)) {
+                refusable.remove();
+            } else {
                 return false;
             }
         }
         return true;
     }
 
-    /** Returns false if there is none, or no replica is writable. */
-    private boolean dispatchBlockedTransmission(long nowNanos) {
-        if (blockedByBatch.isEmpty()) {
-            return false;
-        }
-        Queue<Transmission> transmissions = blockedByBatch.values().iterator().next();
-        Transmission oldest = transmissions.element();
-        ReplicaConnection replica = replicas.selectWritableReplica(oldest.triedReplicas);
-        if (replica == null) {
-            return false;
-        }
-        transmissions.remove();
-        if (transmissions.isEmpty()) {
-            blockedByBatch.remove(oldest.batch);
-        }
-        if (!oldest.batch.isExpired(nowNanos)) {
-            dispatchTransmission(oldest, replica, nowNanos);
-        }
-        return true;
-    }
-
-    /** Returns false if none is due, or no replica is reachable. */
-    private boolean dispatchScheduledTransmission(long nowNanos) {
-        Transmission next = scheduled.peek();
-        if (next == null || nowNanos - next.dueNanos < 0) {
-            return false;
-        }
-        if (next.batch.isCompleted() || next.batch.isExpired(nowNanos)) {
-            scheduled.remove();
+    /** Returns false if {@code transmission} has to wait. */
+    private boolean dispatchUnresolved(Transmission transmission, long nowNanos) {
+        if (transmission.isObsolete(nowNanos)) {
             return true;
         }
-        ReplicaConnection replica = replicas.selectReplica(next.triedReplicas);
-        if (replica == null) {
+        ReplicaConnection replica =
+                replicas.selectReplica(transmission.triedReplicas, nowNanos, ReplicaConnection::canSend);
+        if (replica != null) {
+            sendAttempt(transmission, replica, nowNanos);
+        }
+        return replica != null;
+    }
+
+    /** Sends or refuses the commands, or returns false if they have to wait. */
+    private boolean dispatchRefusable(Transmission transmission, long nowNanos) {
+        if (transmission.isObsolete(nowNanos)) {
+            return true;
+        }
+        ReplicaConnection preferred = replicas.selectReplica(transmission.triedReplicas, nowNanos);
+        if (preferred == null) {
             return false;
         }
-        scheduled.remove();
-        dispatchTransmission(next, replica, nowNanos);
-        return true;
+        if (preferred.canSend() && preferred.hasCredits()) {
+            sendAttempt(transmission, preferred, nowNanos);
+            return true;
+        }
+        Status refusal = preferred.health.isReady() ? Status.OVERLOADED : Status.NO_QUORUM;
+        if (refusal == Status.OVERLOADED) {
+            overload.recordShortage(nowNanos);
+        }
+        if (nowNanos - transmission.batch.flushNanos >= policy.getMaxWaitNanos(refusal, nowNanos)) {
+            refuseCommands.accept(transmission, refusal);
+            return true;
+        }
+        ReplicaConnection replica = ignoresCredits && preferred.canSend()
+                ? preferred
+                : selectAlternative(transmission, preferred, nowNanos);
+        if (replica != null) {
+            sendAttempt(transmission, replica, nowNanos);
+        }
+        return replica != null;
     }
 
-    /** Sends the commands, queues them again, or refuses those that would only add to a backlog. */
-    private void dispatchTransmission(Transmission transmission, ReplicaConnection replica, long nowNanos) {
-        PendingBatch batch = transmission.batch;
-        long triedReplicas = transmission.triedReplicas | replica.bit;
-        boolean isCongested = replica.isCongested();
-        boolean isBlocked = false;
-        if (transmission.getWaitNanos(nowNanos) >= maxSendDelayNanos) {
-            isBlocked = isCongested && !replicas.hasReadyUntriedReplica(triedReplicas);
-            if (isBlocked || replica.isOverloaded(nowNanos)) {
-                refuseResolvedCommands.accept(transmission);
-            }
-            transmission.triedReplicas = isCongested ? triedReplicas : transmission.triedReplicas;
-        } else if (replica.isOverloaded(nowNanos) && isLoopSaturated.test(nowNanos)) {
-            // Sending costs this thread more than refusing, and every earlier answer would wait for it.
-            refuseResolvedCommands.accept(transmission);
-        }
-        if (isCongested && !isBlocked) {
-            transmission.deferUntil(nowNanos + CONGESTION_POLL_NANOS);
-            scheduled.add(transmission);
-            return;
-        }
+    /** A replica with credits qualifies once the commands have waited for as long as it is slower. */
+    private @Nullable ReplicaConnection selectAlternative(
+            Transmission transmission, ReplicaConnection preferred, long nowNanos) {
+        long maxLatencyNanos = replicas.estimateLatencyNanos(preferred) + nowNanos - transmission.batch.flushNanos;
+        return replicas.selectReplica(
+                transmission.triedReplicas,
+                nowNanos,
+                replica -> replica.hasCredits()
+                        && replica.canSend()
+                        && replicas.estimateLatencyNanos(replica) <= maxLatencyNanos);
+    }
+
+    private void sendAttempt(Transmission transmission, ReplicaConnection replica, long nowNanos) {
         int[] indexes = transmission.getIncompleteIndexes();
-        if (indexes.length == 0) {
-            return;
+        if (indexes.length > 0) {
+            var attempt = new Attempt(
+                    nextAttemptId++, transmission.batch, indexes, transmission.triedReplicas | replica.bit, nowNanos);
+            attempt.batch.recordAttempt(attempt.id, indexes);
+            replica.sendAttempt(attempt, transmission.mayHaveExecuted);
         }
-        // A replica that is not ready refuses, which would only use up the attempts of an unresolved command.
-        if (isBlocked || (!replica.health.isReady() && Arrays.stream(indexes).anyMatch(batch::isUnresolved))) {
-            blockedByBatch.computeIfAbsent(batch, unused -> new ArrayDeque<>(1)).add(transmission);
-        } else {
-            sendAttempt(new Attempt(nextAttemptId++, batch, replica, indexes, triedReplicas, nowNanos));
-        }
-    }
-
-    private static void sendAttempt(Attempt attempt) {
-        PendingBatch batch = attempt.batch;
-        for (int index : attempt.indexes) {
-            batch.recordAttempt(index);
-        }
-        batch.attempts.add(attempt);
-        attempt.replica.attempts.addAttempt(attempt);
-        attempt.replica.sendCommands(batch.encodeCommands(attempt.indexes, attempt.getFirstSequence()));
     }
 }

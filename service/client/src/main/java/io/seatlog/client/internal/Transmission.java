@@ -11,26 +11,21 @@ final class Transmission {
 
     final PendingBatch batch;
     final BitSet indexes = new BitSet();
-    /** One bit per replica that these commands were sent to before, or have waited for in vain. */
-    long triedReplicas;
+    final boolean mayHaveExecuted;
+    /** One bit per replica that these commands were sent to before. */
+    final long triedReplicas;
 
-    long dueNanos;
-    private long deferredNanos;
+    final long dueNanos;
 
-    Transmission(PendingBatch batch, long triedReplicas, long dueNanos) {
+    Transmission(PendingBatch batch, boolean mayHaveExecuted, long triedReplicas, long dueNanos) {
         this.batch = batch;
+        this.mayHaveExecuted = mayHaveExecuted;
         this.triedReplicas = triedReplicas;
         this.dueNanos = dueNanos;
     }
 
-    /** Moves the due time, while {@link #getWaitNanos} keeps counting from the first one. */
-    void deferUntil(long newDueNanos) {
-        deferredNanos += newDueNanos - dueNanos;
-        dueNanos = newDueNanos;
-    }
-
-    long getWaitNanos(long nowNanos) {
-        return nowNanos - dueNanos + deferredNanos;
+    boolean isObsolete(long nowNanos) {
+        return batch.isCompleted() || batch.isExpired(nowNanos);
     }
 
     /** Returns the ascending indexes of the commands that still have no final status. */

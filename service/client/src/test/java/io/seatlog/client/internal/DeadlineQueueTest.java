@@ -23,7 +23,7 @@ class DeadlineQueueTest {
     }
 
     @Test
-    void suspendsExpiryForOneTickIntervalAfterAPause() {
+    void suspendsExpiryBrieflyAfterAPause() {
         PendingBatch batch = addBatch(100);
 
         assertThat(expireBatches(1_000)).isEmpty();
@@ -40,7 +40,7 @@ class DeadlineQueueTest {
     }
 
     private PendingBatch addBatch(long deadlineMillis) {
-        var batch = new PendingBatch(ByteString.EMPTY, new long[1], TimeUnit.MILLISECONDS.toNanos(deadlineMillis));
+        var batch = new PendingBatch(ByteString.EMPTY, new long[1], 0, TimeUnit.MILLISECONDS.toNanos(deadlineMillis));
         queue.addBatch(batch);
         return batch;
     }

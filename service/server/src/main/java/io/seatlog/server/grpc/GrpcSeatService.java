@@ -25,9 +25,11 @@ import io.seatlog.server.connection.ClientConnections;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.metrics.BuildInfo;
 import io.seatlog.server.metrics.MetricsExporter;
+import io.seatlog.server.submission.CommitLatencyEstimator;
 import io.seatlog.server.submission.Dispatcher;
 import io.seatlog.server.submission.InvalidInputException;
 import io.seatlog.server.submission.StreamCodec;
+import io.seatlog.server.submission.StreamSession;
 import java.io.InputStream;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +45,7 @@ public final class GrpcSeatService {
     private final Supplier<Dispatcher> currentDispatcher;
     private final ClientConnections connections;
     private final Set<CommandStream> openStreams = ConcurrentHashMap.newKeySet();
+    private final CommitLatencyEstimator commitLatency = new CommitLatencyEstimator();
 
     public GrpcSeatService(
             CommandLog log,
@@ -96,7 +99,10 @@ public final class GrpcSeatService {
             call.close(Status.UNAVAILABLE.withDescription("the connection is closed"), new Metadata());
             return new ServerCall.Listener<>() {};
         }
-        var stream = new CommandStream(call, currentDispatcher.get(), connections, channel, openStreams);
+        Dispatcher dispatcher = currentDispatcher.get();
+        var resources = new StreamSession.Resources(
+                dispatcher, dispatcher.streamEncoder, dispatcher.streamCodec, commitLatency, System::nanoTime);
+        var stream = new CommandStream(call, resources, connections, channel, openStreams);
         stream.startStream();
         return stream;
     }

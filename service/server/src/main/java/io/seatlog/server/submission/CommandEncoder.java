@@ -20,7 +20,7 @@ public final class CommandEncoder {
     private final ByteWriter payload = new ByteWriter(32);
     private final long[] keys = new long[SeatCommands.MAX_SEATS_PER_COMMAND];
 
-    CommandEncoder(int inventorySize) {
+    public CommandEncoder(int inventorySize) {
         this.inventorySize = inventorySize;
     }
 

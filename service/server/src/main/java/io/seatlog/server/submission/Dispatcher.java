@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * Connects the requests of one event loop to the log. Single requests that arrive in the same turn of the loop share a
  * batch. Every method is called on that loop, and so is every callback.
  */
-public final class Dispatcher {
+public final class Dispatcher implements BatchSubmitter {
 
     /** Shared by the streams of this loop, each of which leaves them empty. */
     public final CommandEncoder streamEncoder;
@@ -130,7 +130,7 @@ public final class Dispatcher {
                 });
     }
 
-    /** See {@link CommandLog#refuseIfOverloaded}. */
+    @Override
     public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
         boolean isRefused = log.refuseIfOverloaded(commandCount, requestMillis);
         if (isRefused) {
@@ -139,17 +139,18 @@ public final class Dispatcher {
         return isRefused;
     }
 
-    /** See {@link CommandLog#getCredits}. */
+    @Override
     public long getCredits() {
         return log.getCredits();
     }
 
-    /** See {@link CommandLog#isHedgingAdvised}. */
+    @Override
     public boolean isHedgingAdvised() {
         return log.isHedgingAdvised();
     }
 
     /** Results move to the event loop undecoded, so the log's threads do no work per command. */
+    @Override
     public void submitBatch(Batch batch, boolean isRetry, Consumer<Results> onResults) {
         long startNanos = System.nanoTime();
         Consumer<Results> listener = results -> {

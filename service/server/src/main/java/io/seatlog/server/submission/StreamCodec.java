@@ -9,6 +9,7 @@ import io.grpc.MethodDescriptor;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
+import io.seatlog.api.StreamState;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import java.io.ByteArrayInputStream;
@@ -41,7 +42,8 @@ public final class StreamCodec {
     };
 
     /** @param commandCount 0 if it cannot be known without decoding the columns */
-    public record BatchHeader(long firstSequence, int commandCount, long firstRequestMillis) {}
+    record BatchHeader(
+            long firstSequence, int commandCount, long oldestRequestMillis, boolean mayHaveExecuted, long ping) {}
 
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_COLUMN_BYTES = MAX_VARINT_BYTES * MAX_SUBMISSION_COMMANDS;
@@ -51,17 +53,20 @@ public final class StreamCodec {
             CommandBatch.REQUEST_IDS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int OPERATIONS_TAG =
             CommandBatch.OPERATIONS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int MAY_HAVE_EXECUTED_TAG =
+            CommandBatch.MAY_HAVE_EXECUTED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+    private static final int PING_TAG = CommandBatch.PING_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
 
     private final ByteWriter sequences = new ByteWriter(MAX_COLUMN_BYTES);
     private final ByteWriter statuses = new ByteWriter(MAX_COLUMN_BYTES);
     private final ByteWriter details = new ByteWriter(MAX_COLUMN_BYTES);
-    private final ResultBatch.Builder errors = ResultBatch.newBuilder();
+    private final ResultBatch.Builder otherFields = ResultBatch.newBuilder();
     private final byte[] output = new byte[4 * MAX_COLUMN_BYTES];
     private byte[] input = new byte[1 << 16];
     private int inputLength;
 
     /** Copies {@code message}, whose size gRPC has limited, for {@link #decodeBatch}. */
-    public BatchHeader readBatch(InputStream message) throws IOException {
+    BatchHeader readBatch(InputStream message) throws IOException {
         inputLength = message.readNBytes(input, 0, input.length);
         while (inputLength == input.length) {
             input = Arrays.copyOf(input, 2 * input.length);
@@ -70,19 +75,21 @@ public final class StreamCodec {
         CodedInputStream fields = CodedInputStream.newInstance(input, 0, inputLength);
         long firstSequence = 0;
         int requestIdBytes = 0;
-        long firstRequestIdHigh = 0;
+        long oldestRequestMillis = Long.MAX_VALUE;
+        boolean mayHaveExecuted = false;
+        long ping = 0;
         int operationBytes = 0;
         for (int tag = fields.readTag(); tag != 0; tag = fields.readTag()) {
             switch (tag) {
                 case FIRST_SEQUENCE_TAG -> firstSequence = fields.readInt64();
                 case REQUEST_IDS_TAG -> {
                     requestIdBytes = skipColumn(fields);
-                    if (requestIdBytes >= Long.BYTES) {
-                        firstRequestIdHigh =
-                                ByteBuffer.wrap(input).getLong(fields.getTotalBytesRead() - requestIdBytes);
-                    }
+                    oldestRequestMillis =
+                            findOldestRequestMillis(fields.getTotalBytesRead() - requestIdBytes, requestIdBytes);
                 }
                 case OPERATIONS_TAG -> operationBytes += skipColumn(fields);
+                case MAY_HAVE_EXECUTED_TAG -> mayHaveExecuted = fields.readBool();
+                case PING_TAG -> ping = fields.readInt64();
                 default -> fields.skipField(tag);
             }
         }
@@ -90,7 +97,19 @@ public final class StreamCodec {
         return new BatchHeader(
                 firstSequence,
                 requestIdBytes == RequestIds.BYTES * operationBytes ? operationBytes : 0,
-                Command.decodeRequestMillis(firstRequestIdHigh));
+                oldestRequestMillis,
+                mayHaveExecuted,
+                ping);
+    }
+
+    private long findOldestRequestMillis(int offset, int byteCount) {
+        ByteBuffer requestIds = ByteBuffer.wrap(input);
+        long oldestMillis = Long.MAX_VALUE;
+        for (int index = 0; index < byteCount / RequestIds.BYTES; index++) {
+            long requestIdHigh = requestIds.getLong(offset + index * RequestIds.BYTES);
+            oldestMillis = Math.min(oldestMillis, Command.decodeRequestMillis(requestIdHigh));
+        }
+        return oldestMillis;
     }
 
     private static int skipColumn(CodedInputStream fields) throws IOException {
@@ -99,41 +118,45 @@ public final class StreamCodec {
         return byteCount;
     }
 
-    public CommandBatch decodeBatch() throws IOException {
+    CommandBatch decodeBatch() throws IOException {
         return CommandBatch.parser().parseFrom(input, 0, inputLength);
     }
 
     /** At most {@link #MAX_SUBMISSION_COMMANDS} calls precede each {@link #takeResults}. */
-    public void addResult(long sequence, Status status, long detail) {
+    void addResult(long sequence, Status status, long detail) {
         sequences.writeVarint(sequence);
         statuses.writeVarint(status.getNumber());
         details.writeVarint(detail);
     }
 
     /** Adds the message of the last result, which is INVALID. */
-    public void addError(String message) {
-        errors.addErrors(message);
+    void addError(String message) {
+        otherFields.addErrors(message);
+    }
+
+    void setState(StreamState state) {
+        otherFields.setState(state);
     }
 
     /** Returns the added results as a {@link ResultBatch}, which is valid until the next call. */
-    public InputStream takeResults() {
+    InputStream takeResults() {
         CodedOutputStream fields = CodedOutputStream.newInstance(output);
         try {
             moveColumn(sequences, ResultBatch.SEQUENCES_FIELD_NUMBER, fields);
             moveColumn(statuses, ResultBatch.STATUSES_FIELD_NUMBER, fields);
             moveColumn(details, ResultBatch.DETAILS_FIELD_NUMBER, fields);
+            // Concatenated protobuf messages decode as one message.
+            ResultBatch suffix = otherFields.build();
+            otherFields.clear();
+            if (suffix.getSerializedSize() <= fields.spaceLeft()) {
+                suffix.writeTo(fields);
+                return new EncodedMessage(output, fields.getTotalBytesWritten());
+            }
+            byte[] message = Bytes.concat(Arrays.copyOf(output, fields.getTotalBytesWritten()), suffix.toByteArray());
+            return new EncodedMessage(message, message.length);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-        if (errors.getErrorsCount() == 0) {
-            return new EncodedMessage(output, fields.getTotalBytesWritten());
-        }
-        // Concatenated protobuf messages decode as one message.
-        byte[] message = Bytes.concat(
-                Arrays.copyOf(output, fields.getTotalBytesWritten()),
-                errors.build().toByteArray());
-        errors.clear();
-        return new EncodedMessage(message, message.length);
     }
 
     private static void moveColumn(ByteWriter column, int fieldNumber, CodedOutputStream fields) throws IOException {

@@ -13,6 +13,7 @@ import io.seatlog.api.Result;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.Status;
+import io.seatlog.api.StreamState;
 import io.seatlog.config.ReplicaConfig;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -112,10 +113,17 @@ final class EchoServer implements AutoCloseable {
             return new StreamObserver<>() {
                 @Override
                 public void onNext(CommandBatch batch) {
+                    var state =
+                            StreamState.newBuilder().setPong(batch.getPing()).setCreditLimit(Long.MAX_VALUE);
+                    if (batch.getPing() != 0) {
+                        responses.onNext(
+                                ResultBatch.newBuilder().setState(state).build());
+                        return;
+                    }
                     boolean isRefused = ThreadLocalRandom.current().nextInt(REFUSAL_PERIOD) == 0;
                     // A replica answers a batch in up to two parts.
                     for (int part = 0; part < 2; part++) {
-                        ResultBatch.Builder results = ResultBatch.newBuilder();
+                        ResultBatch.Builder results = ResultBatch.newBuilder().setState(state);
                         for (int index = part; index < batch.getOwnersCount(); index += 2) {
                             int statusNumber = isRefused
                                     ? Status.OVERLOADED_VALUE

@@ -1,0 +1,18 @@
+package io.seatlog.server.submission;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.Results;
+import java.util.function.Consumer;
+
+/** A {@link CommandLog} as one event loop sees it. That interface documents the methods. */
+public interface BatchSubmitter {
+    /** Calls {@code onResults} on the event loop, after this method has returned. */
+    void submitBatch(Batch batch, boolean isRetry, Consumer<Results> onResults);
+
+    boolean refuseIfOverloaded(int commandCount, long requestMillis);
+
+    long getCredits();
+
+    boolean isHedgingAdvised();
+}

@@ -1,0 +1,227 @@
+package io.seatlog.server.submission;
+
+import io.seatlog.api.CommandBatch;
+import io.seatlog.api.ResultBatch;
+import io.seatlog.api.Status;
+import io.seatlog.api.StreamState;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
+
+/**
+ * The protocol of one SubmitStream call: commands, results, pings and credits. It has no transport or clock of its own, so
+ * the simulator runs it too. Confined to one event loop.
+ */
+public final class StreamSession {
+    public interface Transport {
+        /** @param results an encoded {@link ResultBatch}, which is valid only during the call */
+        void sendMessage(InputStream results);
+
+        boolean isOpen();
+
+        /** Follows each change of {@link #getPendingCommandCount}, and the message that caused it. */
+        default void onPendingCountChanged(int delta) {}
+    }
+
+    /** What the sessions of one event loop share. Each leaves {@code encoder} and {@code codec} empty. */
+    public record Resources(
+            BatchSubmitter log,
+            CommandEncoder encoder,
+            StreamCodec codec,
+            CommitLatencyEstimator commitLatency,
+            LongSupplier clockNanos) {}
+
+    /**
+     * A stream may have this many pending commands per credit that the replica has left. Busy streams then get equal shares
+     * without a common counter, and leave credits for light ones. See journal/hedging.md.
+     */
+    private static final long PENDING_COMMANDS_PER_CREDIT = 16;
+
+    private final BatchSubmitter log;
+    private final CommandEncoder encoder;
+    private final StreamCodec codec;
+    private final CommitLatencyEstimator commitLatency;
+    private final LongSupplier clockNanos;
+    private final Transport transport;
+    private final ResultDecoder decoder = new ResultDecoder();
+    private long pendingCommandCount;
+    private long usedCredits;
+    private boolean reportsState;
+
+    public StreamSession(Resources resources, Transport transport) {
+        log = resources.log;
+        encoder = resources.encoder;
+        codec = resources.codec;
+        commitLatency = resources.commitLatency;
+        clockNanos = resources.clockNanos;
+        this.transport = transport;
+    }
+
+    public long getPendingCommandCount() {
+        return pendingCommandCount;
+    }
+
+    /** @throws MalformedBatchException if no command of {@code message} was submitted, and the stream has to end */
+    public void receiveMessage(InputStream message) throws MalformedBatchException {
+        try {
+            StreamCodec.BatchHeader header = codec.readBatch(message);
+            reportsState |= header.ping() != 0;
+            if (!header.mayHaveExecuted()
+                    && header.commandCount() > 0
+                    && log.refuseIfOverloaded(header.commandCount(), header.oldestRequestMillis())) {
+                refuseBatch(header);
+            } else {
+                submitBatch(codec.decodeBatch());
+            }
+            // On a slow link, a ping waits behind a whole burst of hedges, so each of them is acknowledged.
+            if (header.ping() != 0 || (reportsState && header.mayHaveExecuted())) {
+                sendMessage(header.ping());
+            }
+        } catch (IOException exception) {
+            throw new MalformedBatchException("a message is not a CommandBatch: " + exception.getMessage(), exception);
+        }
+    }
+
+    private void refuseBatch(StreamCodec.BatchHeader header) {
+        usedCredits += header.commandCount();
+        for (int start = 0; start < header.commandCount(); start += StreamCodec.MAX_SUBMISSION_COMMANDS) {
+            int end = Math.min(header.commandCount(), start + StreamCodec.MAX_SUBMISSION_COMMANDS);
+            for (int index = start; index < end; index++) {
+                codec.addResult(
+                        header.firstSequence() + index, Status.OVERLOADED, ResultDecoder.OVERLOADED_RETRY_MILLIS);
+            }
+            sendMessage(0);
+        }
+    }
+
+    private void submitBatch(CommandBatch batch) throws MalformedBatchException {
+        try {
+            checkColumns(batch);
+        } catch (InvalidInputException exception) {
+            throw new MalformedBatchException(
+                    "in the batch with first_sequence " + batch.getFirstSequence() + ", " + exception.getProtoMessage(),
+                    exception);
+        }
+        int commandCount = batch.getOperationsCount();
+        usedCredits += batch.getMayHaveExecuted() ? 0 : commandCount;
+        int seatOffset = 0;
+        for (int start = 0; start < commandCount && transport.isOpen(); start += StreamCodec.MAX_SUBMISSION_COMMANDS) {
+            int end = Math.min(commandCount, start + StreamCodec.MAX_SUBMISSION_COMMANDS);
+            seatOffset = submitCommands(batch, start, end, seatOffset);
+        }
+    }
+
+    private static void checkColumns(CommandBatch batch) throws InvalidInputException {
+        int commandCount = batch.getOperationsCount();
+        String basis = commandCount + " operations";
+        checkLength("request_ids", batch.getRequestIds().size(), (long) RequestIds.BYTES * commandCount, basis);
+        checkLength("seat_counts", batch.getSeatCountsCount(), commandCount, basis);
+        checkLength("owners", batch.getOwnersCount(), commandCount, basis);
+        checkLength("ttls_ms", batch.getTtlsMsCount(), commandCount, basis);
+        long totalSeatCount = 0;
+        for (int index = 0; index < commandCount; index++) {
+            totalSeatCount += Math.max(0, batch.getSeatCounts(index));
+        }
+        checkLength("seats", batch.getSeatsCount(), totalSeatCount, "these seat_counts");
+    }
+
+    private static void checkLength(String column, int length, long expectedLength, String basis)
+            throws InvalidInputException {
+        if (length != expectedLength) {
+            throw new InvalidInputException(
+                    column, "has length " + length + "; expected " + expectedLength + " for " + basis);
+        }
+    }
+
+    /** Submits the valid commands from {@code start} to {@code end}, and returns the offset of the next one's seats. */
+    private int submitCommands(CommandBatch batch, int start, int end, int firstSeatOffset) {
+        ByteBuffer requestIds = batch.getRequestIds().asReadOnlyByteBuffer().slice();
+        IntUnaryOperator seats = batch::getSeats;
+        long firstSequence = batch.getFirstSequence();
+        int[] messageIndexes = new int[end - start];
+        int seatOffset = firstSeatOffset;
+        for (int index = start; index < end; index++) {
+            int seatCount = batch.getSeatCounts(index);
+            messageIndexes[encoder.getCommandCount()] = index;
+            try {
+                encoder.addCommand(
+                        requestIds.getLong(RequestIds.BYTES * index),
+                        requestIds.getLong(RequestIds.BYTES * index + Long.BYTES),
+                        batch.getOperationsValue(index),
+                        seats,
+                        seatOffset,
+                        seatCount,
+                        batch.getOwners(index),
+                        batch.getTtlsMs(index));
+            } catch (InvalidInputException exception) {
+                codec.addResult(firstSequence + index, Status.INVALID, 0);
+                codec.addError(exception.getProtoMessage());
+            }
+            seatOffset += Math.max(0, seatCount);
+        }
+        int validCount = encoder.getCommandCount();
+        if (validCount > 0) {
+            pendingCommandCount += validCount;
+            long startNanos = clockNanos.getAsLong();
+            log.submitBatch(
+                    encoder.buildBatch(),
+                    batch.getMayHaveExecuted(),
+                    results -> sendResults(results, firstSequence, messageIndexes, startNanos));
+        }
+        if (validCount < end - start) {
+            sendMessage(0);
+        }
+        transport.onPendingCountChanged(validCount);
+        return seatOffset;
+    }
+
+    private void sendResults(Results results, long firstSequence, int[] messageIndexes, long startNanos) {
+        if (results.getCount() == 0) {
+            return;
+        }
+        pendingCommandCount -= results.getCount();
+        if (results.getOutcome(0) == Outcome.EXECUTED) {
+            long nowNanos = clockNanos.getAsLong();
+            commitLatency.recordSample(nowNanos - startNanos, nowNanos);
+        }
+        if (transport.isOpen()) {
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                decoder.decodeEntry(results, entry);
+                codec.addResult(
+                        firstSequence + messageIndexes[results.getCommandIndex(entry)],
+                        decoder.getStatus(),
+                        decoder.getDetail());
+                InvalidInputException error = decoder.createError();
+                if (error != null) {
+                    codec.addError(error.getProtoMessage());
+                }
+            }
+            sendMessage(0);
+        }
+        transport.onPendingCountChanged(-results.getCount());
+    }
+
+    private void sendMessage(long pong) {
+        if (reportsState) {
+            codec.setState(StreamState.newBuilder()
+                    .setPong(pong)
+                    .setCreditLimit(usedCredits + computeGrant())
+                    .setHedgingAdvised(log.isHedgingAdvised())
+                    .setCommitLatencyUs(
+                            TimeUnit.NANOSECONDS.toMicros(commitLatency.getLatencyNanos(clockNanos.getAsLong())))
+                    .build());
+        }
+        transport.sendMessage(codec.takeResults());
+    }
+
+    /** Credits are not reserved, because most streams are idle. Half is offered, so that one burst leaves the rest. */
+    private long computeGrant() {
+        long credits = Math.min(log.getCredits(), Integer.MAX_VALUE);
+        return Math.clamp(PENDING_COMMANDS_PER_CREDIT * credits - pendingCommandCount, 0, Math.ceilDiv(credits, 2));
+    }
+}
