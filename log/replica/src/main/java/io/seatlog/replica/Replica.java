@@ -22,6 +22,7 @@ import io.seatlog.transport.PeerCredentials;
 import io.seatlog.transport.Transport;
 import io.seatlog.transport.TransportOptions;
 import io.seatlog.transport.Transports;
+import io.seatlog.transport.relay.RelayTransport;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -156,10 +157,11 @@ public final class Replica implements CommandLog, AutoCloseable {
             ReplicaOptions options,
             CoreConfig config,
             StateMachine stateMachine,
-            Transport transport,
+            Transport directTransport,
             ExecutionListener listener) {
         var disk = new FileDisk(options.dataDirectory());
         var marker = MarkerFile.openMarker(options);
+        var transport = new RelayTransport(directTransport, config.self(), config.getReplicaCount());
         try {
             var replica = new Replica(disk, marker, config, stateMachine, transport, listener);
             transport.start(replica::receiveMessage);

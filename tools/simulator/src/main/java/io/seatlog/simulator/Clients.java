@@ -34,6 +34,7 @@ final class Clients {
     private long requestCount;
     private boolean isLoadStopped;
     private boolean isProbing;
+    private long probeTimeoutMicros;
     private int activeProbeCount;
 
     Clients(Cluster cluster) {
@@ -65,7 +66,8 @@ final class Clients {
     }
 
     /** Starts one client per host that uses only that host, and requires each command to execute in time. */
-    void startProbes(List<Host> hosts) {
+    void startProbes(List<Host> hosts, long timeoutMicros) {
+        probeTimeoutMicros = timeoutMicros;
         isProbing = true;
         activeProbeCount = hosts.size();
         hosts.forEach(this::startProbe);
@@ -91,13 +93,14 @@ final class Clients {
             isAnswered.set(true);
             context.scheduler().schedule(PROBE_GAP, () -> startProbe(host));
         });
-        context.scheduler().schedule(PROGRESS_TIMEOUT, () -> {
+        context.scheduler().schedule(probeTimeoutMicros, () -> {
             if (!isAnswered.get()) {
                 throw new Violation(
                         Property.PROGRESS,
-                        "R%d has not executed %s within 5 s%s",
+                        "R%d has not executed %s within %s s%s",
                         host.index,
                         request,
+                        Trace.formatSeconds(probeTimeoutMicros),
                         cluster.describeReplicas());
             }
         });

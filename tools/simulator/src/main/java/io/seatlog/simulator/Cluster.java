@@ -4,6 +4,9 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.transport.Transport.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,11 +24,12 @@ final class Cluster {
     final ClusterTimeChecker times;
     final DiskLosses diskLosses;
     final BugInjector bugInjector;
+    private final EnvelopeEncoder encoder = new EnvelopeEncoder();
     private final List<RejoinChecker> rejoinCheckers = new ArrayList<>();
 
     Cluster(Context context, PlantedBug bug) {
         this.context = context;
-        network = new Network(context, this::receiveEnvelope);
+        network = new Network(context, this::receivePacket);
         times = new ClusterTimeChecker(context);
         history = new History(context);
         consensus = new ConsensusChecker(context.scenario().thresholds());
@@ -93,15 +97,32 @@ final class Cluster {
         envelope.messages().forEach(message -> consensus.checkMessage(sender, message));
         rejoinCheckers.get(sender).checkSentEnvelope(envelope);
         diskLosses.onEnvelopeSent(sender, envelope);
-        network.sendEnvelope(sender, receiver, isBulk, bugInjector.rewriteEnvelope(sender, envelope));
+        byte[] message = encoder.encode(bugInjector.rewriteEnvelope(sender, envelope));
+        Objects.requireNonNull(hosts.get(sender).getProcess())
+                .transport
+                .sendMessage(receiver, isBulk ? Lane.BULK : Lane.CONSENSUS, message);
     }
 
-    private void receiveEnvelope(int sender, int receiver, Envelope envelope, int byteCount) {
+    SimulatedTransport createTransport(int self, ReplicaProcess process) {
+        var decoder = new EnvelopeDecoder(hosts.size());
+        return new SimulatedTransport(
+                context,
+                self,
+                (peer, lane, packet) -> network.sendPacket(self, peer, lane == Lane.BULK, packet),
+                process::readMonotonicMicros,
+                (peer, message) -> process.receiveEnvelope(peer, decoder.decode(message), message.length),
+                route -> {
+                    hosts.get(self).printEvent("selects the route " + route.replicas());
+                    coverage.addCount(Coverage.Event.RELAYED_ROUTE, route.isDirect() ? 0 : 1);
+                });
+    }
+
+    private void receivePacket(int sender, int receiver, byte[] packet) {
         ReplicaProcess process = hosts.get(receiver).getProcess();
         if (process != null) {
-            process.receiveEnvelope(sender, envelope, byteCount);
+            process.transport.receiveBytes(sender, packet);
         } else {
-            context.trace().printMessages(() -> "R" + sender + "->R" + receiver + " lost", envelope.messages());
+            network.printPacket(sender, receiver, "lost", packet);
         }
     }
 

@@ -47,7 +47,7 @@ final class ClusterTimeChecker {
         majoritySize = scenario.getReplicaCount() / 2 + 1;
         startingUntil = new long[scenario.getReplicaCount()];
         maxRoundTripMicros = Collections.disjoint(scenario.faultKinds(), DELAY_FAULTS)
-                ? 2 * scenario.maxLatencyMicros() + 4 * scenario.maxSyncMicros() + MILLISECOND
+                ? 2 * scenario.getMaxRouteMicros() + 4 * scenario.maxSyncMicros() + MILLISECOND
                 : MAX_SAMPLE_ROUND_TRIP;
         // A sample cannot tell a clock error from a message delay, and clocks within 20 ms count as equal.
         maxLeadMicros = ClockFaultInjector.MAX_SKEW + maxRoundTripMicros + 20 * MILLISECOND;

@@ -18,6 +18,10 @@ final class Coverage {
     enum Event {
         /** A proposal that is its own Accept. */
         LEASED_PROPOSAL,
+        /** A replica began to send to a peer through others. */
+        RELAYED_ROUTE,
+        /** Progress was required of replicas that reach each other only through others. */
+        PARTIAL_PARTITION,
         TRUSTED_DISK,
         /** Too few replicas could vote at the end of the faults, and no operator helped. */
         UNAIDED_RESTART,

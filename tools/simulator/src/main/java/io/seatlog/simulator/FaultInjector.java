@@ -80,14 +80,11 @@ final class FaultInjector {
         }
     }
 
-    /** Ends all faults of the replicas in {@code replicaMask} and of the links between them. An operator confirms the current disks. */
-    void healReplicas(int replicaMask, boolean hasOperator) {
-        context.trace()
-                .printEvent(() -> "HEAL "
-                        + cluster.listHosts(replicaMask).stream()
-                                .map(host -> host.index)
-                                .toList());
-        cluster.network.healLinks(replicaMask);
+    /** Ends all faults of the replicas and links of {@code topology}. An operator confirms the current disks. */
+    void healReplicas(Topology topology, boolean hasOperator) {
+        context.trace().printEvent(() -> "HEAL " + topology);
+        cluster.network.healLinks(topology);
+        int replicaMask = topology.getReplicaMask();
         for (Host host : cluster.listHosts(replicaMask & targetMask)) {
             host.extraSyncMicros = 0;
             host.disk.scheduleFailure(Integer.MAX_VALUE); // Replaces any scheduled crash.

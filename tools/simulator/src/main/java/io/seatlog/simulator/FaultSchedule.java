@@ -5,6 +5,7 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** The faults of a latency simulation. */
 enum FaultSchedule {
@@ -14,20 +15,58 @@ enum FaultSchedule {
     /** One replica pauses for 10 s. */
     PAUSE,
     /** A random replica pauses for 50 to 400 ms, 0.7 to 2.5 s after the previous one resumed. */
-    STUTTER;
+    STUTTER,
+    /** One link is cut in both directions for 10 s. */
+    CUT_LINK,
+    /** One replica cannot send for 5 s, and later cannot receive for 5 s. */
+    ONE_WAY_CUTS,
+    /** One replica is cut off from its peers for 1 s of every 2 s. */
+    FLAPPING,
+    /** For 10 s, only the links of one replica work. */
+    STAR,
+    /** For 10 s, only a chain of links works. */
+    LINK_CHAIN,
+    /** For 10 s, only a triangle of links works, with a chain of two more at one corner. */
+    TRIANGLE_TAIL;
 
     record Outage(int replica, long startMicros, long endMicros) {}
 
     /** Returns outages in order of time, which do not overlap. */
     List<Outage> drawOutages(SeededRandom random, long loadStartMicros, long loadEndMicros) {
         return switch (this) {
-            case NONE -> List.of();
+            case NONE, CUT_LINK, ONE_WAY_CUTS, FLAPPING, STAR, LINK_CHAIN, TRIANGLE_TAIL -> List.of();
             case KILL, PAUSE -> {
                 long start = loadStartMicros + random.drawUniform(2 * SECOND, 4 * SECOND);
                 yield List.of(new Outage(random.drawIndex(Regions.COUNT), start, start + 10 * SECOND));
             }
             case STUTTER -> drawStutter(random, loadStartMicros, loadEndMicros);
         };
+    }
+
+    void scheduleCuts(LinkCuts cuts) {
+        switch (this) {
+            case CUT_LINK -> cuts.scheduleCuts(0, 10, (from, to) -> from + to == 1);
+            case ONE_WAY_CUTS -> {
+                cuts.scheduleCuts(0, 5, (from, _) -> from == 0);
+                cuts.scheduleCuts(9, 14, (_, to) -> to == 0);
+            }
+            case FLAPPING -> {
+                for (int second = 0; second < 14; second += 2) {
+                    cuts.scheduleCuts(second, second + 1, (from, to) -> from == 0 || to == 0);
+                }
+            }
+            case STAR -> cuts.scheduleCuts(0, 10, (from, to) -> from != 0 && to != 0);
+            case LINK_CHAIN -> cuts.scheduleCuts(0, 10, (from, to) -> Math.abs(from - to) > 1);
+            case TRIANGLE_TAIL ->
+                cuts.scheduleCuts(0, 10, (from, to) -> Math.abs(from - to) > 1 && Math.max(from, to) > 2);
+            default -> {}
+        }
+    }
+
+    /** Returns the name on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     void setFailed(SimulatedServer server, boolean isFailed) {

@@ -54,7 +54,8 @@ final class LatencySimulation {
             /* faultPhaseMicros= */ 0,
             ClockFaults.SKEW,
             /* isRecoveryStress= */ false,
-            /* hasSoak= */ false);
+            /* hasSoak= */ false,
+            /* isRelaying= */ true);
 
     private final long seed;
     private final Options options;
@@ -106,6 +107,8 @@ final class LatencySimulation {
         cluster.network.setLatencies(Regions::getOneWayMicros);
         servers.forEach(SimulatedServer::startProcess);
         StateBoundsChecker.startSampling(cluster);
+        options.faults.scheduleCuts(
+                new LinkCuts(scheduler, cluster.network, new SeededRandom(~seed), LOAD_START_MICROS));
         for (Outage outage : outages) {
             SimulatedServer server = servers.get(outage.replica());
             scheduler.schedule(outage.startMicros(), () -> options.faults.setFailed(server, true));

@@ -4,13 +4,15 @@ import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.message.Message;
+import io.seatlog.transport.relay.Relay;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Carries encoded envelopes between replicas, subject to the active impairments. */
+/** Carries packets, each an encoded envelope or a relay frame, between replicas, subject to the active impairments. */
 final class Network {
     enum Effect {
         DROP,
@@ -21,7 +23,7 @@ final class Network {
     /**
      * Applies to the links from {@code senderMask} to {@code receiverMask}.
      *
-     * @param messageType {@code Message.class} affects whole envelopes
+     * @param messageType {@code Message.class} affects whole packets; other types affect only envelopes on their direct link
      */
     record Impairment(
             Effect effect,
@@ -35,7 +37,7 @@ final class Network {
     record BandwidthLimit(int senderMask, int receiverMask, boolean isBulkOnly, long bytesPerSecond) {}
 
     interface Receiver {
-        void receiveEnvelope(int sender, int receiver, Envelope envelope, int byteCount);
+        void receivePacket(int sender, int receiver, byte[] packet);
     }
 
     private record Lane(int sender, int destination, boolean isBulk) {}
@@ -61,7 +63,7 @@ final class Network {
     private final Map<Lane, LaneQueue> laneQueues = new LinkedHashMap<>();
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
     private final EnvelopeDecoder decoder;
-    private int healthyMask;
+    private Topology healedTopology = new Topology(0);
     private int heartbeatFaultMask;
 
     Network(Context context, Receiver receiver) {
@@ -110,15 +112,19 @@ final class Network {
         return (heartbeatFaultMask >> replica & 1) != 0;
     }
 
-    /** Exempts the links within {@code replicaMask} from all impairments. Delayed envelopes still arrive. */
-    void healLinks(int replicaMask) {
-        healthyMask = replicaMask;
+    /** Exempts the links of {@code topology} from all impairments, and applies its cuts. Delayed packets still arrive. */
+    void healLinks(Topology topology) {
+        healedTopology = topology;
     }
 
-    void sendEnvelope(int sender, int destination, boolean isBulk, Envelope envelope) {
+    void sendPacket(int sender, int destination, boolean isBulk, byte[] packet) {
+        if (healedTopology.isCut(sender, destination)) {
+            printPacket(sender, destination, "lost", packet);
+            return;
+        }
         var lane = new Lane(sender, destination, isBulk);
         if (findBytesPerSecond(lane) == Long.MAX_VALUE) {
-            applyImpairments(sender, destination, envelope);
+            applyImpairments(sender, destination, packet);
             return;
         }
         laneQueues
@@ -128,7 +134,18 @@ final class Network {
                                 context.scheduler(),
                                 isBulk ? MAX_BULK_QUEUE_MICROS : MAX_QUEUE_MICROS,
                                 () -> findBytesPerSecond(lane)))
-                .addMessage(encoder.encode(envelope).length, () -> applyImpairments(sender, destination, envelope));
+                .addMessage(packet.length, () -> applyImpairments(sender, destination, packet));
+    }
+
+    void printPacket(int sender, int destination, String event, byte[] packet) {
+        if (Relay.isRelayFrame(packet)) {
+            context.trace().printEvent(() -> "R" + sender + "->R" + destination + " " + event + " relay frame");
+        } else if (context.trace().isPrinting()) {
+            context.trace()
+                    .printMessages(
+                            () -> "R" + sender + "->R" + destination + " " + event,
+                            decoder.decode(packet).messages());
+        }
     }
 
     /** Returns Long.MAX_VALUE for a lane without a limit. */
@@ -137,67 +154,70 @@ final class Network {
         for (BandwidthLimit limit : bandwidthLimits) {
             if ((limit.senderMask >> lane.sender & limit.receiverMask >> lane.destination & 1) != 0
                     && (lane.isBulk || !limit.isBulkOnly)
-                    && !isHealthy(lane.sender, lane.destination)) {
+                    && !healedTopology.containsBoth(lane.sender, lane.destination)) {
                 bytesPerSecond = Math.min(bytesPerSecond, limit.bytesPerSecond);
             }
         }
         return bytesPerSecond;
     }
 
-    private boolean isHealthy(int sender, int destination) {
-        return (healthyMask >> sender & healthyMask >> destination & 1) != 0;
-    }
-
-    private void applyImpairments(int sender, int destination, Envelope envelope) {
-        List<Message> messages = envelope.messages();
-        boolean isHealthy = isHealthy(sender, destination);
-        for (int index = 0; !isHealthy && index < impairments.size() && !messages.isEmpty(); index++) {
+    private void applyImpairments(int sender, int destination, byte[] packet) {
+        byte[] remaining = packet;
+        boolean isHealed = healedTopology.containsBoth(sender, destination);
+        for (int index = 0; !isHealed && index < impairments.size() && remaining != null; index++) {
             Impairment impairment = impairments.get(index);
-            if ((impairment.senderMask >> sender & impairment.receiverMask >> destination & 1) == 0) {
-                continue;
-            }
-            List<Message> affected = selectMessages(impairment, messages);
-            if (affected.isEmpty()) {
-                continue;
-            }
-            if (impairment.effect == Effect.DROP) {
-                context.trace().printMessages(() -> "R" + sender + "->R" + destination + " lost", affected);
-            } else {
-                context.trace().printMessages(() -> "R" + sender + "->R" + destination + " late", affected);
-                transmit(sender, destination, envelope, affected, random.drawUniform(0, impairment.maxDelayMicros));
-            }
-            if (impairment.effect != Effect.DUPLICATE) {
-                messages = new ArrayList<>(messages);
-                messages.removeAll(affected);
+            if ((impairment.senderMask >> sender & impairment.receiverMask >> destination & 1) != 0) {
+                remaining = applyImpairment(impairment, sender, destination, remaining);
             }
         }
-        if (!messages.isEmpty()) {
-            transmit(sender, destination, envelope, messages, 0);
+        if (remaining != null) {
+            transmit(sender, destination, remaining, 0);
         }
     }
 
-    private List<Message> selectMessages(Impairment impairment, List<Message> messages) {
+    /** Returns the part of {@code packet} that continues on time, or null. */
+    private byte @Nullable [] applyImpairment(Impairment impairment, int sender, int destination, byte[] packet) {
+        byte[] affected = packet;
+        byte[] unaffected = null;
         if (impairment.messageType == Message.class) {
-            return random.drawBoolean(impairment.probability) ? messages : List.of();
-        }
-        List<Message> selected = new ArrayList<>(0);
-        for (Message message : messages) {
-            if (message.getClass() == impairment.messageType && random.drawBoolean(impairment.probability)) {
-                selected.add(message);
+            if (!random.drawBoolean(impairment.probability)) {
+                return packet;
             }
+        } else if (Relay.isRelayFrame(packet)) {
+            return packet;
+        } else {
+            Envelope envelope = decoder.decode(packet);
+            List<Message> selected = envelope.messages().stream()
+                    .filter(message ->
+                            message.getClass() == impairment.messageType && random.drawBoolean(impairment.probability))
+                    .toList();
+            if (selected.isEmpty()) {
+                return packet;
+            }
+            List<Message> others = new ArrayList<>(envelope.messages());
+            others.removeAll(selected);
+            affected = encodeMessages(envelope, selected);
+            unaffected = others.isEmpty() ? null : encodeMessages(envelope, others);
         }
-        return selected;
+        printPacket(sender, destination, impairment.effect == Effect.DROP ? "lost" : "late", affected);
+        if (impairment.effect != Effect.DROP) {
+            transmit(sender, destination, affected, random.drawUniform(0, impairment.maxDelayMicros));
+        }
+        return impairment.effect == Effect.DUPLICATE ? packet : unaffected;
     }
 
-    private void transmit(int sender, int destination, Envelope header, List<Message> messages, long extraMicros) {
-        byte[] bytes = encoder.encode(new Envelope(header.incarnation(), header.position(), messages));
+    private byte[] encodeMessages(Envelope header, List<Message> messages) {
+        return encoder.encode(new Envelope(header.incarnation(), header.position(), messages));
+    }
+
+    private void transmit(int sender, int destination, byte[] bytes, long extraMicros) {
         long latency = latencyMicros[sender][destination];
         busyUntilNanos[sender] =
                 Math.max(busyUntilNanos[sender], context.getTime() * 1000) + bytes.length * LINK_NANOS_PER_BYTE;
         long queueMicros = busyUntilNanos[sender] / 1000 - context.getTime();
         context.scheduler().schedule(queueMicros + latency - random.drawUniform(0, latency / 20) + extraMicros, () -> {
             context.trace().hashBytes(bytes);
-            receiver.receiveEnvelope(sender, destination, decoder.decode(bytes), bytes.length);
+            receiver.receivePacket(sender, destination, bytes);
         });
     }
 }

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 /** One run of a replica, from its start to its crash: the production pipeline on simulated threads, clocks and links. */
 final class ReplicaProcess implements Environment {
     final SeatInventory inventory;
+    final SimulatedTransport transport;
 
     private final Cluster cluster;
     private final Context context;
@@ -51,6 +52,7 @@ final class ReplicaProcess implements Environment {
         inventory = new SeatInventory(scenario.seatCount());
         executionView = cluster.executions.createView(host.index);
         monotonicOriginMicros = host.getWallMicros() - context.getTime();
+        transport = cluster.createTransport(host.index, this);
         pipeline = new Pipeline(
                 this, config, core, new ObservedStore(cluster, host.index, storage), inventory, executionView);
         threads.forEach(SimulatedThread::wakeUp);
@@ -83,6 +85,7 @@ final class ReplicaProcess implements Environment {
             monotonicOriginMicros -= Math.max(0, context.getTime() - suspendedAt);
             suspendedAt = Long.MAX_VALUE;
         }
+        transport.setPaused(isPaused);
     }
 
     /** Pauses the process, and stops its monotonic clock until it resumes. */
@@ -118,6 +121,7 @@ final class ReplicaProcess implements Environment {
 
     void stop() {
         isStopped = true;
+        transport.stop();
         listThreads().forEach(SimulatedThread::stop);
         cluster.coverage.addCounts(core);
     }

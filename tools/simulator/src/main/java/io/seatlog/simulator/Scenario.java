@@ -20,6 +20,7 @@ import java.util.Set;
  * @param faultKinds few kinds at a time reach states that all kinds together would mask
  * @param isRecoveryStress whether all parameters favor recoveries that compete over conflicting, undecided instances
  * @param hasSoak whether the run ends with a long period of load that checks the bounds on memory and log size
+ * @param isRelaying whether messages go around cut links, as in production; without that, cuts test the protocol harder
  */
 record Scenario(
         Thresholds thresholds,
@@ -41,7 +42,8 @@ record Scenario(
         long faultPhaseMicros,
         ClockFaults clockFaults,
         boolean isRecoveryStress,
-        boolean hasSoak) {
+        boolean hasSoak,
+        boolean isRelaying) {
 
     enum ClockFaults {
         /** Every clock is within 100 ms of the true time. */
@@ -55,6 +57,9 @@ record Scenario(
     private static final int MIN_IN_FLIGHT_COMMANDS = 10_000;
     private static final int INSTANCE_BYTES = 500;
 
+    /** With this value, the regression seeds that were found without relaying run without it. */
+    private static final long RELAYING_SALT = 347L << 32;
+
     private static final List<List<Lookahead>> LOOKAHEAD_MIXES = List.of(
             List.of(Lookahead.OFF),
             List.of(Lookahead.ON),
@@ -63,7 +68,12 @@ record Scenario(
             List.of(Lookahead.ON, Lookahead.ON, Lookahead.ON, Lookahead.OFF),
             List.of(Lookahead.AUTO, Lookahead.ON, Lookahead.OFF));
 
-    static Scenario drawScenario(SeededRandom random) {
+    /** Uses a generator of its own, so that a seed has the same parameters with relaying on and off. */
+    static boolean drawRelaying(long seed) {
+        return new SeededRandom(seed ^ RELAYING_SALT).drawBoolean(0.5);
+    }
+
+    static Scenario drawScenario(SeededRandom random, boolean isRelaying) {
         boolean isRecoveryStress = random.drawBoolean(0.3);
         Thresholds thresholds = drawThresholds(random);
         var faultKinds = EnumSet.noneOf(FaultKind.class);
@@ -102,7 +112,8 @@ record Scenario(
                 random.drawBoolean(0.02) ? 50 * SECOND : random.drawLogUniform(2 * SECOND, 15 * SECOND),
                 clockFaults,
                 isRecoveryStress,
-                random.drawBoolean(0.02));
+                random.drawBoolean(0.02),
+                isRelaying);
     }
 
     private static Thresholds drawThresholds(SeededRandom random) {
@@ -120,6 +131,11 @@ record Scenario(
 
     int getAllMask() {
         return thresholds.getAllMask();
+    }
+
+    /** Returns the longest one-way delay between two replicas over healthy links. */
+    long getMaxRouteMicros() {
+        return maxLatencyMicros * (isRelaying ? getReplicaCount() - 1 : 1);
     }
 
     /** Just enough for the load, probes included, during a snapshot transfer over healthy links. */

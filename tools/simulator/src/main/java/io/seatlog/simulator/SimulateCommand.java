@@ -45,7 +45,7 @@ public final class SimulateCommand implements Callable<Integer> {
             names = "--latency",
             paramLabel = "NAME",
             description =
-                    "Measure the latency of library clients in five regions, under the fault schedule none, kill, pause or stutter.")
+                    "Measure the latency of library clients in five regions, under one of the fault schedules ${COMPLETION-CANDIDATES}.")
     @Nullable
     FaultSchedule faultSchedule;
 

@@ -9,6 +9,7 @@ import io.seatlog.simulator.Violation.Property;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a cluster, determined by its seed: faults under load, healing to a quorum, and healing of all replicas. */
@@ -32,6 +33,7 @@ final class Simulation {
         }
     }
 
+    private static final long PROMISED_ROUND_TRIP = 250 * MILLISECOND;
     private static final long REJOIN_TIMEOUT = 30 * SECOND;
 
     /** A rejoin waits up to 5 s for the old limits to pass, and then the usual 5 s apply. */
@@ -57,7 +59,11 @@ final class Simulation {
     static Result runSeed(long seed, PlantedBug bug, @Nullable Consumer<String> printer) {
         var random = new SeededRandom(seed);
         var scheduler = new Scheduler();
-        var context = new Context(Scenario.drawScenario(random), random, scheduler, new Trace(scheduler, printer));
+        var context = new Context(
+                Scenario.drawScenario(random, Scenario.drawRelaying(seed)),
+                random,
+                scheduler,
+                new Trace(scheduler, printer));
         var simulation = new Simulation(context, bug);
         return simulation.runChecked(seed, simulation::runPhases);
     }
@@ -96,13 +102,13 @@ final class Simulation {
                         .sum()
                 & ~cluster.diskLosses.getLostMask();
         if (context.scenario().thresholds().isQuorum(currentMask)) {
-            checkQuorumProgress(currentMask, false);
+            checkQuorumProgress(currentMask, false, this::drawTopology);
         } else if (context.random().drawBoolean(0.3)) {
-            checkQuorumProgress(allMask & ~cluster.diskLosses.getLostMask(), true);
+            checkQuorumProgress(allMask & ~cluster.diskLosses.getLostMask(), true, this::drawTopology);
         } else {
             checkUnaidedRestart();
         }
-        faults.healReplicas(allMask, false);
+        faults.healReplicas(new Topology(allMask), false);
         waitUntil(
                 () -> cluster.allProcessesMatch(
                         allMask, process -> process.getStatus().state() == LogStatus.State.SERVING),
@@ -118,10 +124,11 @@ final class Simulation {
     /** After more than f reboots and disk losses, all replicas together serve, unless two histories fit their disks. */
     private void checkUnaidedRestart() {
         cluster.coverage.addCount(Coverage.Event.UNAIDED_RESTART, 1);
-        faults.healReplicas(allMask, false);
+        Topology topology = drawTopology(allMask);
+        faults.healReplicas(topology, false);
         BooleanSupplier isQuorumServing = () -> context.scenario().thresholds().isQuorum(cluster.getServingMask());
-        if (scheduler.runUntil(isQuorumServing, UNAIDED_RESTART_TIMEOUT)) {
-            checkQuorumProgress(cluster.getServingMask(), false);
+        if (scheduler.runUntil(isQuorumServing, scaleTimeout(UNAIDED_RESTART_TIMEOUT, topology))) {
+            checkQuorumProgress(cluster.getServingMask(), false, Topology::new);
             return;
         }
         if (!AmbiguityChecker.hasTwoHistories(cluster)) {
@@ -134,27 +141,44 @@ final class Simulation {
     }
 
     /** The replicas outside the quorum either stay down or continue to fail. */
-    private void checkQuorumProgress(int candidateMask, boolean hasOperator) {
+    private void checkQuorumProgress(int candidateMask, boolean hasOperator, IntFunction<Topology> createTopology) {
         SeededRandom random = context.random();
         int quorumSize = context.scenario().thresholds().getQuorumSize();
         int size = random.drawBoolean(0.7) ? quorumSize : (int) random.drawUniform(quorumSize, cluster.hosts.size());
         int quorumMask = random.chooseBits(candidateMask, size);
-        faults.healReplicas(quorumMask, hasOperator);
-        if (random.drawBoolean(0.5)) {
+        Topology topology = createTopology.apply(quorumMask);
+        long timeoutMicros = scaleTimeout(Clients.PROGRESS_TIMEOUT, topology);
+        faults.healReplicas(topology, hasOperator);
+        // A route avoids only silent links, so it could lead through a replica whose links are lossy or slow.
+        if (random.drawBoolean(0.5) || topology.computeDiameter() > 1) {
             faults.stopUnhealedReplicas();
         }
-        clients.startProbes(cluster.listHosts(quorumMask));
+        clients.startProbes(cluster.listHosts(quorumMask), timeoutMicros);
         long timestamp = cluster.consensus.getLastCommittedTimestamp();
         waitUntil(
                 () -> cluster.allProcessesMatch(
                         quorumMask, process -> process.getMetric(Metric.EXECUTED_WATERMARK_MICROS) >= timestamp),
-                Clients.PROGRESS_TIMEOUT,
+                timeoutMicros,
                 Property.PROGRESS,
                 "the quorum has not executed through " + timestamp);
         scheduler.advanceTime(random.drawLogUniform(10 * MILLISECOND, 6 * SECOND));
         clients.stopProbes();
-        waitUntil(
-                () -> !clients.hasActiveProbes(), 2 * Clients.PROGRESS_TIMEOUT, Property.PROGRESS, "a probe is active");
+        waitUntil(() -> !clients.hasActiveProbes(), 2 * timeoutMicros, Property.PROGRESS, "a probe is active");
+    }
+
+    private Topology drawTopology(int replicaMask) {
+        if (!context.scenario().isRelaying() || context.random().drawBoolean(0.5)) {
+            return new Topology(replicaMask);
+        }
+        Topology topology = Topology.drawPartialPartition(context.random(), replicaMask);
+        cluster.coverage.addCount(Coverage.Event.PARTIAL_PARTITION, topology.computeDiameter() > 1 ? 1 : 0);
+        return topology;
+    }
+
+    /** The promised times cover a number of round trips of up to 250 ms, so they grow with a route that is longer. */
+    private long scaleTimeout(long timeoutMicros, Topology topology) {
+        long roundTripMicros = 2 * context.scenario().maxLatencyMicros() * topology.computeDiameter();
+        return Math.max(timeoutMicros, timeoutMicros * roundTripMicros / PROMISED_ROUND_TRIP);
     }
 
     private void checkConvergence() {

@@ -34,6 +34,10 @@ final class Trace {
         return BigDecimal.valueOf(micros, 6).toPlainString();
     }
 
+    boolean isPrinting() {
+        return printer != null;
+    }
+
     long getHash() {
         return hash;
     }

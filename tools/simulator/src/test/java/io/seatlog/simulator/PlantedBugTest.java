@@ -85,7 +85,8 @@ class PlantedBugTest {
 
     private static void assertFound(PlantedBug bug, Property expected, Predicate<Scenario> isRelevant) {
         Stream<Property> violated = LongStream.iterate(1, seed -> seed + 1)
-                .filter(seed -> isRelevant.test(Scenario.drawScenario(new SeededRandom(seed))))
+                .filter(seed ->
+                        isRelevant.test(Scenario.drawScenario(new SeededRandom(seed), Scenario.drawRelaying(seed))))
                 .limit(MAX_SEED_COUNT)
                 .mapToObj(seed -> Simulation.runSeed(seed, bug, null).violation())
                 .filter(Objects::nonNull)

@@ -27,6 +27,10 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(int replicaCount, Lookahead lookahead, PlantedBug bug) {
+        this(replicaCount, lookahead, bug, 20 * MILLISECOND, /* isRelaying= */ false);
+    }
+
+    ScriptedCluster(int replicaCount, Lookahead lookahead, PlantedBug bug, long maxLatencyMicros, boolean isRelaying) {
         var scenario = new Scenario(
                 Thresholds.createDefault(replicaCount),
                 /* seatCount= */ 8,
@@ -39,7 +43,7 @@ final class ScriptedCluster {
                 /* filterBits= */ 10,
                 /* meanSubmissionGapMicros= */ 20 * MILLISECOND,
                 /* maxSubmissionCommands= */ 1,
-                /* maxLatencyMicros= */ 20 * MILLISECOND,
+                maxLatencyMicros,
                 /* maxSyncMicros= */ MILLISECOND,
                 /* maxExecutorMicros= */ MILLISECOND,
                 Set.of(),
@@ -47,7 +51,8 @@ final class ScriptedCluster {
                 /* faultPhaseMicros= */ 0,
                 ClockFaults.SKEW,
                 /* isRecoveryStress= */ false,
-                /* hasSoak= */ false);
+                /* hasSoak= */ false,
+                isRelaying);
         cluster = new Cluster(new Context(scenario, new SeededRandom(1), scheduler, new Trace(scheduler, null)), bug);
         clients = new Clients(cluster);
         cluster.hosts.forEach(Host::startProcess);
@@ -76,7 +81,7 @@ final class ScriptedCluster {
 
     /** Asserts that each replica in {@code replicaMask} executes every command within 5 s, for 6 s from now. */
     void assertProgress(int replicaMask) {
-        clients.startProbes(cluster.listHosts(replicaMask));
+        clients.startProbes(cluster.listHosts(replicaMask), Clients.PROGRESS_TIMEOUT);
         scheduler.advanceTime(6 * SECOND);
         clients.stopProbes();
         assertThat(scheduler.runUntil(() -> !clients.hasActiveProbes(), 6 * SECOND))

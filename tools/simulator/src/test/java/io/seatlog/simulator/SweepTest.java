@@ -27,6 +27,8 @@ class SweepTest {
             Outcome.DUPLICATE,
             Outcome.OUTCOME_UNKNOWN,
             Metric.SNAPSHOTS_INSTALLED_TOTAL,
+            Coverage.Event.RELAYED_ROUTE,
+            Coverage.Event.PARTIAL_PARTITION,
             Coverage.Event.LEASED_PROPOSAL);
 
     /** Seeds that have failed. A change to the core can give them another schedule, so the others have scripts. */

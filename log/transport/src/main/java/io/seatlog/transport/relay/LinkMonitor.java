@@ -1,0 +1,32 @@
+package io.seatlog.transport.relay;
+
+/** Derives the state of one inbound link from its traffic. */
+final class LinkMonitor {
+    private final IdleTimer idleTimer = new IdleTimer();
+    private long upTicks;
+
+    /** For how long the link has carried traffic without a current report, as behind a long queue. */
+    private long staleTicks;
+
+    private long skewedDelayMicros;
+
+    /** Thread-safe, unlike the other methods. */
+    void recordTraffic() {
+        idleTimer.recordTraffic();
+    }
+
+    /** @param isCurrent false if a later report of the sender has arrived first */
+    void recordReport(long newSkewedDelayMicros, boolean isCurrent) {
+        skewedDelayMicros = newSkewedDelayMicros;
+        staleTicks = isCurrent ? 0 : staleTicks;
+    }
+
+    /** Returns the link's entry for this replica's report. */
+    LinkReport.Link countTick() {
+        boolean hasTraffic = idleTimer.countTick() < RelayTimeouts.SILENCE_TICKS;
+        staleTicks += hasTraffic ? 1 : 0;
+        upTicks = hasTraffic && staleTicks < RelayTimeouts.EXPIRY_TICKS ? upTicks + 1 : 0;
+        LinkState upState = upTicks < RelayTimeouts.SETTLING_TICKS ? LinkState.RECOVERING : LinkState.STABLE;
+        return new LinkReport.Link(upTicks == 0 ? LinkState.DOWN : upState, skewedDelayMicros);
+    }
+}

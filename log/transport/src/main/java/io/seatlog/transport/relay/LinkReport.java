@@ -1,0 +1,21 @@
+package io.seatlog.transport.relay;
+
+import java.util.List;
+
+/**
+ * What one replica reports about its inbound links.
+ *
+ * @param sequence a report replaces those with lower values
+ * @param links by sender
+ */
+record LinkReport(long sequence, List<Link> links) {
+    /**
+     * @param skewedDelayMicros the receiver's clock at an arrival minus the sender's at the departure. Along a route, the
+     *     clock offsets of the forwarders cancel, so the sums of two routes with the same ends are comparable.
+     */
+    record Link(LinkState state, long skewedDelayMicros) {}
+
+    List<LinkState> listStates() {
+        return links.stream().map(Link::state).toList();
+    }
+}

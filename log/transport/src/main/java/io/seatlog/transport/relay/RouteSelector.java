@@ -1,0 +1,59 @@
+package io.seatlog.transport.relay;
+
+/** Chooses the route to one peer. It changes routes reluctantly, since each change reorders or delays messages. */
+final class RouteSelector {
+    private final int self;
+    private final LinkStateTable table;
+    private final Route directRoute;
+    private volatile Route route;
+
+    /** For how long a link of {@link #route} has been down. */
+    private long downTicks;
+
+    RouteSelector(int self, int peer, LinkStateTable table) {
+        this.self = self;
+        this.table = table;
+        directRoute = Route.createDirect(self, peer);
+        route = directRoute;
+    }
+
+    /** Thread-safe, unlike the other methods. */
+    Route getRoute() {
+        return route;
+    }
+
+    void countTick() {
+        downTicks = table.getState(route) == LinkState.DOWN ? downTicks + 1 : 0;
+    }
+
+    /**
+     * Returns whether the route has changed.
+     *
+     * @param hasJustResumed whether a pause of this replica may be the cause of the reported silence
+     */
+    boolean updateRoute(boolean hasJustResumed) {
+        Route selected = switch (table.getState(directRoute)) {
+            case STABLE -> directRoute;
+            case RECOVERING -> table.getState(route) == LinkState.STABLE ? route : directRoute;
+            case DOWN -> selectWithoutDirectLink(hasJustResumed);
+        };
+        if (selected.equals(route)) {
+            return false;
+        }
+        route = selected;
+        downTicks = 0;
+        return true;
+    }
+
+    private Route selectWithoutDirectLink(boolean hasJustResumed) {
+        // The reports of a pause, of this replica or of a forwarder, still arrive after its end.
+        boolean mayBeTransient = downTicks < RelayTimeouts.SETTLING_TICKS;
+        if (hasJustResumed && mayBeTransient) {
+            return route;
+        }
+        boolean isStable = table.getState(route) == LinkState.STABLE;
+        return table.findShortestRoute(self, route.getDestination())
+                .map(shortest -> isStable && shortest.getHopCount() == route.getHopCount() ? route : shortest)
+                .orElse(mayBeTransient ? route : directRoute);
+    }
+}

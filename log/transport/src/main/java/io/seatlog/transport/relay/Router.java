@@ -1,0 +1,121 @@
+package io.seatlog.transport.relay;
+
+import static io.seatlog.transport.relay.RelayTimeouts.KEEPALIVE_TICKS;
+import static io.seatlog.transport.relay.RelayTimeouts.SETTLING_TICKS;
+import static io.seatlog.transport.relay.RelayTimeouts.TICK_MICROS;
+
+import io.seatlog.transport.Transport.Lane;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/** Monitors the inbound links, floods the reports of all replicas, and keeps a route to each peer. Thread-safe. */
+final class Router {
+    private record Peer(int index, LinkMonitor inbound, IdleTimer outbound, RouteSelector selector) {}
+
+    private final int self;
+    private final Links links;
+    private final LongSupplier monotonicMicros;
+    private final Consumer<Route> onRouteChanged;
+    private final LinkStateTable table;
+
+    /** By index. The entry of this replica is a link that is always down. */
+    private final List<Peer> replicas;
+
+    private final List<Peer> peers;
+    private long tickCount;
+    private long lastTickMicros;
+    private long resumedTick;
+
+    Router(int self, int replicaCount, Links links, LongSupplier monotonicMicros, Consumer<Route> onRouteChanged) {
+        this.self = self;
+        this.links = links;
+        this.monotonicMicros = monotonicMicros;
+        this.onRouteChanged = onRouteChanged;
+        table = new LinkStateTable(replicaCount);
+        replicas = IntStream.range(0, replicaCount)
+                .mapToObj(index ->
+                        new Peer(index, new LinkMonitor(), new IdleTimer(), new RouteSelector(self, index, table)))
+                .toList();
+        peers = replicas.stream().filter(peer -> peer.index != self).toList();
+    }
+
+    Route getRoute(int peer) {
+        return replicas.get(peer).selector.getRoute();
+    }
+
+    void recordInboundTraffic(int peer) {
+        replicas.get(peer).inbound.recordTraffic();
+    }
+
+    void recordOutboundTraffic(int peer) {
+        replicas.get(peer).outbound.recordTraffic();
+    }
+
+    synchronized void runTick() {
+        if (isTickOverdue()) {
+            resumedTick = tickCount;
+        }
+        lastTickMicros = monotonicMicros.getAsLong();
+        tickCount++;
+        table.countTick();
+        LinkReport previous = table.getReport(self);
+        var report = new LinkReport(
+                previous.sequence() + 1,
+                replicas.stream().map(peer -> peer.inbound.countTick()).toList());
+        boolean isReportDue =
+                tickCount % SETTLING_TICKS == 0 || !report.listStates().equals(previous.listStates());
+        if (isReportDue) {
+            table.mergeReport(self, report);
+        }
+        for (Peer peer : peers) {
+            peer.selector.countTick();
+            if (peer.outbound.countTick() >= KEEPALIVE_TICKS || isReportDue) {
+                peer.outbound.resetTicks();
+                sendReports(peer);
+            }
+        }
+        updateRoutes();
+    }
+
+    synchronized void onReports(int sender, RelayFrame.Reports frame) {
+        boolean isCurrent = frame.reports().get(sender).sequence()
+                >= table.getReport(sender).sequence();
+        replicas.get(sender).inbound.recordReport(monotonicMicros.getAsLong() - frame.sentMicros(), isCurrent);
+        boolean hasChanged = false;
+        for (Peer peer : peers) {
+            hasChanged |= table.mergeReport(peer.index, frame.reports().get(peer.index));
+        }
+        // After a restart, the peers ignore this replica's reports until they exceed those of its previous process.
+        long knownSequence = frame.reports().get(self).sequence();
+        LinkReport ownReport = table.getReport(self);
+        if (knownSequence > ownReport.sequence()) {
+            table.mergeReport(self, new LinkReport(knownSequence + 1, ownReport.links()));
+            hasChanged = true;
+        }
+        if (hasChanged) {
+            peers.forEach(this::sendReports);
+            updateRoutes();
+        }
+    }
+
+    private void sendReports(Peer peer) {
+        links.send(
+                peer.index, Lane.CONSENSUS, RelayCodec.encodeReports(monotonicMicros.getAsLong(), table.listReports()));
+    }
+
+    /** Whether this replica has been paused for long enough to miss a keepalive. */
+    private boolean isTickOverdue() {
+        return monotonicMicros.getAsLong() - lastTickMicros > KEEPALIVE_TICKS * TICK_MICROS;
+    }
+
+    private void updateRoutes() {
+        boolean hasJustResumed = isTickOverdue() || tickCount - resumedTick < SETTLING_TICKS;
+        for (Peer peer : peers) {
+            if (peer.selector.updateRoute(hasJustResumed)) {
+                onRouteChanged.accept(peer.selector.getRoute());
+            }
+        }
+    }
+}

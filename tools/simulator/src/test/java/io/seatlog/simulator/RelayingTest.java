@@ -1,0 +1,114 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+import static io.seatlog.simulator.ScriptedCluster.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.model.Lookahead;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Partial partitions of the five reference regions. */
+class RelayingTest {
+    private static final int ALL_MASK = 0b11111;
+
+    /** The longest chain: its ends are a round trip of 925 ms apart. */
+    private static final List<Integer> CHAIN = List.of(3, 0, 4, 1, 2);
+
+    @Test
+    void starExecutesOnlyWithRelaying() {
+        startStar(true).assertProgress(ALL_MASK);
+        assertThatThrownBy(() -> startStar(false).assertProgress(ALL_MASK))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("has not executed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void threeRebootsNeedEveryLinkOnlyWithoutRelaying(boolean isRelaying) {
+        ScriptedCluster script = startCluster(isRelaying);
+        script.dropMessages(0b10000, 0b00001, Message.class, FOREVER);
+        assertThat(isServingAfterReboot(script, 0b00111)).isEqualTo(isRelaying);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0b00100, 0b00111, ALL_MASK})
+    void chainServesAfterReboots(int rebootMask) {
+        ScriptedCluster script = startChain();
+        assertThat(isServingAfterReboot(script, rebootMask))
+                .as(script.cluster::describeReplicas)
+                .isTrue();
+        script.assertProgress(ALL_MASK);
+    }
+
+    @Test
+    void chainSurvivesTheCrashOfOneEnd() {
+        ScriptedCluster script = startChain();
+        script.assertProgress(ALL_MASK);
+        script.getHost(CHAIN.getFirst()).stopProcess();
+        script.assertProgress(ALL_MASK & ~(1 << CHAIN.getFirst()));
+    }
+
+    @Test
+    void laggardFetchesASnapshotThroughAForwarder() {
+        ScriptedCluster script = startStar(true);
+        script.getHost(0).stopProcess();
+        script.dropMessages(0b00010, 0b00001, SnapshotPart.class, FOREVER);
+        script.scheduler.advanceTime(6 * SECOND);
+        script.getHost(0).startProcess();
+        script.assertProgress(0b00001);
+        assertThat(script.getHost(0).getProcess().getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL))
+                .isPositive();
+    }
+
+    /** In a one-way ring, one direction of a round trip takes up to four times as long as the other. */
+    @Test
+    void asymmetricRoutesDoNotMoveClusterTime() {
+        ScriptedCluster script = startCluster(true);
+        for (int sender = 0; sender < Regions.COUNT; sender++) {
+            script.dropMessages(1 << sender, ~(1 << (sender + 1) % Regions.COUNT), Message.class, FOREVER);
+        }
+        script.assertProgress(ALL_MASK);
+        assertThat(script.cluster.hosts)
+                .allSatisfy(host -> assertThat(host.getProcess().getClusterMicros() - host.getWallMicros())
+                        .isBetween(-MILLISECOND, MILLISECOND));
+    }
+
+    private static boolean isServingAfterReboot(ScriptedCluster script, int rebootMask) {
+        script.cluster.listHosts(rebootMask).forEach(Host::cutPower);
+        script.cluster.listHosts(rebootMask).forEach(Host::startProcess);
+        return script.scheduler.runUntil(() -> script.cluster.getServingMask() == ALL_MASK, 15 * SECOND);
+    }
+
+    private static ScriptedCluster startStar(boolean isRelaying) {
+        ScriptedCluster script = startCluster(isRelaying);
+        script.dropMessages(0b11101, 0b11101, Message.class, FOREVER);
+        return script;
+    }
+
+    private static ScriptedCluster startChain() {
+        ScriptedCluster script = startCluster(true);
+        for (int sender : CHAIN) {
+            for (int receiver : CHAIN) {
+                if (Math.abs(CHAIN.indexOf(sender) - CHAIN.indexOf(receiver)) > 1) {
+                    script.dropMessages(1 << sender, 1 << receiver, Message.class, FOREVER);
+                }
+            }
+        }
+        return script;
+    }
+
+    private static ScriptedCluster startCluster(boolean isRelaying) {
+        var script = new ScriptedCluster(Regions.COUNT, Lookahead.AUTO, PlantedBug.NONE, 125 * MILLISECOND, isRelaying);
+        script.cluster.network.setLatencies(Regions::getOneWayMicros);
+        script.scheduler.advanceTime(SECOND);
+        return script;
+    }
+}
