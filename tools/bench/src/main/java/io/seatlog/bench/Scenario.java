@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import io.seatlog.bench.client.ClientSetup;
 import io.seatlog.bench.fault.FaultSource;
+import io.seatlog.bench.fault.PartialPartition;
 import io.seatlog.bench.fault.Stutter;
 import io.seatlog.bench.report.Measure;
 import io.seatlog.bench.report.Requirement;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param batchLimit null for the cluster's default
  * @param lookahead null for the cluster's default
  * @param heapMib the maximum heap of each replica; null for the default
- * @param faultsName a file name, {@code stutter}, or empty for a scenario without faults
+ * @param faultsName a file name, the name of a random schedule, or empty for a scenario without faults
  */
 public record Scenario(
         String name,
@@ -91,6 +92,9 @@ public record Scenario(
         return switch (faultsName) {
             case "" -> FaultSource.Fixed.NONE;
             case "stutter" -> new Stutter();
+            case "star" -> PartialPartition.STAR;
+            case "chain" -> PartialPartition.CHAIN;
+            case "triangle-tail" -> PartialPartition.TRIANGLE_TAIL;
             default -> new FaultSource.Fixed(FaultSchedule.parse(readResource("faults/" + faultsName)));
         };
     }

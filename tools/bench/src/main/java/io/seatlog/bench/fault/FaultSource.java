@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** Where the faults of a run come from. */
-public sealed interface FaultSource permits FaultSource.Fixed, RandomFaults, Stutter {
+public interface FaultSource {
     /**
      * Equal arguments give an equal schedule.
      *

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,35 @@ class FaultSourceTest {
         assertThat(gaps.getMin()).isBetween(700L, 705L);
         assertThat(gaps.getMax()).isBetween(2_495L, 2_500L);
         assertThat(targets).hasSameElementsAs(NAMES);
+    }
+
+    /** The topology counts are 5 hubs, 5!/2 chains, and 5!/2 triangles with a tail. */
+    @ParameterizedTest
+    @CsvSource({"STAR,11114,5", "CHAIN,11222,60", "TRIANGLE_TAIL,12223,60"})
+    void seedsDrawEveryPartialPartition(PartialPartition source, String expectedDegrees, int expectedTopologyCount) {
+        Set<Set<List<String>>> topologies = new HashSet<>();
+        for (int seed = 0; seed < 1_000; seed++) {
+            List<Fault> faults = drawFaults(source, seed);
+            assertThat(faults)
+                    .isEqualTo(drawFaults(source, seed))
+                    .endsWith(new Fault(45_000, Action.HEAL, List.of(), 0));
+            Set<List<String>> cuts = faults.stream()
+                    .filter(fault -> fault.action() == Action.CUT && fault.offsetMs() == 15_000)
+                    .map(Fault::targets)
+                    .collect(Collectors.toSet());
+            assertThat(cuts).allMatch(cut -> cuts.contains(cut.reversed()));
+            assertThat(NAMES.stream()
+                            .map(name -> 4
+                                    - cuts.stream()
+                                            .filter(cut -> cut.getFirst().equals(name))
+                                            .count())
+                            .sorted()
+                            .map(String::valueOf)
+                            .collect(Collectors.joining()))
+                    .isEqualTo(expectedDegrees);
+            topologies.add(cuts);
+        }
+        assertThat(topologies).hasSize(expectedTopologyCount);
     }
 
     @ParameterizedTest
