@@ -5,6 +5,7 @@ import com.google.common.collect.TreeRangeMap;
 import io.seatlog.command.BatchReader;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.Accept;
 import io.seatlog.core.message.Message.AcceptNopOk;
 import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.core.message.Message.Announcement;
@@ -13,6 +14,7 @@ import io.seatlog.core.message.Message.CommitNop;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Unused;
 import io.seatlog.core.model.ConflictKeys;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
@@ -93,6 +95,9 @@ final class ConsensusChecker {
         switch (message) {
             case Payload(Proposal proposal) -> checkProposal(replica, proposal);
             case PreAccept(Proposal proposal) -> checkProposal(replica, proposal);
+            case Accept(var _, long _, var _, Proposal proposal)
+            when proposal != null -> checkProposal(replica, proposal);
+            case Unused(Interval interval) -> checkUnused(replica, interval);
             case AcceptOk ok -> checkAcceptance(replica, ok);
             case AcceptNopOk ok -> checkNopAcceptance(replica, ok);
             case Commit commit -> checkCommit(replica, commit.id(), commit.deps());
@@ -114,10 +119,14 @@ final class ConsensusChecker {
 
     private void checkAnnouncement(int replica, @Nullable Announcement announcement) {
         if (announcement != null) {
-            checkNop(replica, replica, announcement.unused());
-            announcements.recordAnnouncement(replica, announcement.unused());
+            checkUnused(replica, announcement.unused());
             leaseCheckers.get(replica).checkLease(announcement.leaseFrom(), announcement.leaseThrough());
         }
+    }
+
+    private void checkUnused(int replica, Interval unused) {
+        checkNop(replica, replica, unused);
+        announcements.recordAnnouncement(replica, unused);
     }
 
     private void checkProposal(int replica, Proposal proposal) {

@@ -34,6 +34,7 @@ import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Unused;
 import io.seatlog.core.message.Message.Validate;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
@@ -153,6 +154,7 @@ public final class EnvelopeDecoder {
             case 27 -> new SnapshotSaved(readValue());
             case 40 -> new ResultReport(ResultSums.decodeSums(input));
             case 41 -> new Diverged(readValue(), readInt((1 << replicaCount) - 1));
+            case 42 -> new Unused(readInterval());
             default -> throw new IllegalArgumentException("unknown message tag " + tag);
         };
     }

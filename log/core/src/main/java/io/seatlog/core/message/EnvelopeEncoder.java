@@ -29,6 +29,7 @@ import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Unused;
 import io.seatlog.core.message.Message.Validate;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
@@ -122,6 +123,7 @@ public final class EnvelopeEncoder {
                         .writeVector(state.probedPositions(), 0);
             case ResultReport(var sums) -> sums.encodeSums(writeValues(40).output);
             case Diverged diverged -> writeValues(41, diverged.checkpoint(), diverged.quorumMask());
+            case Unused(Interval interval) -> writeValues(42).writeInterval(interval);
             case SnapshotSaved(long watermark) -> writeValues(27, watermark);
             case ProposerState state ->
                 writeValues(26, state.previousTimestamp())

@@ -111,6 +111,9 @@ public sealed interface Message {
     /** Asks for the proposals in {@code unknown} and the decisions in {@code undecided}, which encloses it. */
     record Pull(int coordinator, List<Interval> unknown, List<Interval> undecided) implements Message {}
 
+    /** The sender will not use these timestamps. It replaces the {@link Announcement} of a heartbeat that waits for a sync. */
+    record Unused(Interval interval) implements Message {}
+
     /** Ends the answer to a {@link Pull}. */
     record PullDone(int coordinator) implements Message {}
 

@@ -3,7 +3,6 @@ package io.seatlog.core.protocol;
 import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
-import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.LookaheadPolicy;
@@ -64,7 +63,7 @@ final class Heartbeats {
         sentAt = now;
         long leadMicros = rejoin.isVoting() && !isSuspended ? lead.updateLead() : 0;
         if (isLookaheadOn && leadMicros > 0) {
-            skipTimestamps(Math.min(clock.getClusterMicros() + leadMicros, rejoin.getLimit()));
+            allocator.skipTimestamps(clock.getClusterMicros() + leadMicros);
         }
         Announcement announcement = isSuspended ? null : allocator.announceUnused();
         var knownThrough = TimestampVector.create(config.getReplicaCount(), store::getKnownThrough);
@@ -89,13 +88,6 @@ final class Heartbeats {
                             incarnations,
                             rejoin.getDiskState(),
                             isWarm));
-        }
-    }
-
-    /** The allocator continues above every decided timestamp. Its announcement in this step makes that durable. */
-    private void skipTimestamps(long through) {
-        if (through >= allocator.getNextTimestamp()) {
-            store.markUnused(config.self(), Interval.createSingleton(through));
         }
     }
 }

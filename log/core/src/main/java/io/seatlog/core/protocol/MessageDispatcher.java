@@ -29,11 +29,13 @@ import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Unused;
 import io.seatlog.core.message.Message.Validate;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.catchup.BacklogLimit;
 import io.seatlog.core.protocol.catchup.CatchUp;
@@ -169,6 +171,10 @@ record MessageDispatcher(
                 }
             }
             case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+            case Unused(Interval interval) -> {
+                store.markUnused(sender, interval);
+                detector.onTimestampAnnounced(sender, interval.through());
+            }
             case ResultReport report -> comparison.onReport(sender, report.sums());
             case Probe probe -> rejoin.onProbe(sender, probe);
             case ProbeReply reply -> rejoin.onProbeReply(sender, reply);

@@ -29,10 +29,12 @@ import io.seatlog.core.protocol.catchup.SnapshotSender;
 import io.seatlog.core.protocol.clock.ClockNotices;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.Acceptor;
+import io.seatlog.core.protocol.commit.EarlyMessages;
 import io.seatlog.core.protocol.commit.Learner;
 import io.seatlog.core.protocol.commit.LookaheadPolicy;
 import io.seatlog.core.protocol.commit.Proposer;
 import io.seatlog.core.protocol.commit.TimestampAllocator;
+import io.seatlog.core.protocol.liveness.AnnouncementDeadline;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.recovery.Abstentions;
 import io.seatlog.core.protocol.recovery.Recovery;
@@ -75,9 +77,11 @@ public final class ReplicaCore {
     private final ClusterClock clock;
     private final InstanceStore store;
     private final FailureDetector detector;
+    private final AnnouncementDeadline announcementDeadline;
     private final Rejoin rejoin;
     private final Learner learner;
     private final LookaheadPolicy policy;
+    private final EarlyMessages earlyMessages;
     private final TimestampAllocator allocator;
     private final Proposer proposer;
     private final Abstentions abstentions;
@@ -120,13 +124,15 @@ public final class ReplicaCore {
         clock = new ClusterClock(config.thresholds());
         store = new InstanceStore(config.getReplicaCount(), outbox);
         detector = new FailureDetector(config, clock, counters);
+        announcementDeadline = new AnnouncementDeadline(config, detector, clock);
         rejoin = new Rejoin(config, store, clock, outbox, random);
         var acceptor = new Acceptor(store, rejoin, outbox);
         learner = new Learner(config.thresholds(), store, counters);
         policy = new LookaheadPolicy(config.lookahead(), clock);
-        allocator = new TimestampAllocator(config, store, rejoin, detector, policy, clock, outbox);
-        proposer = new Proposer(config, acceptor, learner, detector, clock, outbox, counters);
-        abstentions = new Abstentions(config, acceptor, detector, clock, counters);
+        earlyMessages = new EarlyMessages(clock, outbox);
+        allocator = new TimestampAllocator(config, store, rejoin, detector, policy, earlyMessages, clock, outbox);
+        proposer = new Proposer(config, acceptor, learner, detector, earlyMessages, clock, outbox, counters);
+        abstentions = new Abstentions(config, store, acceptor, detector, clock, counters);
         trigger = new RecoveryTrigger(config, store, detector, abstentions, clock);
         recovery = new Recovery(config, store, rejoin, detector, clock, outbox, counters, random);
         rejoinNotices = new RejoinNotices(config.thresholds(), rejoin, detector, recovery);
@@ -213,6 +219,11 @@ public final class ReplicaCore {
     /** @param monotonicMicros positive, and never decreasing */
     public void setTime(long monotonicMicros, long wallMicros) {
         clock.setTime(monotonicMicros, wallMicros);
+    }
+
+    /** Reports the position of the last record of the latest {@link Output} that has been released. */
+    public void setSyncedPosition(long position) {
+        outbox.setSyncedPosition(position);
     }
 
     /** Returns cluster time minus monotonic time. */
@@ -345,6 +356,7 @@ public final class ReplicaCore {
         }
         recovery.sendAccepts();
         dispatcher.finishStep();
+        earlyMessages.runChecks();
         proposeBatches();
         if (isHeartbeatDue) {
             heartbeats.sendHeartbeats(policy.isOn(), trigger.getStuckMask(), backlogLimit.isSuspended(), isWarm());
@@ -377,7 +389,10 @@ public final class ReplicaCore {
             feed.feedProposals();
         }
         return outbox.takeOutput(
-                rejoin.getRecords().getIncarnation(self), rejoin.canMarkPosition(), rejoin::isPeerOpen);
+                rejoin.getRecords().getIncarnation(self),
+                rejoin.canMarkPosition(),
+                rejoin::isPeerOpen,
+                clock.getMonotonicMicros());
     }
 
     /** Starts a recovery ballot now, as the failure detector would. It is safe at any time. */
@@ -428,10 +443,17 @@ public final class ReplicaCore {
         rejoin.runChecks();
         clock.adjustOffset();
         detector.updateSuspicions(inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * logStallMicros);
-        abstentions.abstainFromSuspects();
+        if (announcementDeadline.hasMissedOwnDeadline()) {
+            allocator.skipAfterPause();
+        }
+        int overdueMask = announcementDeadline.findOverdueMask(policy.isUnderLoad());
+        abstentions.abstainFromPeers(detector.getSuspectedMask()
+                | (overdueMask & ~inbox.getDeferredMask()));
+        allocator.skipAfterAbstention();
         dispatcher.finishStep();
         trigger.updateStuckMask(
-                proposer.getOldestTimestamp() <= allocator.findBlockedThrough(), proposer.isOldestRoundRejected());
+                proposer.getOldestTimestamp() <= allocator.findBlockedThrough() || allocator.hasOpenReservation(),
+                proposer.isOldestRoundRejected());
         recovery.runChecks(trigger);
         dispatcher.finishStep();
         backlogLimit.recordProgress();
@@ -471,7 +493,7 @@ public final class ReplicaCore {
                             Timeouts.MIN_BATCH_INTERVAL,
                             Timeouts.MAX_BATCH_INTERVAL);
             policy.onProposal(proposal);
-            proposer.propose(proposal, allocator.isLatestProposalLeased());
+            proposer.propose(proposal, allocator.isLatestProposalLeased(), allocator.canSendLatestProposalEarly());
             dispatcher.finishStep();
         }
     }

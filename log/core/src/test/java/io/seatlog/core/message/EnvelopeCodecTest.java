@@ -38,6 +38,7 @@ import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Unused;
 import io.seatlog.core.message.Message.Validate;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Vote;
@@ -126,6 +127,7 @@ class EnvelopeCodecTest {
                     CLOCK, null, false, 0, 15, DEPS, OTHER_DEPS, 16, 17, createVector(1, 2, 3), DiskState.LOST, false),
             new ResultReport(new ResultSums(250_000, TIME, List.of(new ResultSums.Entry(500_000, -3)))),
             new Diverged(TIME, 6),
+            new Unused(new Interval(5, 7)),
             new Probe(Long.MIN_VALUE),
             new ProbeReply(-1, DiskState.UNVERIFIED, true, false, 18, TIME, createVector(1, 2, 3)),
             new MembershipState(

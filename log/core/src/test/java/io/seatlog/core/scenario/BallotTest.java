@@ -108,6 +108,7 @@ class BallotTest extends Scenario {
 
         assertThat(Stream.of(R1, R2, R4)
                         .flatMap(sender -> listSent(Recover.class, sender).stream())
+                        .filter(recover -> recover.coordinator() == R0)
                         .map(Recover::ballot)
                         .distinct())
                 .hasSize(4);

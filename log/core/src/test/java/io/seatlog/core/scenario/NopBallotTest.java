@@ -26,7 +26,7 @@ class NopBallotTest extends Scenario {
         startCluster();
         crashReplicas(R0);
         runUntilSuspected(R0, R1, R2, R3, R4);
-        var future = new InstanceId(R0, cluster.getTime() + 150 * MILLISECOND);
+        var future = new InstanceId(R0, cluster.getTime() + MILLISECOND);
 
         deliverAmong(Abstain.class, R1, R2);
         assertThat(listSent(AcceptNopOk.class, R1))
@@ -38,6 +38,22 @@ class NopBallotTest extends Scenario {
         assertThat(cluster.checker.isNop(future)).isFalse();
         deliverReplies(AcceptNopOk.class, R1, R3);
         assertThat(cluster.checker.isNop(future)).isTrue();
+        settleCluster();
+    }
+
+    @Test
+    void abstainsOnlyBrieflyFromLastReplicaToReturnAfterPartition() {
+        startCluster();
+        cluster.addDropRule(_ -> true);
+        runFor(3 * SECOND);
+        cluster.clearDropRules();
+        cluster.sentPackets.clear();
+        partitionReplicas(R0);
+        runFor(200 * MILLISECOND);
+
+        assertThat(listSent(Abstain.class, R1))
+                .isNotEmpty()
+                .allMatch(abstain -> abstain.interval().through() < cluster.getTime() + 100 * MILLISECOND);
         settleCluster();
     }
 

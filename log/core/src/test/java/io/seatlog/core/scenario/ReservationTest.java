@@ -4,10 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.LogStatus;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.ProposerState;
 import org.junit.jupiter.api.Test;
 
 /** The logged reservation, which bounds the timestamps that a replica may have announced as unused. */
 class ReservationTest extends Scenario {
+    /** A restart would otherwise skip timestamps that the replica could never have announced (seed 871957). */
+    @Test
+    void reservationStaysWithinLimit() {
+        startCluster();
+        partitionReplicas(R0);
+        runFor(5 * SECOND);
+
+        assertThat(getReplica(R0).listRecords(ProposerState.class).getLast().reservedThrough())
+                .isEqualTo(listSent(Heartbeat.class, R0)
+                        .getLast()
+                        .announcement()
+                        .unused()
+                        .through());
+    }
+
     @Test
     void proposesAboveAnnouncedTimestampsAfterRestart() {
         startCluster();

@@ -11,6 +11,7 @@ import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.CommitNop;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.Unused;
 import io.seatlog.core.model.ConflictKeys;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
@@ -56,6 +57,7 @@ final class SafetyChecker {
             case Commit commit -> recordValue(commits, commit.id(), commit.deps(), "decision");
             case AcceptOk ok -> recordValue(acceptedDeps, new Ballot(ok.id(), ok.ballot()), ok.deps(), "value");
             case CommitNop commit -> commit.intervals().forEach(getNops(commit.coordinator())::add);
+            case Unused(Interval interval) -> getNops(author).add(interval);
             case Heartbeat heartbeat
             when heartbeat.announcement() != null -> {
                 Announcement announcement = heartbeat.announcement();

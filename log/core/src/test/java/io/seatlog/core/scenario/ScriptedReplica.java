@@ -46,6 +46,10 @@ final class ScriptedReplica {
     long monotonicOffsetMicros;
     HistoryStateMachine stateMachine = new HistoryStateMachine();
 
+    /** While set, outputs wait for their sync. A restart loses them. */
+    boolean isDiskStalled;
+
+    private final List<Output> unsyncedOutputs = new ArrayList<>();
     private ReplicaCore core;
     private Executor executor;
     private boolean isRunning;
@@ -78,6 +82,8 @@ final class ScriptedReplica {
     }
 
     private void replayDisk() {
+        unsyncedOutputs.clear();
+        isDiskStalled = false;
         checker.recordHistories(stateMachine);
         stateMachine = new HistoryStateMachine();
         Snapshot snapshot = savedSnapshot == null ? null : Snapshot.decodeParts(savedSnapshot.encodeParts());
@@ -131,14 +137,22 @@ final class ScriptedReplica {
         core.setTime(cluster.getTime() + monotonicOffsetMicros, cluster.getTime() + clockOffsetMicros);
         input.accept(core);
         for (Output output = core.takeOutput(); !output.isEmpty(); output = core.takeOutput()) {
-            appendRecords(output);
-            marker = output.marker() == null ? marker : output.marker();
-            output.transmissions().forEach(this::sendMessages);
-            executeInputs(output.executorInputs());
-            for (Snapshot snapshot : output.snapshots()) {
-                savedSnapshot = snapshot;
-                core.onSnapshotSaved(snapshot);
+            output.earlyTransmissions().forEach(this::sendMessages);
+            unsyncedOutputs.add(output);
+            while (!isDiskStalled && !unsyncedOutputs.isEmpty()) {
+                releaseOutput(unsyncedOutputs.removeFirst());
             }
+        }
+    }
+
+    private void releaseOutput(Output output) {
+        appendRecords(output);
+        marker = output.marker() == null ? marker : output.marker();
+        output.transmissions().forEach(this::sendMessages);
+        executeInputs(output.executorInputs());
+        for (Snapshot snapshot : output.snapshots()) {
+            savedSnapshot = snapshot;
+            core.onSnapshotSaved(snapshot);
         }
     }
 
@@ -175,6 +189,7 @@ final class ScriptedReplica {
             Envelope envelope = decoder.decode(encoder.encode(record.envelope()));
             envelope.messages().forEach(message -> checker.recordMessage(config.self(), message));
             log.add(new Output.LogRecord(envelope, record.retainUntil()));
+            core.setSyncedPosition(envelope.position());
         }
         while (!log.isEmpty() && log.getFirst().retainUntil() <= output.truncateLogThrough()) {
             log.removeFirst();

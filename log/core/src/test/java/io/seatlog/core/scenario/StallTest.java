@@ -3,6 +3,7 @@ package io.seatlog.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
+import io.seatlog.core.message.Message.Abstain;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,10 +34,10 @@ class StallTest extends Scenario {
     @ParameterizedTest
     @ValueSource(ints = {R0, R1, R2, R3, R4})
     void crashDelaysOthersOnce(int faulty) {
-        runLoad(500 * MILLISECOND, faulty, _ -> false);
+        runLoad(SECOND, faulty, _ -> false);
         crashReplicas(faulty);
         runLoad(SECOND, faulty, _ -> false);
-        assertSlowestLatency(500 * MILLISECOND);
+        assertSlowestLatency(360 * MILLISECOND);
 
         // The last lease of the crashed replica ends in this period.
         runLoad(2 * SECOND, faulty, _ -> false);
@@ -71,6 +73,34 @@ class StallTest extends Scenario {
         Attempt attempt = submitRequest(faulty, createRequest("own", KEY));
         attempts.add(attempt);
         assertSlowestLatency(270 * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {R0, R1, R2, R3, R4})
+    void resumedReplicaProposesAboveAbstentionsInTransit(int faulty) {
+        runLoad(SECOND, faulty, _ -> false);
+        getReplica(faulty).pauseProcess();
+        runLoad(100 * MILLISECOND, faulty, _ -> false);
+        getReplica(faulty).resumeProcess();
+        Proposed x = propose(faulty, "x", KEY);
+        cluster.heldPackets.forEach(cluster::transmitPacket);
+        runUntil(x.attempt()::isAcknowledged);
+
+        assertThat(listSent(Abstain.class, (faulty + 1) % 5)).isNotEmpty();
+        assertCommittedUnchanged(x);
+    }
+
+    @Test
+    void shortSilenceCausesNoAbstentionWhileAnotherReplicaIsDown() {
+        crashReplicas(R4);
+        runLoad(3 * SECOND, R0, _ -> false);
+        cluster.sentPackets.clear();
+        getReplica(R0).pauseProcess();
+        runLoad(80 * MILLISECOND, R0, _ -> false);
+        getReplica(R0).resumeProcess();
+        runLoad(SECOND, R0, _ -> false);
+
+        assertThat(listSent(Abstain.class, R1)).isNotEmpty().allMatch(abstain -> abstain.coordinator() == R4);
     }
 
     /** What a replica sends during one sync of 200 ms leaves at the end of the next. */

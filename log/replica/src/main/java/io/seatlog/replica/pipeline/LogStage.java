@@ -38,6 +38,9 @@ final class LogStage implements Stage<EncodedOutput> {
 
     /** Encodes in the calling stage, which overlaps with the sync in progress. Only one stage may call this. */
     void addOutput(Output output) {
+        for (Output.Transmission transmission : output.earlyTransmissions()) {
+            environment.sendMessage(transmission, encoder.encode(transmission.envelope()));
+        }
         EncodedOutput encoded = EncodedOutput.encodeOutput(output, encoder);
         backlogBytes.addAndGet(encoded.countAllBytes());
         // An output that needs neither the log nor an earlier sync saves a thread wake-up; see journal/idle-cpu.md.

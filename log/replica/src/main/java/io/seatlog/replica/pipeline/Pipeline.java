@@ -150,6 +150,9 @@ public final class Pipeline implements CommandLog {
 
     private void onOutputDurable(Output output) {
         environment.observeDurableOutput(output);
+        if (!output.records().isEmpty()) {
+            protocol.setSyncedPosition(output.records().getLast().envelope().position());
+        }
         executor.addInputs(output.executorInputs());
         output.snapshots().forEach(snapshots::add);
     }

@@ -33,6 +33,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long credits;
     private volatile boolean isInstallingSnapshot;
     private volatile long clusterOffsetMicros;
+    private volatile long syncedPosition;
     private long coreMonotonicMicros;
 
     ProtocolStage(
@@ -94,6 +95,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
     }
 
+    void setSyncedPosition(long position) {
+        syncedPosition = position;
+    }
+
     void addAction(Consumer<ReplicaCore> action) {
         queue.add(new Input(0, action));
     }
@@ -140,6 +145,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
         core.countRefusedCommands(uncountedRefusals.getAndSet(0));
         core.setLogStall(syncMonitor.sampleStallMicros());
+        core.setSyncedPosition(syncedPosition);
         core.runTimers();
         isInstallingSnapshot = core.isInstallingSnapshot();
         Output output = core.takeOutput();

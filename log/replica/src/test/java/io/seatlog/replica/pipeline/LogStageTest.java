@@ -123,6 +123,7 @@ class LogStageTest implements Environment, PositionMarker {
                 List.of(new Output.Transmission(1, false, envelope)),
                 List.of(),
                 List.of(),
+                List.of(),
                 0);
     }
 }

@@ -22,7 +22,7 @@ public final class IntervalTally {
         }
     }
 
-    void removeThrough(long timestamp) {
+    public void removeThrough(long timestamp) {
         tallies.remove(new Interval(0, timestamp));
     }
 }

@@ -61,6 +61,11 @@ public final class LookaheadPolicy {
         return clock.getMonotonicMicros() >= idleFrom;
     }
 
+    /** Whether commands wait for the timestamps of all replicas, and none of these is about to become idle. */
+    public boolean isUnderLoad() {
+        return isOn() && clock.getMonotonicMicros() < idleFrom - IDLE_MICROS / 2;
+    }
+
     public void onProposal(Proposal proposal) {
         long now = clock.getMonotonicMicros();
         if (isIdle()) {

@@ -60,6 +60,7 @@ public final class Proposer {
     private final Acceptor acceptor;
     private final Learner learner;
     private final FailureDetector detector;
+    private final EarlyMessages earlyMessages;
     private final ClusterClock clock;
     private final Outbox outbox;
     private final Counters counters;
@@ -75,6 +76,7 @@ public final class Proposer {
             Acceptor acceptor,
             Learner learner,
             FailureDetector detector,
+            EarlyMessages earlyMessages,
             ClusterClock clock,
             Outbox outbox,
             Counters counters) {
@@ -83,19 +85,20 @@ public final class Proposer {
         this.acceptor = acceptor;
         this.learner = learner;
         this.detector = detector;
+        this.earlyMessages = earlyMessages;
         this.clock = clock;
         this.outbox = outbox;
         this.counters = counters;
     }
 
     /** A leased proposal has all votes in advance, so it is also its own Accept. */
-    public void propose(Proposal proposal, boolean isLeased) {
+    public void propose(Proposal proposal, boolean isLeased, boolean canSendEarly) {
         counters.add(Metric.PROPOSED_INSTANCES_TOTAL, 1);
         var round = new Round(proposal);
         rounds.put(proposal.id().timestamp(), round);
         if (isLeased) {
             round.isFast = true;
-            sendAccept(round, proposal.initialDeps(), proposal);
+            sendAccept(round, proposal.initialDeps(), proposal, canSendEarly);
         } else {
             recordRequest(round);
             acceptor.onPreAccept(self, proposal);
@@ -216,15 +219,20 @@ public final class Proposer {
             sendAccept(
                     round,
                     round.voteUnion.union(createWideningDeps(proposal.id().timestamp())),
-                    null);
+                    null,
+                    false);
         }
     }
 
-    private void sendAccept(Round round, TimestampVector deps, @Nullable Proposal payload) {
+    private void sendAccept(Round round, TimestampVector deps, @Nullable Proposal payload, boolean canSendEarly) {
         round.acceptDeps = deps;
         recordRequest(round);
         var accept = new Accept(round.proposal.id(), Ballots.COORDINATOR, deps, payload);
-        outbox.sendToPeers(accept);
+        if (canSendEarly) {
+            earlyMessages.sendAccept(accept);
+        } else {
+            outbox.sendToPeers(accept);
+        }
         acceptor.onAccept(self, accept);
     }
 

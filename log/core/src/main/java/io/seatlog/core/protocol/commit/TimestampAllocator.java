@@ -26,6 +26,7 @@ public final class TimestampAllocator {
     private final Rejoin rejoin;
     private final FailureDetector detector;
     private final LookaheadPolicy policy;
+    private final EarlyMessages earlyMessages;
     private final ClusterClock clock;
     private final Outbox outbox;
 
@@ -37,6 +38,9 @@ public final class TimestampAllocator {
 
     /** The durable bound of the announced timestamps. */
     private long reservedThrough;
+
+    /** {@link #reservedThrough} at the start of this process. */
+    private long inheritedReservationThrough;
 
     /** The last own timestamp that may not cover all coordinators up to itself. */
     private long leaseFrom;
@@ -50,9 +54,11 @@ public final class TimestampAllocator {
             Rejoin rejoin,
             FailureDetector detector,
             LookaheadPolicy policy,
+            EarlyMessages earlyMessages,
             ClusterClock clock,
             Outbox outbox) {
         this.policy = policy;
+        this.earlyMessages = earlyMessages;
         this.config = config;
         this.store = store;
         this.rejoin = rejoin;
@@ -75,8 +81,32 @@ public final class TimestampAllocator {
     /** Announcements and leases are not logged, but the reservation and the limit that bound them are. */
     public void start() {
         lastTimestamp = Math.max(previousTimestamp, reservedThrough);
+        inheritedReservationThrough = reservedThrough;
         leaseFrom = previousTimestamp;
         leaseThrough = rejoin.getRecords().getLimit(config.self());
+    }
+
+    /**
+     * Skips the timestamps from which the peers will abstain before they hear from this replica again. A proposal among them
+     * would become Nop, or split the votes.
+     */
+    public void skipAfterPause() {
+        long delayMicros = (detector.getRetransmissionTimeout() - Timeouts.RETRANSMISSION_MARGIN) / 2;
+        skipTimestamps(clock.getClusterMicros() + delayMicros + Timeouts.MIN_ABSTENTION_LEAD);
+    }
+
+    /** After a long silence, the abstentions that are still in transit reach up to a round trip further than the known ones. */
+    public void skipAfterAbstention() {
+        long blockedThrough = findBlockedThrough();
+        long leadMicros = blockedThrough - clock.getClusterMicros();
+        if (leadMicros > 0) {
+            skipTimestamps(blockedThrough + Math.min(leadMicros, detector.getRetransmissionTimeout()));
+        }
+    }
+
+    /** Gives up the timestamps up to {@code through}. The next proposal or announcement tells the peers. */
+    public void skipTimestamps(long through) {
+        lastTimestamp = Math.max(lastTimestamp, Math.min(through, rejoin.getLimit()));
     }
 
     /** Returns the lowest timestamp that is not in the past and for which a quorum can still take part in ballot 0. */
@@ -90,6 +120,11 @@ public final class TimestampAllocator {
     /** Returns the timestamp through which too few of the peers in contact take part in ballot 0 to form a quorum. */
     public long findBlockedThrough() {
         int contactMask = detector.getContactMask();
+        // A silent peer stays in contact for a while, but will not end a tie between the others.
+        int unsuspectedMask = contactMask & ~detector.getSuspectedMask();
+        if (config.thresholds().isQuorum(unsuspectedMask | 1 << config.self())) {
+            contactMask = unsuspectedMask;
+        }
         int requiredCount = config.thresholds().getQuorumSize() - 1;
         long blockedThrough = 0;
         for (Peer peer : detector.getPeers()) {
@@ -129,14 +164,20 @@ public final class TimestampAllocator {
         if (!rejoin.isVoting()) {
             return null;
         }
-        lastTimestamp = Math.max(lastTimestamp, Math.min(getNextTimestamp() - 1, rejoin.getLimit()));
-        if (lastTimestamp > reservedThrough) {
-            reservedThrough = lastTimestamp + Timeouts.RESERVATION_STEP;
+        skipTimestamps(getNextTimestamp() - 1);
+        // Early messages need a reservation that is still ahead once a slow disk has synced it.
+        long marginMicros = policy.isUnderLoad() ? Timeouts.RESERVATION_STEP : 0;
+        if (extendWithinLimit(marginMicros) > reservedThrough) {
+            reservedThrough = extendWithinLimit(marginMicros + Timeouts.RESERVATION_STEP);
             outbox.appendRecord(getState(), 0);
+            earlyMessages.onReservation(reservedThrough);
         }
         long after = getUnusedAfter();
         var unused = new Interval(after, Math.max(after, Math.min(lastTimestamp, rejoin.getLimit())));
         store.markUnused(config.self(), unused);
+        if (policy.isUnderLoad() && detector.hasQuorum()) {
+            earlyMessages.sendUnused(unused);
+        }
         if (policy.isOn()) {
             leaseThrough =
                     Math.max(leaseThrough, Math.min(clock.getClusterMicros() + Timeouts.LEASE_LEAD, rejoin.getLimit()));
@@ -154,9 +195,34 @@ public final class TimestampAllocator {
         return leaseFrom < timestamp && detector.getPeerMask(peer -> !isCoveredByLaterInstances(peer, timestamp)) == 0;
     }
 
-    private boolean isCoveredByLaterInstances(Peer peer, long timestamp) {
+    /**
+     * Whether the latest proposal, which is leased, relies on nothing that a crash could undo: neither on Nops that this replica
+     * has helped to decide, nor on dependencies that its next instance might not include.
+     */
+    public boolean canSendLatestProposalEarly() {
+        long timestamp = previousTimestamp;
+        return detector.getPeerMask(peer -> !hasLease(peer, timestamp)) == 0
+                && previousDeps.equals(TimestampVector.create(config.getReplicaCount(), _ -> timestamp));
+    }
+
+    /** Whether a ballot must still decide timestamps at which an earlier process may have sent a proposal that it did not sync. */
+    public boolean hasOpenReservation() {
+        return store.getDecidedThrough(config.self()) < inheritedReservationThrough;
+    }
+
+    private long extendWithinLimit(long micros) {
+        return Math.clamp(rejoin.getLimit(), lastTimestamp, lastTimestamp + micros);
+    }
+
+    private static boolean hasLease(Peer peer, long timestamp) {
         Announcement announcement = peer.heartbeat == null ? null : peer.heartbeat.announcement();
-        if (announcement != null && announcement.leaseFrom() <= timestamp && timestamp <= announcement.leaseThrough()) {
+        return announcement != null
+                && announcement.leaseFrom() <= timestamp
+                && timestamp <= announcement.leaseThrough();
+    }
+
+    private boolean isCoveredByLaterInstances(Peer peer, long timestamp) {
+        if (hasLease(peer, timestamp)) {
             return true;
         }
         // Beyond this interval, the staleness bound makes the peer's instances cover the timestamp.
@@ -164,8 +230,8 @@ public final class TimestampAllocator {
         return store.getLog(peer.index).listNopIntervals(interval).equals(List.of(interval));
     }
 
-    /** After a lost disk, any timestamp up to the rejoin point may have been used. */
+    /** Any timestamp of an inherited reservation may have been used, and after a lost disk any up to the rejoin point. */
     private long getUnusedAfter() {
-        return Math.max(previousTimestamp, rejoin.getRejoinThrough());
+        return Math.max(Math.max(previousTimestamp, inheritedReservationThrough), rejoin.getRejoinThrough());
     }
 }

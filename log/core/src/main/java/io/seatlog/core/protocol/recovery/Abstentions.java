@@ -8,15 +8,13 @@ import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.Acceptor;
 import io.seatlog.core.protocol.commit.IntervalTally;
 import io.seatlog.core.protocol.liveness.FailureDetector;
-import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.Ballots;
+import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Commits the future timestamps of a suspected replica as Nop, without a recoverer.
@@ -26,29 +24,40 @@ import java.util.Map;
  */
 public final class Abstentions {
     private final CoreConfig config;
+    private final InstanceStore store;
     private final Acceptor acceptor;
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Counters counters;
 
-    /** Per coordinator, the latest interval from which each replica abstains. */
-    private final List<Map<Integer, Interval>> reports = new ArrayList<>();
+    /** Per coordinator, the replicas that abstain from each timestamp. */
+    private final List<IntervalTally> tallies = new ArrayList<>();
 
     /** Per coordinator, the latest interval from which a quorum abstains. */
     private final List<Interval> quorumIntervals = new ArrayList<>();
 
     private final long[] lastSentAt;
 
+    /** Not the start of the silence: after a partition, the last peer to be heard would lose its next seconds (seed 1001209). */
+    private final long[] abstainingSince;
+
     public Abstentions(
-            CoreConfig config, Acceptor acceptor, FailureDetector detector, ClusterClock clock, Counters counters) {
+            CoreConfig config,
+            InstanceStore store,
+            Acceptor acceptor,
+            FailureDetector detector,
+            ClusterClock clock,
+            Counters counters) {
         this.config = config;
+        this.store = store;
         this.acceptor = acceptor;
         this.detector = detector;
         this.clock = clock;
         this.counters = counters;
         lastSentAt = new long[config.getReplicaCount()];
+        abstainingSince = new long[config.getReplicaCount()];
         for (int coordinator = 0; coordinator < config.getReplicaCount(); coordinator++) {
-            reports.add(new HashMap<>());
+            tallies.add(new IntervalTally());
             quorumIntervals.add(new Interval(0, 0));
         }
     }
@@ -57,25 +66,34 @@ public final class Abstentions {
         return quorumIntervals.get(coordinator);
     }
 
-    /** A brief silence costs the suspect few timestamps; a long one is decided far enough ahead to delay nobody. */
-    public void abstainFromSuspects() {
+    /**
+     * A silent replica has to stamp above its peers' abstentions when it returns, so they stay close to the clock. Only
+     * when its lease is about to end do they move far enough ahead to replace it.
+     */
+    public void abstainFromPeers(int silentMask) {
         long now = clock.getMonotonicMicros();
-        for (Peer peer : detector.getPeers()) {
-            if (peer.isSuspected && now - lastSentAt[peer.index] >= Timeouts.ABSTENTION_STEP && detector.hasQuorum()) {
-                lastSentAt[peer.index] = now;
-                long suspectedMicros = now - peer.announcedAt - peer.getSuspicionTimeout();
-                long lead = Math.min(Timeouts.MIN_ABSTENTION_LEAD + suspectedMicros, Timeouts.MAX_ABSTENTION_LEAD);
-                acceptor.abstain(peer.index, clock.getClusterMicros() + lead);
+        int abstainedMask = silentMask != 0 && detector.hasQuorum() ? silentMask : 0;
+        for (int coordinator = 0; coordinator < lastSentAt.length; coordinator++) {
+            if ((abstainedMask >> coordinator & 1) == 0) {
+                abstainingSince[coordinator] = now;
+                continue;
+            }
+            long lead = Math.clamp(
+                    2 * (now - abstainingSince[coordinator] - Timeouts.CONTACT),
+                    Timeouts.MIN_ABSTENTION_LEAD,
+                    Timeouts.MAX_ABSTENTION_LEAD);
+            if (now - lastSentAt[coordinator] >= Math.max(Timeouts.MIN_ABSTENTION_LEAD, lead / 16)) {
+                lastSentAt[coordinator] = now;
+                acceptor.abstain(coordinator, clock.getClusterMicros() + lead);
             }
         }
     }
 
     public void onAbstain(int sender, Abstain abstain) {
         int coordinator = abstain.coordinator();
-        Map<Integer, Interval> intervals = reports.get(coordinator);
-        intervals.merge(sender, abstain.interval(), (old, next) -> next.through() >= old.through() ? next : old);
-        var tally = new IntervalTally();
-        intervals.forEach((replica, interval) -> tally.addSupport(interval, Ballots.NOP_ONLY, replica));
+        IntervalTally tally = tallies.get(coordinator);
+        tally.removeThrough(store.getTruncatedThrough());
+        tally.addSupport(abstain.interval(), Ballots.NOP_ONLY, sender);
         var supported = new IntervalSet();
         tally.collectQuorumIntervals(abstain.interval(), config.thresholds(), supported);
         for (Interval interval : supported.listIntervals()) {

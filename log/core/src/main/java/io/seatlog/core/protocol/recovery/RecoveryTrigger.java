@@ -120,7 +120,7 @@ public final class RecoveryTrigger {
         int recoverer = Integer.numberOfTrailingZeros(
                 ~findTrailingMask(coordinator, config.thresholds().getAllMask()));
         long now = clock.getClusterMicros();
-        return recoverer == config.self() && decidedThrough[coordinator] < now ? now + Timeouts.MIN_ABSTENTION_LEAD : 0;
+        return recoverer == config.self() && decidedThrough[coordinator] < now ? now + Timeouts.UNANIMOUS_LEAD : 0;
     }
 
     /**

@@ -15,11 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the effects of the protocol into an {@link Output}. */
 public final class Outbox {
+    /** The header of an output with records, and the peers to which it reveals that position. */
+    private record Header(long incarnation, long position, int openMask, long createdAt) {}
+
     private final int self;
     private final List<List<Message>> messagesByPeer = new ArrayList<>();
     private final List<List<Message>> bulkMessagesByPeer = new ArrayList<>();
     private final Queue<Message> ownMessages = new ArrayDeque<>();
     private final List<Message> records = new ArrayList<>();
+    private final List<Message> earlyMessages = new ArrayList<>();
+    private final Queue<Header> unsyncedHeaders = new ArrayDeque<>();
+    private Header syncedHeader = new Header(0, 0, 0, 0);
     private List<ExecutorInput> executorInputs = new ArrayList<>();
     private List<Snapshot> snapshots = new ArrayList<>();
     private long position;
@@ -66,6 +72,11 @@ public final class Outbox {
         sendToEach(~(1 << self), message);
     }
 
+    /** Sends to all peers without waiting for the log. See {@link Output#earlyTransmissions}. */
+    public void sendEarly(Message message) {
+        earlyMessages.add(message);
+    }
+
     public void sendToExecutor(ExecutorInput input) {
         executorInputs.add(input);
     }
@@ -88,20 +99,37 @@ public final class Outbox {
         return position;
     }
 
+    public long getSyncedPosition() {
+        return syncedHeader.position;
+    }
+
+    public void setSyncedPosition(long syncedPosition) {
+        while (!unsyncedHeaders.isEmpty() && unsyncedHeaders.element().position <= syncedPosition) {
+            syncedHeader = unsyncedHeaders.remove();
+        }
+    }
+
+    /** Returns the monotonic time of the oldest output that waits for its sync, or Long.MAX_VALUE. */
+    public long getOldestUnsyncedTime() {
+        return unsyncedHeaders.isEmpty() ? Long.MAX_VALUE : unsyncedHeaders.element().createdAt;
+    }
+
     public void restorePosition(long replayedPosition) {
         position = replayedPosition;
     }
 
     /** A peer for which {@code isPeerOpen} is false gets only probes, which do not reveal the log position. */
-    public Output takeOutput(long incarnation, boolean canMarkPosition, IntPredicate isPeerOpen) {
+    public Output takeOutput(long incarnation, boolean canMarkPosition, IntPredicate isPeerOpen, long monotonicMicros) {
         List<Output.LogRecord> logRecords = new ArrayList<>(1);
         for (List<Message> group : MessageSizes.splitMessages(records)) {
             var envelope = new Envelope(incarnation, ++position, group);
             logRecords.add(new Output.LogRecord(envelope, Math.max(retainUntil, logTruncatedThrough + 1)));
         }
         List<Output.Transmission> transmissions = new ArrayList<>();
+        int openMask = 0;
         for (int peer = 0; peer < messagesByPeer.size(); peer++) {
             boolean isOpen = isPeerOpen.test(peer);
+            openMask |= isOpen && peer != self ? 1 << peer : 0;
             for (boolean isBulk : new boolean[] {false, true}) {
                 List<Message> messages = (isBulk ? bulkMessagesByPeer : messagesByPeer).get(peer);
                 if (!isOpen) {
@@ -114,10 +142,14 @@ public final class Outbox {
                 messages.clear();
             }
         }
+        if (!logRecords.isEmpty()) {
+            unsyncedHeaders.add(new Header(incarnation, position, openMask, monotonicMicros));
+        }
         var output = new Output(
                 logRecords,
                 canMarkPosition && !logRecords.isEmpty() ? new LogPosition(incarnation, position) : null,
                 transmissions,
+                takeEarlyTransmissions(openMask),
                 executorInputs,
                 snapshots,
                 isTruncationPending ? logTruncatedThrough : 0);
@@ -127,5 +159,20 @@ public final class Outbox {
         retainUntil = 0;
         isTruncationPending = false;
         return output;
+    }
+
+    /** A position that a crash can still lose would later look like a rolled-back disk, so these repeat the last synced one. */
+    private List<Output.Transmission> takeEarlyTransmissions(int openMask) {
+        List<Output.Transmission> transmissions = new ArrayList<>(0);
+        for (List<Message> group : MessageSizes.splitMessages(earlyMessages)) {
+            var envelope = new Envelope(syncedHeader.incarnation, syncedHeader.position, group);
+            for (int peer = 0; peer < messagesByPeer.size(); peer++) {
+                if (((openMask & syncedHeader.openMask) >> peer & 1) != 0) {
+                    transmissions.add(new Output.Transmission(peer, false, envelope));
+                }
+            }
+        }
+        earlyMessages.clear();
+        return transmissions;
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * release everything else only once they and the records of all earlier outputs are synced. Release outputs in order.
  *
  * @param marker if not null, the new value of the position marker, to be released first
+ * @param earlyTransmissions the exception: they depend on no unsynced record, and are to be sent at once
  * @param snapshots to be saved in order, each followed by {@link ReplicaCore#onSnapshotSaved}
  * @param truncateLogThrough if positive, the log's leading records with at most this {@code retainUntil} may be deleted
  */
@@ -20,6 +21,7 @@ public record Output(
         List<LogRecord> records,
         @Nullable LogPosition marker,
         List<Transmission> transmissions,
+        List<Transmission> earlyTransmissions,
         List<ExecutorInput> executorInputs,
         List<Snapshot> snapshots,
         long truncateLogThrough) {
@@ -31,6 +33,7 @@ public record Output(
     public boolean isEmpty() {
         return records.isEmpty()
                 && transmissions.isEmpty()
+                && earlyTransmissions.isEmpty()
                 && executorInputs.isEmpty()
                 && snapshots.isEmpty()
                 && truncateLogThrough == 0;

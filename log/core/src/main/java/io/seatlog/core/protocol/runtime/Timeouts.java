@@ -23,8 +23,11 @@ public final class Timeouts {
     /** The shortest time between two runs of the periodic checks. */
     public static final long CHECK_INTERVAL = 5_000;
 
+    /** Under load, the silence after which replicas abstain from a peer's timestamps. */
+    public static final long ANNOUNCEMENT_DEADLINE = Long.getLong("dl", 40) * 1000;
+
     /** Silence after which a peer is suspected. It rises towards the maximum for a peer whose messages had gaps. */
-    public static final long MIN_SUSPICION = 120_000;
+    public static final long MIN_SUSPICION = Long.getLong("sus", 120) * 1000;
 
     public static final long MAX_SUSPICION = 320_000;
 
@@ -61,11 +64,13 @@ public final class Timeouts {
     /** The pause after a ballot that no quorum answered. It lets another recoverer back off and finish a ballot. */
     public static final long RECOVERY_PAUSE = 2_000_000;
 
-    /** How far ahead of the clock a replica abstains from a suspect's timestamps; it grows with the silence. */
-    public static final long MIN_ABSTENTION_LEAD = 200_000;
+    /** How far ahead of the clock a unanimous ballot reaches. */
+    public static final long UNANIMOUS_LEAD = 200_000;
+
+    /** How far ahead of the clock a replica abstains from a silent peer's timestamps, and how often. */
+    public static final long MIN_ABSTENTION_LEAD = 20_000;
 
     public static final long MAX_ABSTENTION_LEAD = Proposal.STALENESS_BOUND_MICROS + 700_000;
-    public static final long ABSTENTION_STEP = 100_000;
 
     /** How far ahead of the clock a lease ends. It outlasts a failure until abstentions replace it. */
     public static final long LEASE_LEAD = 2_000_000;
