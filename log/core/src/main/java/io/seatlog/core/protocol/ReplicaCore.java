@@ -447,8 +447,7 @@ public final class ReplicaCore {
             allocator.skipAfterPause();
         }
         int overdueMask = announcementDeadline.findOverdueMask(policy.isUnderLoad());
-        abstentions.abstainFromPeers(detector.getSuspectedMask()
-                | (overdueMask & ~inbox.getDeferredMask()));
+        abstentions.abstainFromPeers(detector.getSuspectedMask() | (overdueMask & ~inbox.getDeferredMask()));
         allocator.skipAfterAbstention();
         dispatcher.finishStep();
         trigger.updateStuckMask(

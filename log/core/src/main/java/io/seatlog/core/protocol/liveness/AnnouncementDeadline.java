@@ -61,10 +61,7 @@ public final class AnnouncementDeadline {
             return 0;
         }
         long timeout = Math.max(Timeouts.ANNOUNCEMENT_DEADLINE, sharedGap + sharedGap / 2);
-        int mask = Boolean.getBoolean("pure")
-                ? detector.getPeerMask(
-                        peer -> clock.getClusterMicros() - peer.announcedThrough - peer.roundTripMicros / 2 > timeout)
-                : detector.getPeerMask(peer -> now - peer.announcedAt > timeout);
+        int mask = detector.getPeerMask(peer -> now - peer.announcedAt > timeout);
         int silentMask = detector.getPeerMask(peer -> now - peer.announcedAt > timeout / 2);
         return Integer.bitCount(mask | silentMask) == 1 ? mask : 0;
     }

@@ -85,7 +85,6 @@ public final class FailureDetector {
 
     public void onTimestampAnnounced(int sender, long timestamp) {
         if (timestamp > clock.getClusterMicros() - Timeouts.STUCK_LAG) {
-            getPeer(sender).announcedThrough = Math.max(getPeer(sender).announcedThrough, timestamp);
             getPeer(sender).recordAnnouncement(clock.getMonotonicMicros());
         }
     }

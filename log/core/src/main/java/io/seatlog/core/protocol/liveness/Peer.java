@@ -28,7 +28,6 @@ public final class Peer {
     /** When the peer last announced a current timestamp. */
     public long announcedAt;
 
-    long announcedThrough;
     public boolean isSuspected;
 
     /** The peer takes no part in ballot 0 of this replica's timestamps up to here. */

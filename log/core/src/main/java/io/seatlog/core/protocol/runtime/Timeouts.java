@@ -24,10 +24,10 @@ public final class Timeouts {
     public static final long CHECK_INTERVAL = 5_000;
 
     /** Under load, the silence after which replicas abstain from a peer's timestamps. */
-    public static final long ANNOUNCEMENT_DEADLINE = Long.getLong("dl", 40) * 1000;
+    public static final long ANNOUNCEMENT_DEADLINE = 40_000;
 
     /** Silence after which a peer is suspected. It rises towards the maximum for a peer whose messages had gaps. */
-    public static final long MIN_SUSPICION = Long.getLong("sus", 120) * 1000;
+    public static final long MIN_SUSPICION = 120_000;
 
     public static final long MAX_SUSPICION = 320_000;
 
