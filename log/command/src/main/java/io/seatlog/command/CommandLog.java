@@ -35,5 +35,8 @@ public interface CommandLog {
         return false;
     }
 
+    /** Counts commands that a client has refused on this log's behalf. */
+    default void recordRefusals(long commandCount) {}
+
     LogStatus getStatus();
 }

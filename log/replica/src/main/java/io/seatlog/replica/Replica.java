@@ -200,6 +200,11 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     @Override
+    public void recordRefusals(long commandCount) {
+        pipeline.recordRefusals(commandCount);
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         return pipeline.isHedgingAdvised();
     }

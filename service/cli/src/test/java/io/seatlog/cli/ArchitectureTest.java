@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -52,6 +55,7 @@ class ArchitectureTest {
         "io.seatlog.core..",
         "io.seatlog.client.internal.."
     };
+    private static final String[] ACYCLIC_PACKAGES = {"io.seatlog.client.."};
     private static final Pattern NONDETERMINISTIC_MEMBER = Pattern.compile(String.join(
             "|",
             "java\\.lang\\.System\\.(?!arraycopy|getLogger).*",
@@ -89,6 +93,25 @@ class ArchitectureTest {
     @Test
     void deterministicModulesUseNoIoThreadsClocksOrUnseededRandomness() {
         createDeterminismRule(DETERMINISTIC_PACKAGES).check(CLASSES);
+    }
+
+    @Test
+    void classesOfAcyclicPackagesFormNoCycle() {
+        var topLevelClasses = new SliceAssignment() {
+            @Override
+            public SliceIdentifier getIdentifierOf(JavaClass javaClass) {
+                return resideInAnyPackage(ACYCLIC_PACKAGES).test(javaClass)
+                        ? SliceIdentifier.of(
+                                javaClass.getBaseComponentType().getName().replaceFirst("\\$.*", ""))
+                        : SliceIdentifier.ignore();
+            }
+
+            @Override
+            public String getDescription() {
+                return "top-level classes";
+            }
+        };
+        slices().assignedFrom(topLevelClasses).should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

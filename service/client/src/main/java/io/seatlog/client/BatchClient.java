@@ -122,8 +122,8 @@ public final class BatchClient implements AutoCloseable {
         return loop;
     }
 
-    ReplicaSet getReplicas() {
-        return core.getReplicas();
+    ClientCore getCore() {
+        return core;
     }
 
     List<GrpcChannel> getChannels() {

@@ -52,8 +52,7 @@ public final class SeatClient implements AutoCloseable {
     public SeatClient(ClientOptions options) {
         requestTimeout = options.requestTimeout();
         batchClient = new BatchClient(options, new FutureCompleter(), ReplicaSet.Order.MEASURED_ROUND_TRIP);
-        reader = new SeatReader(
-                options, batchClient.getReplicas(), batchClient.getChannels(), batchClient.getEventLoop());
+        reader = new SeatReader(options, batchClient.getCore(), batchClient.getChannels(), batchClient.getEventLoop());
     }
 
     /**

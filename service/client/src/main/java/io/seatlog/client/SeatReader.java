@@ -3,9 +3,10 @@ package io.seatlog.client;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
+import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.client.internal.Backoff;
+import io.seatlog.client.internal.ClientCore;
 import io.seatlog.client.internal.ReplicaConnection;
-import io.seatlog.client.internal.ReplicaSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +21,14 @@ final class SeatReader {
             Set.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED, Status.Code.UNIMPLEMENTED);
 
     private final ClientOptions options;
-    private final ReplicaSet replicas;
+    private final ClientCore core;
     private final List<GrpcChannel> channels;
     private final EventLoop loop;
     private final Set<Read<?, ?>> pendingReads = ConcurrentHashMap.newKeySet();
 
-    SeatReader(ClientOptions options, ReplicaSet replicas, List<GrpcChannel> channels, EventLoop loop) {
+    SeatReader(ClientOptions options, ClientCore core, List<GrpcChannel> channels, EventLoop loop) {
         this.options = options;
-        this.replicas = replicas;
+        this.core = core;
         this.channels = channels;
         this.loop = loop;
     }
@@ -63,6 +64,7 @@ final class SeatReader {
         private Status lastFailure = Status.UNAVAILABLE.withDescription("no replica is reachable");
         private long triedReplicas;
         private int attemptCount;
+        private int endedAttemptCount;
 
         Read(MethodDescriptor<Q, R> method, Q request) {
             this.method = method;
@@ -74,7 +76,7 @@ final class SeatReader {
                 return;
             }
             long remainingNanos = deadlineNanos - System.nanoTime();
-            ReplicaConnection replica = replicas.selectReplica(triedReplicas, System.nanoTime());
+            ReplicaConnection replica = core.getReplicas().selectReplica(triedReplicas, System.nanoTime());
             if (remainingNanos <= 0) {
                 future.completeExceptionally(lastFailure.asRuntimeException());
             } else if (replica == null) {
@@ -82,13 +84,39 @@ final class SeatReader {
             } else {
                 attemptCount++;
                 triedReplicas |= replica.bit;
-                GrpcChannel channel = channels.get(replica.index);
-                channel.callUnary(
-                        method,
-                        request,
-                        Math.min(remainingNanos, options.attemptTimeout().toNanos()),
-                        future::complete,
-                        this::handleFailure);
+                callReplica(
+                        replica,
+                        Math.min(remainingNanos, options.attemptTimeout().toNanos()));
+            }
+        }
+
+        private void callReplica(ReplicaConnection replica, long timeoutNanos) {
+            int attemptNumber = attemptCount;
+            // A seat map is large enough to delay the answer to a ping, so each of its hedges could cause the next.
+            boolean canHedge = method.equals(SeatLogGrpc.getGetSeatMethod()) && attemptCount < options.maxAttempts();
+            Runnable endWatch = canHedge
+                    ? core.watchUnaryCall(replica, () -> endAttempt(attemptNumber, this::sendAttempt))
+                    : () -> {};
+            GrpcChannel channel = channels.get(replica.index);
+            channel.callUnary(
+                    method,
+                    request,
+                    timeoutNanos,
+                    response -> {
+                        endWatch.run();
+                        future.complete(response);
+                    },
+                    status -> {
+                        endWatch.run();
+                        endAttempt(attemptNumber, () -> handleFailure(status));
+                    });
+        }
+
+        /** An attempt can be hedged and then fail, but has only one successor. */
+        private void endAttempt(int attemptNumber, Runnable continuation) {
+            if (endedAttemptCount < attemptNumber) {
+                endedAttemptCount = attemptNumber;
+                continuation.run();
             }
         }
 

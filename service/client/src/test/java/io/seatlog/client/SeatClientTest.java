@@ -150,6 +150,17 @@ class SeatClientTest {
     }
 
     @Test
+    void hedgesAReadWhenItsReplicaFallsSilent() throws Exception {
+        fixture.first.readScript = (seat, response) -> fixture.first.pauseServer();
+        connectToFirstReplica(fixture.createOptions().withSilenceTimeout(SHORT_TIMEOUT));
+        CompletableFuture<Seat> read = client.getSeat(9);
+        waitUntil(() -> !fixture.first.answersPings);
+        fixture.second.ready = true;
+
+        assertThat(read).succeedsWithin(TIMEOUT).extracting(Seat::getSeat).isEqualTo(9);
+    }
+
+    @Test
     void closeCompletesEveryFuture() throws Exception {
         fixture.first.script = ScriptedReplica.IGNORE;
         fixture.first.readScript = (seat, response) -> {};

@@ -137,6 +137,11 @@ final class SimulatedServer implements BatchSubmitter {
     }
 
     @Override
+    public void recordRefusals(long commandCount) {
+        getProcess().getLog().recordRefusals(commandCount);
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         return getProcess().getLog().isHedgingAdvised();
     }

@@ -82,6 +82,11 @@ public final class Pipeline implements CommandLog {
     }
 
     @Override
+    public void recordRefusals(long commandCount) {
+        protocol.recordRefusals(commandCount);
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         return protocol.isHedgingAdvised();
     }

@@ -61,6 +61,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
     }
 
+    void recordRefusals(long commandCount) {
+        uncountedRefusals.addAndGet(commandCount);
+    }
+
     long getCredits() {
         return credits;
     }

@@ -61,6 +61,15 @@ public final class ClientCore {
         return dispatcher.replicas;
     }
 
+    /**
+     * Runs {@code hedge} once if {@code replica} falls silent or advises hedging. Confined to the event loop.
+     *
+     * @return a task that ends the watch
+     */
+    public Runnable watchUnaryCall(ReplicaConnection replica, Runnable hedge) {
+        return dispatcher.watchUnaryCall(replica, hedge);
+    }
+
     public void submitCommand(
             long tag,
             long requestIdHigh,

@@ -74,6 +74,12 @@ final class Dispatcher implements ReplicaConnection.Listener {
         scheduleTick();
     }
 
+    Runnable watchUnaryCall(ReplicaConnection replica, Runnable hedge) {
+        replica.unaryHedges.add(hedge);
+        scheduleTick();
+        return () -> replica.unaryHedges.remove(hedge);
+    }
+
     /** Maintains the streams until {@link #stopDispatching}, at a rate that costs an idle client next to nothing. */
     void runPoll() {
         if (!isStopped) {
@@ -92,7 +98,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     private void scheduleTick() {
-        if (!isTickScheduled && !deadlines.isEmpty()) {
+        if (!isTickScheduled && (!deadlines.isEmpty() || replicas.hasUnaryCalls())) {
             isTickScheduled = true;
             scheduler.scheduleTask(SilenceDetector.TICK_NANOS, this::runTick);
         }
@@ -131,6 +137,8 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private void hedgeIfFaulty(ReplicaConnection replica, long nowNanos) {
         if (!replica.health.isReady() && replicas.hasReadyUntriedReplica(replica.bit)) {
             supersedeAttempts(replica, 0, nowNanos);
+            replica.unaryHedges.forEach(scheduler::executeTask);
+            replica.unaryHedges.clear();
         }
     }
 

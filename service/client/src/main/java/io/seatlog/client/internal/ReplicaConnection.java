@@ -7,7 +7,9 @@ import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.internal.ReplicaChannel.Stream;
 import java.lang.System.Logger.Level;
+import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,8 @@ public final class ReplicaConnection {
     final ReplicaHealth health = new ReplicaHealth();
     final RoundTripEstimator roundTrip = new RoundTripEstimator();
     final AttemptTable attempts = new AttemptTable();
+    /** Per outstanding unary call, the task that hedges it. */
+    final Set<Runnable> unaryHedges = new LinkedHashSet<>();
 
     private final SilenceDetector silence = new SilenceDetector();
     private final Endpoint endpoint;
@@ -53,6 +57,7 @@ public final class ReplicaConnection {
     private long reconnectNanos;
     private long usedCredits;
     private long creditLimit;
+    private int unreportedRefusalCount;
     private long commitLatencyNanos;
 
     ReplicaConnection(
@@ -93,6 +98,11 @@ public final class ReplicaConnection {
         Objects.requireNonNull(stream)
                 .sendCommands(
                         attempt.batch.encodeCommands(attempt.indexes, attempt.getFirstSequence(), mayHaveExecuted));
+    }
+
+    /** The next ping reports them, so that the replica's metrics show an overload that never reaches it. */
+    void recordLocalRefusals(int commandCount) {
+        unreportedRefusalCount += commandCount;
     }
 
     /** Records the arrival of a ResultBatch, and its state if it has one. */
@@ -144,10 +154,15 @@ public final class ReplicaConnection {
     }
 
     private long getPingIntervalNanos(boolean hasWaitingCommands) {
+        if (unreportedRefusalCount > 0) {
+            return 0;
+        }
         if (!health.isReady()) {
             return POLL_INTERVAL_NANOS;
         }
-        boolean isNeeded = attempts.findOldestActiveAttempt() != null || (hasWaitingCommands && !hasCredits());
+        boolean isNeeded = attempts.findOldestActiveAttempt() != null
+                || !unaryHedges.isEmpty()
+                || (hasWaitingCommands && !hasCredits());
         return isNeeded ? pingDelayNanos : IDLE_PING_INTERVAL_NANOS;
     }
 
@@ -156,8 +171,10 @@ public final class ReplicaConnection {
         Objects.requireNonNull(stream)
                 .sendCommands(CommandBatch.newBuilder()
                         .setPing(nowNanos - originNanos)
+                        .setRefusedCount(unreportedRefusalCount)
                         .build()
                         .toByteString());
+        unreportedRefusalCount = 0;
     }
 
     private void openStream(long nowNanos) {

@@ -85,6 +85,10 @@ public final class ReplicaSet {
         return false;
     }
 
+    boolean hasUnaryCalls() {
+        return connections.stream().anyMatch(replica -> !replica.unaryHedges.isEmpty());
+    }
+
     /** Returns true if a replica is ready and the first pings can find no nearer one. */
     boolean isNearestReplicaKnown(long nowNanos) {
         for (ReplicaConnection replica : connections) {

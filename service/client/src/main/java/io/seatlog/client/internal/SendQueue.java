@@ -110,6 +110,7 @@ final class SendQueue {
             overload.recordShortage(nowNanos);
         }
         if (nowNanos - transmission.batch.flushNanos >= policy.getMaxWaitNanos(refusal, nowNanos)) {
+            preferred.recordLocalRefusals(transmission.indexes.cardinality());
             refuseCommands.accept(transmission, refusal);
             return true;
         }

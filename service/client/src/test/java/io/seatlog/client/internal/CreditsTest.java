@@ -39,6 +39,7 @@ class CreditsTest {
                         .isLessThanOrEqualTo(result.status() == Status.OK ? 455 : 255))
                 .extracting(Result::status)
                 .containsOnly(Status.OK, Status.OVERLOADED);
+        assertThat(client.first.reportedRefusalCount).isEqualTo(5_000 - client.first.arrivals.size());
     }
 
     @Test

@@ -23,6 +23,7 @@ final class FakeReplica implements ReplicaChannel {
     boolean advisesHedging;
     int pingCount;
     int resetCount;
+    int reportedRefusalCount;
 
     private final VirtualScheduler scheduler;
     private final long oneWayNanos;
@@ -101,6 +102,7 @@ final class FakeReplica implements ReplicaChannel {
         private void receiveBatch(CommandBatch batch) {
             if (batch.getPing() != 0) {
                 pingCount++;
+                reportedRefusalCount += batch.getRefusedCount();
                 sendMessage(ResultBatch.newBuilder(), batch.getPing());
                 return;
             }

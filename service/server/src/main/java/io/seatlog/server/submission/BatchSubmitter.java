@@ -12,6 +12,8 @@ public interface BatchSubmitter {
 
     boolean refuseIfOverloaded(int commandCount, long requestMillis);
 
+    void recordRefusals(long commandCount);
+
     long getCredits();
 
     boolean isHedgingAdvised();

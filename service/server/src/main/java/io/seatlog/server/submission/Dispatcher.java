@@ -145,6 +145,11 @@ public final class Dispatcher implements BatchSubmitter {
     }
 
     @Override
+    public void recordRefusals(long commandCount) {
+        log.recordRefusals(commandCount);
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         return log.isHedgingAdvised();
     }

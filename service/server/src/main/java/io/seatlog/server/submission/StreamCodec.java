@@ -43,7 +43,12 @@ public final class StreamCodec {
 
     /** @param commandCount 0 if it cannot be known without decoding the columns */
     record BatchHeader(
-            long firstSequence, int commandCount, long oldestRequestMillis, boolean mayHaveExecuted, long ping) {}
+            long firstSequence,
+            int commandCount,
+            long oldestRequestMillis,
+            boolean mayHaveExecuted,
+            long ping,
+            long refusedCount) {}
 
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_COLUMN_BYTES = MAX_VARINT_BYTES * MAX_SUBMISSION_COMMANDS;
@@ -56,6 +61,8 @@ public final class StreamCodec {
     private static final int MAY_HAVE_EXECUTED_TAG =
             CommandBatch.MAY_HAVE_EXECUTED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
     private static final int PING_TAG = CommandBatch.PING_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+    private static final int REFUSED_COUNT_TAG =
+            CommandBatch.REFUSED_COUNT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
 
     private final ByteWriter sequences = new ByteWriter(MAX_COLUMN_BYTES);
     private final ByteWriter statuses = new ByteWriter(MAX_COLUMN_BYTES);
@@ -78,6 +85,7 @@ public final class StreamCodec {
         long oldestRequestMillis = Long.MAX_VALUE;
         boolean mayHaveExecuted = false;
         long ping = 0;
+        long refusedCount = 0;
         int operationBytes = 0;
         for (int tag = fields.readTag(); tag != 0; tag = fields.readTag()) {
             switch (tag) {
@@ -90,6 +98,7 @@ public final class StreamCodec {
                 case OPERATIONS_TAG -> operationBytes += skipColumn(fields);
                 case MAY_HAVE_EXECUTED_TAG -> mayHaveExecuted = fields.readBool();
                 case PING_TAG -> ping = fields.readInt64();
+                case REFUSED_COUNT_TAG -> refusedCount = Integer.toUnsignedLong(fields.readUInt32());
                 default -> fields.skipField(tag);
             }
         }
@@ -99,7 +108,8 @@ public final class StreamCodec {
                 requestIdBytes == RequestIds.BYTES * operationBytes ? operationBytes : 0,
                 oldestRequestMillis,
                 mayHaveExecuted,
-                ping);
+                ping,
+                refusedCount);
     }
 
     private long findOldestRequestMillis(int offset, int byteCount) {

@@ -71,6 +71,9 @@ public final class StreamSession {
         try {
             StreamCodec.BatchHeader header = codec.readBatch(message);
             reportsState |= header.ping() != 0;
+            if (header.refusedCount() > 0) {
+                log.recordRefusals(header.refusedCount());
+            }
             if (!header.mayHaveExecuted()
                     && header.commandCount() > 0
                     && log.refuseIfOverloaded(header.commandCount(), header.oldestRequestMillis())) {

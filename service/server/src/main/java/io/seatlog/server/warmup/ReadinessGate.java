@@ -70,6 +70,11 @@ final class ReadinessGate implements CommandLog {
     }
 
     @Override
+    public void recordRefusals(long commandCount) {
+        log.recordRefusals(commandCount);
+    }
+
+    @Override
     public boolean isHedgingAdvised() {
         return !isOpen() || log.isHedgingAdvised();
     }

@@ -90,6 +90,14 @@ class StreamSessionTest {
     }
 
     @Test
+    void countsTheRefusalsOfTheCaller() throws Exception {
+        caller.sendBatch(createBatch(0).setRefusedCount(7));
+        caller.sendBatch(createBatch(0).setRefusedCount(-1));
+
+        assertThat(log.reportedRefusalCount).isEqualTo(7 + 0xFFFF_FFFFL);
+    }
+
+    @Test
     void busyStreamsGetEqualSharesAndLeaveCreditsForAnother() throws Exception {
         var laterCaller = new Caller();
         caller.useAllCredits();
@@ -176,6 +184,7 @@ class StreamSessionTest {
     private static final class FakeLog implements BatchSubmitter {
         boolean isHedgingAdvised;
         long retriedCount;
+        long reportedRefusalCount;
         long checkedRequestMillis;
 
         private final CommandApplier applier = new CommandApplier(new SeatInventory(1), 60_000_000);
@@ -200,6 +209,11 @@ class StreamSessionTest {
         public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
             checkedRequestMillis = requestMillis;
             return getCredits() == 0;
+        }
+
+        @Override
+        public void recordRefusals(long commandCount) {
+            reportedRefusalCount += commandCount;
         }
 
         @Override
