@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.seatlog.client.RequestIds;
 import io.seatlog.client.SeatClient;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -135,8 +138,7 @@ class DocumentedExamplesTest {
     @Test
     void nodeExamplePurchasesSeatWithAndWithoutTls() throws Exception {
         requirePrograms("node");
-        requireInstalled(
-                Files.isDirectory(ROOT.resolve("examples/node/node_modules")), "run 'npm install' in examples/node");
+        requireNodeModules();
         String command = "node '" + ROOT + "/examples/node/purchase.js' 127.0.0.1:";
         String expected = "HOLD: OK\nPURCHASE: OK\nseat 77: SOLD, owner 42\n";
         assertThat(runScript(
@@ -148,6 +150,33 @@ class DocumentedExamplesTest {
                         "SEATLOG_SECURITY_DIR=security " + command
                                 + secure.config.getReplica("tokyo").grpcPort() + " 77"))
                 .isEqualTo(expected);
+    }
+
+    @Test
+    void nodeExamplesHedgePastASilentReplica() throws Exception {
+        requirePrograms("node");
+        requireNodeModules();
+        var tokyo = plaintext.config.getReplica("tokyo");
+        // Like a paused process, it completes the TCP handshake and sends nothing.
+        try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String silentAddress = "127.0.0.1:" + silent.getLocalPort();
+            String block = readTestedBlocks("api.md", "js")
+                    .getFirst()
+                    .replace(
+                            "./hedge.js",
+                            ROOT.resolve("examples/node/hedge.js").toUri().toString())
+                    .replace("127.0.0.1:7000", silentAddress)
+                    .replace("127.0.0.1:7001", "127.0.0.1:" + tokyo.httpPort());
+            Files.writeString(
+                    plaintext.directory.resolve("example.mjs"),
+                    "const requestId = '%s';%n%sconsole.log(result.status);%nprocess.exit();"
+                            .formatted(RequestIds.createRequestId(), block));
+            assertThat(runScript(plaintext, "node example.mjs")).isEqualTo("OK\n");
+
+            String command = "node '%s/examples/node/purchase.js' %s,127.0.0.1:%d 78"
+                    .formatted(ROOT, silentAddress, tokyo.grpcPort());
+            assertThat(runScript(plaintext, command)).isEqualTo("HOLD: OK\nPURCHASE: OK\nseat 78: SOLD, owner 42\n");
+        }
     }
 
     @Test
@@ -199,6 +228,11 @@ class DocumentedExamplesTest {
                             .anyMatch(entry -> Files.isExecutable(Path.of(entry, program))),
                     "install " + program);
         }
+    }
+
+    private static void requireNodeModules() {
+        requireInstalled(
+                Files.isDirectory(ROOT.resolve("examples/node/node_modules")), "run 'npm install' in examples/node");
     }
 
     private static void requireInstalled(boolean isInstalled, String remedy) {
