@@ -2,7 +2,7 @@ package io.seatlog.transport;
 
 /** What carries the messages that a replica sends. Connection setup always uses TCP. */
 public enum Carrier {
-    /** TCP to a loopback address, where it is cheaper and no packet is lost, and UDP to any other. */
+    /** TCP to a loopback address, where it is cheaper and no packet is lost, and UDP to any other or under emulation. */
     AUTO,
     /** For networks that block UDP. Each lost packet stalls the link for a round trip: journal/peer-transport.md. */
     TCP,

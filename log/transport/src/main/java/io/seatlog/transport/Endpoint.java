@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 record Endpoint(
         TransportOptions options,
         Carrier carrier,
+        Network network,
         @Nullable PeerTls tls,
         EventLoops loops,
         FailureLog failureLog,

@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -81,14 +82,15 @@ final class EventLoops implements AutoCloseable {
         }
     }
 
-    Bootstrap createUdpSocket(EventLoop loop) {
-        Bootstrap bootstrap = new Bootstrap().group(loop);
+    Bootstrap createUdpSocket(EventLoop loop, Network network) {
+        ChannelFactory<Channel> factory = () -> {
+            Channel socket = usesEpoll ? new EpollDatagramChannel() : new NioDatagramChannel();
+            network.addUdpSocket(socket);
+            return socket;
+        };
+        Bootstrap bootstrap = new Bootstrap().group(loop).channelFactory(factory);
         // The option makes one system call receive many datagrams.
-        return usesEpoll
-                ? bootstrap
-                        .channel(EpollDatagramChannel.class)
-                        .option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, 2048)
-                : bootstrap.channel(NioDatagramChannel.class);
+        return usesEpoll ? bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, 2048) : bootstrap;
     }
 
     /** Runs the writes that are already scheduled, then closes all channels. */

@@ -24,17 +24,19 @@ final class FailureLog {
     void closeConnection(Channel channel, String description, Throwable failure) {
         Throwable cause =
                 failure instanceof DecoderException && failure.getCause() != null ? failure.getCause() : failure;
-        boolean isDisconnect =
-                cause instanceof IOException && !(cause instanceof ProtocolException || cause instanceof SSLException);
         if (cause instanceof Error) {
             Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
-        } else if (!isDisconnect) {
+        } else if (!isDisconnect(cause)) {
             // The JDK wraps some TLS alerts in an exception that says only "Unexpected exception".
             String detail =
                     cause.getCause() == null ? "" : " (" + cause.getCause().getMessage() + ")";
             logOnce("Closed the peer connection " + description + ": " + cause.getMessage() + detail);
         }
         var _ = channel.close();
+    }
+
+    static boolean isDisconnect(Throwable cause) {
+        return cause instanceof IOException && !(cause instanceof ProtocolException || cause instanceof SSLException);
     }
 
     synchronized void logOnce(String line) {

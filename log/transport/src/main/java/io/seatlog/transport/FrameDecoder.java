@@ -11,9 +11,8 @@ final class FrameDecoder {
     private byte @Nullable [] message;
     private int filledBytes;
 
-    /** Returns the next frame, or null once {@code input} is consumed. */
-    @Nullable
-    Frame decode(ByteBuf input) throws ProtocolException {
+    /** Returns the next message, or null once {@code input} is consumed. */
+    byte @Nullable [] decode(ByteBuf input) throws ProtocolException {
         if (message == null) {
             filledBytes += fillArray(header.array(), input);
             if (filledBytes < Frame.HEADER_BYTES) {
@@ -31,10 +30,10 @@ final class FrameDecoder {
         if (filledBytes < message.length) {
             return null;
         }
-        Frame frame = new Frame(header.getLong(Integer.BYTES), message);
+        byte[] completeMessage = message;
         message = null;
         filledBytes = 0;
-        return frame;
+        return completeMessage;
     }
 
     private int fillArray(byte[] target, ByteBuf input) {

@@ -11,6 +11,8 @@ import java.net.ProtocolException;
 import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads a peer's hello and then its frames, and sends keepalive bytes back. */
 final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
@@ -19,29 +21,43 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The keepalive's value. Release 0.1.0 sends 0, ignores the value, and accepts only half the datagram window. */
     static final byte LARGE_WINDOW_KEEPALIVE = 1;
 
+    private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
+
     private final Endpoint endpoint;
     private final PeerListener listener;
-    private final Delivery delivery;
+    private final Transport.Receiver receiver;
     private final ByteBuf helloBytes =
             Unpooled.wrappedBuffer(new byte[Hello.BYTES]).clear();
     private final FrameDecoder decoder = new FrameDecoder();
-    private Delivery.@Nullable Source source;
+    private @Nullable Hello acceptedHello;
 
-    InboundConnection(Endpoint endpoint, PeerListener listener, Delivery delivery) {
+    InboundConnection(Endpoint endpoint, PeerListener listener, Transport.Receiver receiver) {
         this.endpoint = endpoint;
         this.listener = listener;
-        this.delivery = delivery;
+        this.receiver = receiver;
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf input) throws IOException, CertificateException {
-        if (source == null) {
+        if (acceptedHello == null) {
             readHello(context.channel(), input);
             return;
         }
-        Frame frame;
-        while (context.channel().isActive() && (frame = decoder.decode(input)) != null) {
-            delivery.deliver(source, frame);
+        byte[] message;
+        while (context.channel().isActive() && (message = decoder.decode(input)) != null) {
+            deliverMessage(context.channel(), acceptedHello.sender(), message);
+        }
+    }
+
+    private void deliverMessage(Channel channel, int peer, byte[] message) {
+        try {
+            receiver.onMessage(peer, message);
+        } catch (IllegalArgumentException e) {
+            LOG.warn("Closing the connection from replica {}: malformed message: {}", peer, e.getMessage());
+            var _ = channel.close();
+        } catch (RuntimeException e) {
+            LOG.error("Closing the connection from replica {}: the receiver failed", peer, e);
+            var _ = channel.close();
         }
     }
 
@@ -63,7 +79,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         // The peer sends nothing until the first keepalive, so no frame is read while the channel changes threads.
         listener.finishHandshake(channel, hello, () -> {
-            source = new Delivery.Source(hello.sender(), hello.lane(), channel);
+            acceptedHello = hello;
+            endpoint.network().finishInboundHandshake(channel, hello);
             sendKeepalive(channel);
         });
     }

@@ -3,7 +3,6 @@ package io.seatlog.transport;
 import io.seatlog.transport.datagram.CodecWarmup;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One connection for each direction, peer and lane. */
@@ -11,21 +10,22 @@ final class NettyTransport implements Transport {
     private final TransportOptions options;
     private final Carrier carrier;
     private final @Nullable PeerTls tls;
-    private final Function<Receiver, Delivery> deliveryFactory;
+    private final Network network;
     private final Map<LinkKey, OutboundLink> links = new ConcurrentHashMap<>();
     private @Nullable EventLoops loops;
-    private @Nullable Delivery delivery;
 
-    NettyTransport(TransportOptions options, Carrier carrier, Function<Receiver, Delivery> deliveryFactory) {
+    NettyTransport(TransportOptions options, Carrier carrier, Network network) {
         this.options = options;
         this.carrier = carrier;
-        this.deliveryFactory = deliveryFactory;
+        this.network = network;
         PeerCredentials credentials = options.credentials();
         tls = credentials == null ? null : new PeerTls(options.clusterId(), options.self(), credentials);
         for (int replica = 0; tls == null && replica < options.addresses().size(); replica++) {
             options.resolveAddress(replica);
         }
-        if (tls != null && !TransportOptions.isLoopback(options.addresses().get(options.self()))) {
+        if (tls != null
+                && (carrier == Carrier.UDP
+                        || !TransportOptions.isLoopback(options.addresses().get(options.self())))) {
             CodecWarmup.startWarmup();
         }
     }
@@ -36,8 +36,8 @@ final class NettyTransport implements Transport {
             throw new IllegalStateException("the transport was already started");
         }
         loops = new EventLoops("transport-" + options.self());
-        delivery = deliveryFactory.apply(receiver);
-        Endpoint endpoint = new Endpoint(options, carrier, tls, loops, new FailureLog(), new PeerAddresses(options));
+        Endpoint endpoint =
+                new Endpoint(options, carrier, network, tls, loops, new FailureLog(), new PeerAddresses(options));
         // The receiver may send as soon as the listener is bound, so the links must exist before that.
         for (int peer = 0; peer < options.addresses().size(); peer++) {
             for (Lane lane : Lane.values()) {
@@ -48,7 +48,7 @@ final class NettyTransport implements Transport {
             }
         }
         try {
-            new PeerListener(endpoint, delivery).bindSockets();
+            new PeerListener(endpoint, receiver).bindSockets();
         } catch (RuntimeException e) {
             close();
             throw e;
@@ -76,9 +76,6 @@ final class NettyTransport implements Transport {
         links.clear();
         if (loops != null) {
             loops.close();
-        }
-        if (delivery != null) {
-            delivery.close();
         }
     }
 }

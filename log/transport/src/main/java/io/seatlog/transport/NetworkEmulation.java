@@ -6,6 +6,7 @@ import java.util.Set;
 public final class NetworkEmulation {
     private final int[][] roundTripMillis;
     private volatile double lossRatio;
+    private volatile double lossBurstLength = 1;
     private volatile int jitterMillis;
     private volatile long bytesPerSecond;
     private volatile Set<Integer> blockedSenders = Set.of();
@@ -35,7 +36,15 @@ public final class NetworkEmulation {
         this.lossRatio = lossRatio;
     }
 
-    /** Adds a uniformly random delay of up to {@code jitterMillis} to each message, without reordering. */
+    /** Sets the mean number of consecutive packets that a link loses. At 1, losses are independent. */
+    public void setLossBurstLength(double lossBurstLength) {
+        if (!(lossBurstLength >= 1)) {
+            throw new IllegalArgumentException("lossBurstLength is " + lossBurstLength + ", expected 1 or more");
+        }
+        this.lossBurstLength = lossBurstLength;
+    }
+
+    /** Adds a uniformly random delay of up to {@code jitterMillis} to each packet, which reorders datagrams. */
     public void setJitterMillis(int jitterMillis) {
         requireNonNegative("jitterMillis", jitterMillis);
         this.jitterMillis = jitterMillis;
@@ -47,7 +56,7 @@ public final class NetworkEmulation {
         this.bytesPerSecond = bytesPerSecond;
     }
 
-    /** Drops what the replicas in {@code blockedSenders} send to this one, including messages in flight. */
+    /** Drops every packet that the replicas in {@code blockedSenders} send to this one, also acknowledgments. */
     public void setBlockedSenders(Set<Integer> blockedSenders) {
         for (int sender : blockedSenders) {
             if (sender < 0 || sender >= getReplicaCount()) {
@@ -64,6 +73,10 @@ public final class NetworkEmulation {
 
     long getDelayNanos(int sender, int receiver) {
         return roundTripMillis[sender][receiver] * 500_000L;
+    }
+
+    double getLossBurstLength() {
+        return lossBurstLength;
     }
 
     double getLossRatio() {

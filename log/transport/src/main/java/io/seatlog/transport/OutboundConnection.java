@@ -50,6 +50,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        endpoint.network().addOutboundConnection(context.channel(), key.peer());
+    }
+
+    @Override
     public void channelActive(ChannelHandlerContext context) {
         Channel channel = context.channel();
         // TCP connects a socket to itself if the kernel picks the port of a stopped local peer as the source port.
@@ -61,7 +66,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (tls == null) {
             sendHello(channel);
         } else {
-            channel.pipeline().addFirst(tls.createClientHandler(channel));
+            channel.pipeline().addBefore(context.name(), null, tls.createClientHandler(channel));
         }
         checkSilence(channel);
     }
@@ -99,12 +104,13 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         isEstablished = true;
         Channel channel = context.channel();
+        endpoint.network().finishOutboundHandshake(channel, key.peer(), streamId);
         if (streamId != Hello.NO_STREAM) {
             RatePolicy policy = key.lane() == Lane.BULK ? RatePolicy.BACKGROUND : RatePolicy.URGENT;
             boolean hasLargeWindow = keepalive.readByte() >= InboundConnection.LARGE_WINDOW_KEEPALIVE;
             channel.pipeline()
                     .addFirst(new DatagramWriter(
-                            endpoint.loops().createUdpSocket(channel.eventLoop()),
+                            endpoint.loops().createUdpSocket(channel.eventLoop(), endpoint.network()),
                             address,
                             streamId,
                             policy,

@@ -41,7 +41,7 @@ final class OutboundLink {
         this.key = key;
         eventLoop = endpoint.loops().getLaneLoop(key.lane());
         queue = new SendQueue(key.lane() == Lane.BULK ? 80 << 20 : 32 << 20);
-        maxAgeNanos = SendQueue.getMaxAgeNanos(key.lane());
+        maxAgeNanos = TimeUnit.SECONDS.toNanos(key.lane() == Lane.BULK ? 5 : 1);
     }
 
     void send(byte[] message) {

@@ -20,15 +20,15 @@ final class PeerListener {
     private record UdpSocket(DatagramListener listener, ChannelFuture binding) {}
 
     private final Endpoint endpoint;
-    private final Delivery delivery;
+    private final Transport.Receiver receiver;
     private final Map<InetSocketAddress, UdpSocket> udpSockets = new ConcurrentHashMap<>();
     private final HandshakeLimiter handshakes = new HandshakeLimiter();
     private final Map<LinkKey, Channel> connections = new ConcurrentHashMap<>();
     private boolean isWildcard;
 
-    PeerListener(Endpoint endpoint, Delivery delivery) {
+    PeerListener(Endpoint endpoint, Transport.Receiver receiver) {
         this.endpoint = endpoint;
-        this.delivery = delivery;
+        this.receiver = receiver;
     }
 
     void bindSockets() {
@@ -67,7 +67,9 @@ final class PeerListener {
         if (socket == null || socket.binding().cause() != null) {
             EventLoops loops = endpoint.loops();
             var listener = new DatagramListener();
-            socket = new UdpSocket(listener, listener.bind(loops.createUdpSocket(loops.getDatagramLoop()), address));
+            socket = new UdpSocket(
+                    listener,
+                    listener.bind(loops.createUdpSocket(loops.getDatagramLoop(), endpoint.network()), address));
             udpSockets.put(address, socket);
         }
         return socket;
@@ -86,7 +88,7 @@ final class PeerListener {
         if (tls != null) {
             channel.pipeline().addLast(tls.createServerHandler(channel));
         }
-        channel.pipeline().addLast(new InboundConnection(endpoint, this, delivery));
+        channel.pipeline().addLast(new InboundConnection(endpoint, this, receiver));
         InetAddress host = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         handshakes.addHandshake(channel, host, endpoint.peerAddresses().isPeerHost(host));
     }

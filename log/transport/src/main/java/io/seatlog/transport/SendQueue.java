@@ -1,9 +1,7 @@
 package io.seatlog.transport;
 
-import io.seatlog.transport.Transport.Lane;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +13,6 @@ final class SendQueue {
 
     SendQueue(long maxBytes) {
         this.maxBytes = maxBytes;
-    }
-
-    /** Returns how long a frame may wait before it is dropped. */
-    static long getMaxAgeNanos(Lane lane) {
-        return TimeUnit.SECONDS.toNanos(lane == Lane.BULK ? 5 : 1);
     }
 
     /** Drops {@code frame} if it does not fit. */

@@ -12,7 +12,7 @@ public final class Transports {
     }
 
     public static Transport create(TransportOptions options, Carrier carrier) {
-        return new NettyTransport(options, carrier, DirectDelivery::new);
+        return new NettyTransport(options, carrier, Network.REAL);
     }
 
     /** Adds {@code emulation} to what this replica receives. All replicas must run on one machine. */
@@ -27,7 +27,7 @@ public final class Transports {
         }
         return new NettyTransport(
                 options,
-                carrier,
-                receiver -> new EmulatedDelivery(options.self(), emulation, new DirectDelivery(receiver)));
+                carrier == Carrier.AUTO ? Carrier.UDP : carrier,
+                new EmulatedNetwork(options.self(), emulation));
     }
 }

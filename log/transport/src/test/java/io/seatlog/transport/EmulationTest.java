@@ -4,118 +4,154 @@ import static io.seatlog.transport.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.DatagramPacket;
 import io.seatlog.transport.TestCluster.Node;
 import io.seatlog.transport.Transport.Lane;
+import io.seatlog.transport.datagram.SendTimeField;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EmulationTest {
-    private final BlockingQueue<Frame> delivered = new LinkedBlockingQueue<>();
+    private final TestCluster cluster = new TestCluster();
+    private final List<PeerCredentials> credentials = new ArrayList<>();
 
-    @Test
-    void deliversAfterHalfTheRoundTripEvenIfTheSenderStops() throws Exception {
-        try (TestCluster cluster = new TestCluster()) {
-            Node receiver = cluster.startNode(
-                    Transports.createEmulated(cluster.createOptions(0, null), createEmulation(1_000)));
-            Node sender = cluster.startNode(1);
-            sender.waitUntilConnected(0, receiver, Lane.CONSENSUS);
-            long sendNanos = System.nanoTime();
-            sender.transport().send(0, Lane.CONSENSUS, createMessage(20));
-            sender.transport().close();
-            assertThat(receiver.takeMessage().receiveNanos() - sendNanos).isGreaterThanOrEqualTo(500_000_000);
+    EmulationTest() throws IOException {}
+
+    @BeforeEach
+    void issueCredentials(@TempDir Path directory) throws IOException {
+        var authority = CertificateAuthority.create(cluster.clusterId, directory);
+        for (int index = 0; index < cluster.addresses.size(); index++) {
+            credentials.add(authority.issueCredentials(index, "replica-" + index, List.of()));
         }
     }
 
-    @Test
-    void countsDelayFromSendTime() throws InterruptedException {
-        try (Delivery delivery = createDelivery(createEmulation(7_200_000))) {
-            Frame frame = new Frame(System.nanoTime() - TimeUnit.HOURS.toNanos(1), new byte[1]);
-            delivery.deliver(createSource(1), frame);
-            assertThat(takeFrame()).isSameAs(frame);
-        }
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"AUTO", "TCP"})
+    void deliversAfterHalfTheRoundTripEvenIfTheSenderStops(Carrier carrier) throws Exception {
+        // The delay spans several keepalives, which the closed socket of the sender would reject.
+        Node receiver = startNode(0, carrier, createEmulation(1_800));
+        Node sender = startNode(1, carrier, createEmulation(0));
+        sender.waitUntilConnected(0, receiver, Lane.CONSENSUS);
+        long sendNanos = System.nanoTime();
+        sender.transport().send(0, Lane.CONSENSUS, createMessage(20));
+        Thread.sleep(50);
+        sender.transport().close();
+        assertThat(receiver.takeMessage().receiveNanos() - sendNanos).isGreaterThanOrEqualTo(900_000_000);
     }
 
     @Test
-    void keepsOrderAndEveryMessageUnderJitterAndPacketLoss() throws InterruptedException {
+    void deliversBytesInFlightAfterConnectionReset() throws Exception {
+        Node receiver =
+                cluster.startNode(Transports.createEmulated(cluster.createOptions(0, null), createEmulation(1_200)));
+        try (var socket = new Socket()) {
+            socket.connect(cluster.addresses.getFirst());
+            socket.setSoLinger(true, 0);
+            ByteBuf hello = Hello.encode(cluster.createOptions(1, null), 0, Lane.CONSENSUS, Hello.NO_STREAM);
+            socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
+            assertThat(socket.getInputStream().read()).isNotNegative();
+            socket.getOutputStream()
+                    .write(ByteBufUtil.getBytes(new Frame(0, createMessage(20)).encode(Unpooled.buffer())));
+        }
+        assertThat(receiver.takeMessage().message()).isEqualTo(createMessage(20));
+    }
+
+    @Test
+    void selectsUdpOnLoopbackByDefault() {
+        startNode(0, Carrier.AUTO, createEmulation(0));
+        assertThatThrownBy(() -> new DatagramSocket(cluster.addresses.getFirst()).close())
+                .isInstanceOf(BindException.class);
+    }
+
+    @Test
+    void countsDelayOfDatagramFromSendTime() {
+        var link = new EmulatedLink(createEmulation(7_200_000), 1, 0, new Bottleneck(0), new SplittableRandom(1));
+        var socket = new EmbeddedChannel(
+                new EmulatedUdpSocket(Map.of(7L, new EmulatedUdpSocket.Stream(link, SendTimeField.DATAGRAM))));
+        long oldSendNanos = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+        for (long sendNanos : new long[] {System.nanoTime(), oldSendNanos}) {
+            socket.writeInbound(new DatagramPacket(Unpooled.copyLong(7, sendNanos), cluster.addresses.getFirst()));
+        }
+        assertThat(socket.inboundMessages()).hasSize(1);
+        assertThat(socket.<DatagramPacket>readInbound().content()).isEqualTo(Unpooled.copyLong(7, oldSendNanos));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"AUTO", "TCP"})
+    void keepsOrderAndEveryMessageUnderJitterLossAndBandwidthLimit(Carrier carrier) throws Exception {
         NetworkEmulation emulation = createEmulation(10);
+        Node receiver = startNode(0, carrier, emulation);
+        Node sender = startNode(1, carrier, emulation);
+        sender.waitUntilConnected(0, receiver, Lane.CONSENSUS);
         emulation.setJitterMillis(20);
         emulation.setLossRatio(0.05);
-        try (Delivery delivery = createDelivery(emulation)) {
-            long startNanos = System.nanoTime();
-            for (int length = 0; length < 500; length++) {
-                delivery.deliver(createSource(1), new Frame(startNanos, new byte[length]));
-            }
-            for (int length = 0; length < 500; length++) {
-                assertThat(takeFrame().message()).hasSize(length);
-            }
-            assertThat(System.nanoTime() - startNanos).isGreaterThan(20_000_000);
+        emulation.setLossBurstLength(3);
+        emulation.setBytesPerSecond(200_000);
+        long startNanos = System.nanoTime();
+        for (int length = 1_000; length < 1_100; length++) {
+            sender.transport().send(0, Lane.CONSENSUS, createMessage(length));
         }
+        for (int length = 1_000; length < 1_100; length++) {
+            assertThat(receiver.takeMessage().message()).isEqualTo(createMessage(length));
+        }
+        assertThat(System.nanoTime() - startNanos).isGreaterThan(500_000_000);
     }
 
-    @Test
-    void dropsOnlyWhatBlockedSendersSend() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void cutInEitherDirectionPreventsNewConnection(int blockedSender) throws Exception {
         NetworkEmulation emulation = createEmulation(0);
-        try (Delivery delivery = createDelivery(emulation)) {
-            emulation.setBlockedSenders(Set.of(1));
-            delivery.deliver(createSource(1), new Frame(System.nanoTime(), new byte[1]));
-            delivery.deliver(createSource(2), new Frame(System.nanoTime(), new byte[2]));
-            assertThat(takeFrame().message()).hasSize(2);
-            emulation.setBlockedSenders(Set.of());
-            delivery.deliver(createSource(1), new Frame(System.nanoTime(), new byte[3]));
-            assertThat(takeFrame().message()).hasSize(3);
-        }
+        emulation.setBlockedSenders(Set.of(blockedSender));
+        Node receiver = startNode(0, Carrier.AUTO, emulation);
+        Node sender = startNode(1, Carrier.AUTO, emulation);
+        startNode(2, Carrier.AUTO, createEmulation(0)).waitUntilConnected(1, sender, Lane.CONSENSUS);
+        sender.transport().send(0, Lane.CONSENSUS, createMessage(20));
+        assertThat(receiver.inbox().poll(500, TimeUnit.MILLISECONDS)).isNull();
+        emulation.setBlockedSenders(Set.of());
+        sender.waitUntilConnected(0, receiver, Lane.CONSENSUS);
     }
 
     @Test
-    void dropsFramesBeyondInFlightBound() throws InterruptedException {
-        try (Delivery delivery = createDelivery(createEmulation(2_000))) {
-            byte[] message = new byte[10 << 20];
-            for (int count = 0; count < 50; count++) {
-                delivery.deliver(createSource(1), new Frame(System.nanoTime(), message));
-            }
-            delivery.deliver(createSource(1), new Frame(System.nanoTime(), new byte[0]));
-            int deliveredCount = 0;
-            while (takeFrame().message().length > 0) {
-                deliveredCount++;
-            }
-            assertThat(deliveredCount).isEqualTo(9);
-        }
+    void connectionSetupTakesThreeRoundTrips() throws Exception {
+        Node receiver = startNode(0, Carrier.AUTO, createEmulation(400));
+        long startNanos = System.nanoTime();
+        startNode(1, Carrier.AUTO, createEmulation(400)).waitUntilConnected(0, receiver, Lane.CONSENSUS);
+        assertThat(System.nanoTime() - startNanos).isGreaterThan(1_400_000_000);
     }
 
     @Test
-    void sharesBandwidthBetweenPeersAndServesConsensusFirst() throws InterruptedException {
-        NetworkEmulation emulation = createEmulation(0);
-        emulation.setBytesPerSecond(100_000);
-        try (Delivery delivery = createDelivery(emulation)) {
-            var bulkSource = new Delivery.Source(1, Lane.BULK, new EmbeddedChannel());
-            Delivery.Source consensusSource = createSource(2);
-            long startNanos = System.nanoTime();
-            delivery.deliver(bulkSource, new Frame(startNanos, new byte[40_000]));
-            assertThat(takeFrame().message()).hasSize(40_000);
-            delivery.deliver(bulkSource, new Frame(System.nanoTime(), new byte[1]));
-            delivery.deliver(consensusSource, new Frame(System.nanoTime(), new byte[2]));
-            assertThat(takeFrame().message()).hasSize(2);
-            assertThat(System.nanoTime() - startNanos).isGreaterThan(400_000_000);
-            assertThat(takeFrame().message()).hasSize(1);
-        }
-    }
-
-    @Test
-    void deliversQueuedFramesOnceBandwidthIsUnlimited() throws InterruptedException {
-        NetworkEmulation emulation = createEmulation(0);
-        emulation.setBytesPerSecond(1);
-        try (Delivery delivery = createDelivery(emulation)) {
-            delivery.deliver(createSource(1), new Frame(System.nanoTime(), new byte[1_000]));
-            assertThat(takeFrame().message()).hasSize(1_000);
-            delivery.deliver(createSource(1), new Frame(System.nanoTime(), new byte[1]));
-            assertThat(delivered.poll(50, TimeUnit.MILLISECONDS)).isNull();
-            emulation.setBytesPerSecond(0);
-            assertThat(takeFrame().message()).hasSize(1);
-        }
+    void stopsReadingTcpAtFullWindow() {
+        var link = new EmulatedLink(createEmulation(7_200_000), 1, 0, new Bottleneck(0), new SplittableRandom(1));
+        var connection = new EmbeddedChannel(new EmulatedConnection(link, EmulatedConnection.Role.TCP_RECEIVER));
+        connection.writeInbound(Unpooled.wrappedBuffer(new byte[EmulatedConnection.WINDOW_BYTES - 1]));
+        assertThat(connection.config().isAutoRead()).isTrue();
+        connection.writeInbound(Unpooled.wrappedBuffer(new byte[1]));
+        assertThat(connection.config().isAutoRead()).isFalse();
+        connection.finishAndReleaseAll();
     }
 
     @Test
@@ -126,25 +162,17 @@ class EmulationTest {
         NetworkEmulation emulation = createEmulation(0);
         assertThatThrownBy(() -> emulation.setLossRatio(Double.NaN)).hasMessageContaining("lossRatio is NaN");
         assertThatThrownBy(() -> emulation.setBytesPerSecond(-1)).hasMessageContaining("bytesPerSecond is -1");
+        assertThatThrownBy(() -> emulation.setLossBurstLength(0)).hasMessageContaining("lossBurstLength is 0");
         assertThatThrownBy(() -> emulation.setJitterMillis(-1)).hasMessageContaining("jitterMillis is -1");
         assertThatThrownBy(() -> emulation.setBlockedSenders(Set.of(3))).hasMessageContaining("contains 3");
     }
 
-    private static NetworkEmulation createEmulation(int millis) {
+    static NetworkEmulation createEmulation(int millis) {
         return new NetworkEmulation(new int[][] {{0, millis, millis}, {millis, 0, millis}, {millis, millis, 0}});
     }
 
-    private static Delivery.Source createSource(int peer) {
-        return new Delivery.Source(peer, Lane.CONSENSUS, new EmbeddedChannel());
-    }
-
-    private Delivery createDelivery(NetworkEmulation emulation) {
-        return new EmulatedDelivery(0, emulation, (_, frame) -> delivered.add(frame));
-    }
-
-    private Frame takeFrame() throws InterruptedException {
-        Frame frame = delivered.poll(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-        assertThat(frame).isNotNull();
-        return frame;
+    private Node startNode(int self, Carrier carrier, NetworkEmulation emulation) {
+        return cluster.startNode(
+                Transports.createEmulated(cluster.createOptions(self, credentials.get(self)), carrier, emulation));
     }
 }

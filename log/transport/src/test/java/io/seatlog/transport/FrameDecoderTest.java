@@ -19,12 +19,11 @@ class FrameDecoderTest {
     void decodesTheSameFramesHoweverTheStreamIsSplit(
             @ForAll @Size(max = 20) List<@IntRange(max = 3_000) Integer> lengths, @ForAll long seed)
             throws ProtocolException {
-        List<Frame> decoded = new ArrayList<>();
+        List<byte[]> decoded = new ArrayList<>();
         decodeInChunks(encodeFrames(lengths), new Random(seed), decoded);
         assertThat(decoded).hasSameSizeAs(lengths);
         for (int index = 0; index < lengths.size(); index++) {
-            assertThat(decoded.get(index).sendNanos()).isEqualTo(index);
-            assertThat(decoded.get(index).message()).isEqualTo(TestCluster.createMessage(lengths.get(index)));
+            assertThat(decoded.get(index)).isEqualTo(TestCluster.createMessage(lengths.get(index)));
         }
     }
 
@@ -36,7 +35,7 @@ class FrameDecoderTest {
         for (int count = random.nextInt(1, 6); count > 0; count--) {
             stream[random.nextInt(stream.length)] = (byte) random.nextInt();
         }
-        List<Frame> decoded = new ArrayList<>();
+        List<byte[]> decoded = new ArrayList<>();
         boolean isRejected = false;
         try {
             decodeInChunks(stream, random, decoded);
@@ -44,8 +43,8 @@ class FrameDecoderTest {
             isRejected = true;
         }
         ByteBuf rest = Unpooled.wrappedBuffer(stream);
-        for (Frame frame : decoded) {
-            ByteBuf encoded = frame.encode(Unpooled.buffer());
+        for (byte[] message : decoded) {
+            ByteBuf encoded = new Frame(0, message).encode(Unpooled.buffer());
             assertThat(rest.readSlice(encoded.readableBytes())).isEqualTo(encoded);
         }
         boolean hasHeader = rest.readableBytes() >= Frame.HEADER_BYTES;
@@ -62,14 +61,14 @@ class FrameDecoderTest {
         return ByteBufUtil.getBytes(output);
     }
 
-    private static void decodeInChunks(byte[] stream, Random random, List<Frame> decoded) throws ProtocolException {
+    private static void decodeInChunks(byte[] stream, Random random, List<byte[]> decoded) throws ProtocolException {
         FrameDecoder decoder = new FrameDecoder();
         ByteBuf input = Unpooled.wrappedBuffer(stream);
         while (input.isReadable()) {
             int length = random.nextInt(random.nextBoolean() ? 14 : 5_000);
             ByteBuf chunk = input.readSlice(Math.min(input.readableBytes(), length));
-            for (Frame frame = decoder.decode(chunk); frame != null; frame = decoder.decode(chunk)) {
-                decoded.add(frame);
+            for (byte[] message = decoder.decode(chunk); message != null; message = decoder.decode(chunk)) {
+                decoded.add(message);
             }
         }
     }

@@ -104,7 +104,7 @@ class HandshakeTest {
             assertThat(socket.getInputStream().read()).isEqualTo(InboundConnection.LARGE_WINDOW_KEEPALIVE);
             DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
             output.writeInt(length);
-            output.write(new byte[Long.BYTES + 13]);
+            output.write(new byte[13]);
             output.flush();
             // The limit ends the read if the connection stays open and keepalives go on.
             assertThat(socket.getInputStream().readNBytes(100)).hasSizeLessThan(100);

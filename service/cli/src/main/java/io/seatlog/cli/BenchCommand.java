@@ -264,7 +264,16 @@ final class BenchCommand implements Callable<Integer> {
         if (!faults.dependsOnSeed()) {
             rejectCombination("--trace", "--seed");
         }
-        rejectCombination("--config", "--data-dir", "--replicas", "--wan", "--loss", "--batch-limit", "--lookahead");
+        rejectCombination(
+                "--config",
+                "--data-dir",
+                "--replicas",
+                "--wan",
+                "--loss",
+                "--loss-burst-length",
+                "--peer-carrier",
+                "--batch-limit",
+                "--lookahead");
         LoadSource load = traceFile != null
                 ? new LoadSource.Trace(traceFile)
                 : new LoadSource.Generated(

@@ -20,6 +20,18 @@ final class ClusterOptions {
     private @Nullable Double lossRatio;
 
     @Option(
+            names = "--loss-burst-length",
+            paramLabel = "N",
+            description = "The mean number of consecutive packets that a link loses. Default: 1.")
+    private @Nullable Double lossBurstLength;
+
+    @Option(
+            names = "--peer-carrier",
+            paramLabel = "auto|tcp|udp",
+            description = "What carries peer traffic. Default: auto, which is udp.")
+    private @Nullable String peerCarrier;
+
+    @Option(
             names = {"--max-batch-commands", "--batch-limit"},
             paramLabel = "N",
             description = "The most commands in one proposal.")
@@ -30,8 +42,13 @@ final class ClusterOptions {
 
     /** Returns {@code defaults}, with the replica count, WAN and loss of the command line, and the settings it names. */
     LocalClusterOptions applyOptions(LocalClusterOptions defaults) {
-        LocalClusterOptions options =
-                defaults.withReplicaCount(replicaCount).withWan(wan).withLossRatio(lossRatio);
+        LocalClusterOptions options = defaults.withReplicaCount(replicaCount)
+                .withWan(wan)
+                .withLossRatio(lossRatio)
+                .withLossBurstLength(lossBurstLength);
+        if (peerCarrier != null) {
+            options = options.withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice(peerCarrier));
+        }
         if (lookahead != null) {
             options = options.withSetting(Setting.LOOKAHEAD, Setting.LOOKAHEAD.parseChoice(lookahead));
         }

@@ -72,7 +72,7 @@ final class ServerCommand implements Callable<Integer> {
         Logger log = LoggerFactory.getLogger(ServerCommand.class);
         ReplicaConfig self = config.getReplica(name);
         log.info(
-                "Starting {} (seatlog {}) in {}, on {} with HTTP port {}, gRPC port {} and peer port {}, {} TLS",
+                "Starting {} (seatlog {}) in {}, on {} with HTTP port {}, gRPC port {} and peer port {}, {} client TLS",
                 name,
                 BuildInfo.getVersion(),
                 replica.dataDirectory,

@@ -27,6 +27,7 @@ class ArgumentsTest {
                     cluster --data-dir DIR --replicas 12         | 2 | replicas is 12, expected 1 to 9
                     cluster --data-dir DIR --base-port 65400     | 2 | base port is 65400
                     cluster --data-dir DIR --loss 5              | 2 | loss_ratio = 5.0
+                    cluster --data-dir DIR --loss-burst-length 0 | 2 | loss_burst_length = 0.0
                     cluster --data-dir DIR --wan five            | 2 | wan is "five"
                     cluster --data-dir DIR --seats 0             | 2 | seat_count = 0
                     bench --fault-kinds kill                     | 2 | --fault-kinds requires --random-faults

@@ -33,23 +33,30 @@ final class ConfigFormatter {
             lines.add("http_port = " + replica.httpPort());
         }
         config.security().ifPresent(security -> appendSecurity(lines, security, file));
-        config.emulation().ifPresent(emulation -> appendEmulation(lines, emulation, config.getReplicaNames()));
+        config.emulation().ifPresent(emulation -> appendEmulation(lines, emulation, config.getReplicaNames(), file));
         return lines.toString();
     }
 
     private static void appendSecurity(StringJoiner lines, SecurityConfig security, Path file) {
-        Path directory = file.toAbsolutePath().resolveSibling(".").normalize().relativize(security.directory());
         lines.add("\n# This table enables TLS and client tokens. The path is relative to this file.");
         lines.add("[security]");
-        // A JSON string is a valid TOML string.
-        lines.add("directory = " + StringNode.valueOf(directory.toString()));
+        lines.add("directory = " + formatPath(security.directory(), file));
     }
 
-    private static void appendEmulation(StringJoiner lines, EmulationConfig emulation, List<String> names) {
+    private static String formatPath(Path path, Path file) {
+        Path relativePath =
+                file.toAbsolutePath().resolveSibling(".").normalize().relativize(path.toAbsolutePath());
+        // A JSON string is a valid TOML string.
+        return StringNode.valueOf(relativePath.toString()).toString();
+    }
+
+    private static void appendEmulation(StringJoiner lines, EmulationConfig emulation, List<String> names, Path file) {
         lines.add("\n# This table enables WAN emulation and fault injection. Omit it in production.");
         lines.add("[emulation]");
         lines.add("loss_ratio = " + BigDecimal.valueOf(emulation.lossRatio()).toPlainString());
+        lines.add("loss_burst_length = " + emulation.lossBurstLength());
         lines.add("jitter_ms = " + emulation.jitterMillis());
+        emulation.peerTlsDirectory().ifPresent(path -> lines.add("peer_tls_directory = " + formatPath(path, file)));
         lines.add("\n[emulation.rtt_ms]");
         for (int row = 0; row < names.size() - 1; row++) {
             var cells = new StringJoiner(", ", names.get(row) + " = { ", " }");

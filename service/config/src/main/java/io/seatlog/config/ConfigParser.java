@@ -105,7 +105,7 @@ final class ConfigParser {
                 securityTable.map(security -> parseSecurity(security, file)),
                 backupChecksum);
         return emulationTable
-                .map(emulation -> config.withEmulation(parseEmulation(emulation, config.getReplicaNames())))
+                .map(emulation -> config.withEmulation(parseEmulation(emulation, config.getReplicaNames(), file)))
                 .orElse(config);
     }
 
@@ -149,14 +149,17 @@ final class ConfigParser {
         return new SecurityConfig(file.resolveSibling(table.requireValue("directory", directory)));
     }
 
-    private static EmulationConfig parseEmulation(TomlTable table, List<String> names) {
+    private static EmulationConfig parseEmulation(TomlTable table, List<String> names, Path file) {
         double lossRatio = table.findDouble("loss_ratio").orElse(0.0);
+        double lossBurstLength = table.findDouble("loss_burst_length").orElse(1.0);
         int jitterMillis = table.findInt("jitter_ms").orElse(0);
+        Optional<Path> peerTlsDirectory = table.findString("peer_tls_directory")
+                .map(text -> file.toAbsolutePath().resolveSibling(text).normalize());
         Optional<TomlTable> rttTable = table.findTable("rtt_ms");
         table.rejectUnknownKeys();
         int[][] rttMillis = rttTable.map(matrix -> parseRttMatrix(matrix, names))
                 .orElseGet(() -> new int[names.size()][names.size()]);
-        return new EmulationConfig(rttMillis, lossRatio, jitterMillis);
+        return new EmulationConfig(rttMillis, lossRatio, lossBurstLength, jitterMillis, peerTlsDirectory);
     }
 
     /** Requires each pair in at least one direction. */

@@ -19,7 +19,9 @@ public enum Setting {
             false,
             "The longest time that a started replica spends compiling its code on synthetic load."),
     STARTUP_HISTORY(List.of("off", "on"), "on lets bench check a restart of all replicas, for up to 256 MiB of heap."),
-    PEER_CARRIER(List.of("auto", "tcp", "udp"), "auto is UDP beyond loopback; choose tcp if UDP is blocked."),
+    PEER_CARRIER(
+            List.of("auto", "tcp", "udp"),
+            "auto is UDP beyond loopback or with emulation; choose tcp if UDP is blocked."),
     LOOKAHEAD(List.of("auto", "on", "off"), "Lookahead keeps contention on the fast path; off is plain EPaxos*.");
 
     private final long defaultValue;

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,7 +67,7 @@ class ClusterConfigTest {
         assertThat(config.getRetryWindow()).isEqualTo(Duration.ofSeconds(60));
         assertThat(config.getMaxBatchCommands()).isEqualTo(8192);
         int[][] expectedRtt = {{0, 105, 250}, {105, 0, 240}, {250, 240, 0}};
-        assertThat(config.emulation()).contains(new EmulationConfig(expectedRtt, 0.01, 0));
+        assertThat(config.emulation()).contains(new EmulationConfig(expectedRtt, 0.01, 1, 0, Optional.empty()));
     }
 
     @Test
@@ -122,6 +123,9 @@ class ClusterConfigTest {
         Path file = directory.resolve("saved.toml");
         for (ClusterConfig config : List.of(
                 loadText(SAMPLE).withSetting(Setting.SEAT_COUNT, 10),
+                loadText(SAMPLE)
+                        .withEmulation(new EmulationConfig(
+                                new int[3][3], 0.1, 2.5, 3, Optional.of(directory.resolve("peer.tls")))),
                 ClusterConfig.create(createReplicas(15)).withThresholds(new Thresholds(15, 3, 2)),
                 ClusterConfig.create(createReplicas(1)).withEmulation(EmulationConfig.createWithoutDelay(1)))) {
             config.save(file);
@@ -166,6 +170,7 @@ class ClusterConfigTest {
             "localhost"       | "192.0.2.1"           | replicas.tokyo.host = "192.0.2.1": expected a loopback
             "localhost"       | "0.0.0.0"             | replicas.tokyo.host = "0.0.0.0": expected a loopback
             0.01              | 1.5                   | emulation.loss_ratio = 1.5
+            loss_ratio        | loss_burst_length     | emulation.loss_burst_length = 0.01
             0.01              | nan                   | emulation.loss_ratio = NaN
             tokyo = 105       | osaka = 105           | unknown key emulation.rtt_ms.sydney.osaka = 105
             tokyo = 105       | tokyo = -1            | emulation.rtt_ms.sydney.tokyo = -1

@@ -3,7 +3,6 @@ package io.seatlog.server;
 import io.grpc.BindableService;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.config.ClusterConfig;
-import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.core.model.Lookahead;
@@ -14,15 +13,10 @@ import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupService;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.FrontEndOptions;
-import io.seatlog.server.connection.SecurityFiles;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
 import io.seatlog.server.warmup.Warmup;
-import io.seatlog.transport.Carrier;
 import io.seatlog.transport.NetworkEmulation;
-import io.seatlog.transport.Transport;
-import io.seatlog.transport.TransportOptions;
-import io.seatlog.transport.Transports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -94,7 +88,7 @@ public final class SeatServer implements AutoCloseable {
         ClientSecurity security = config.security().isPresent()
                 ? new ClientSecurity(config.security().get(), name)
                 : null;
-        Optional<NetworkEmulation> network = config.emulation().map(SeatServer::createNetworkEmulation);
+        Optional<NetworkEmulation> network = config.emulation().map(PeerTransports::createNetworkEmulation);
         var inventory = new SeatInventory(config.getSeatCount());
         var history = new HistoryRecorder(
                 inventory, config.emulation().isPresent() || config.getSetting(Setting.STARTUP_HISTORY) != 0);
@@ -104,7 +98,7 @@ public final class SeatServer implements AutoCloseable {
         Replica replica = Replica.start(
                 createReplicaOptions(config, name, dataDirectory),
                 inventory,
-                createTransport(config, name, network),
+                PeerTransports.createTransport(config, name, network),
                 ExecutionListener.combineListeners(history, readSide.getListener()));
         try {
             config.emulation()
@@ -147,30 +141,6 @@ public final class SeatServer implements AutoCloseable {
                 config.getRetryWindow(),
                 config.getMaxBatchCommands(),
                 Lookahead.valueOf(config.getLookahead().toUpperCase(Locale.ROOT)));
-    }
-
-    private static NetworkEmulation createNetworkEmulation(EmulationConfig emulation) {
-        var network = new NetworkEmulation(emulation.rttMillis());
-        network.setLossRatio(emulation.lossRatio());
-        network.setJitterMillis(emulation.jitterMillis());
-        return network;
-    }
-
-    private static Transport createTransport(ClusterConfig config, String name, Optional<NetworkEmulation> network) {
-        var options = new TransportOptions(
-                config.clusterId(),
-                config.computeFingerprint(),
-                config.getReplicaIndex(name),
-                config.replicas().stream().map(ReplicaConfig::getPeerAddress).toList(),
-                config.security()
-                        .map(security -> SecurityFiles.getPeerCredentials(security, name))
-                        .orElse(null));
-        Carrier carrier = Carrier.valueOf(Setting.PEER_CARRIER
-                .getChoice(config.getSetting(Setting.PEER_CARRIER))
-                .toUpperCase(Locale.ROOT));
-        return network.isPresent()
-                ? Transports.createEmulated(options, carrier, network.get())
-                : Transports.create(options, carrier);
     }
 
     /**

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -105,7 +106,7 @@ class BenchTest {
         Path configFile = directory.resolve("cluster.toml");
         int[][] rttMillis = {{0, 200, 300}, {200, 0, 100}, {300, 100, 0}};
         ClusterConfig.load(configFile)
-                .withEmulation(new EmulationConfig(rttMillis, 0, 0))
+                .withEmulation(new EmulationConfig(rttMillis, 0, 1, 0, Optional.empty()))
                 .save(configFile);
         Path trace = Files.writeString(directory.resolve("trace.csv"), """
                 offset_us,region,request_id,operation,seats,owner,ttl_ms

@@ -36,6 +36,11 @@ record ClusterDirectory(Path path) {
         return path.resolve("cluster.lock");
     }
 
+    /** No replica's name contains a dot. */
+    Path getPeerTlsDirectory() {
+        return path.resolve("peer.tls");
+    }
+
     Path getReplicaDirectory(String name) {
         return path.resolve(name);
     }

@@ -20,7 +20,7 @@ record ClusterSetup(ClusterDirectory directory, LocalClusterOptions options) {
     }
 
     private ClusterConfig createConfig() throws IOException {
-        ClusterConfig config = ConfigResolver.createConfig(options);
+        ClusterConfig config = ConfigResolver.createConfig(options, directory.getPeerTlsDirectory());
         PortLayout.checkPortsFree(config.replicas());
         return config;
     }

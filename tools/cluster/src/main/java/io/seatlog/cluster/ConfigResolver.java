@@ -7,22 +7,28 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.Setting;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Turns {@link LocalClusterOptions} into a cluster configuration. */
 final class ConfigResolver {
     private ConfigResolver() {}
 
-    static ClusterConfig createConfig(LocalClusterOptions options) throws IOException {
+    static ClusterConfig createConfig(LocalClusterOptions options, Path peerTlsDirectory) throws IOException {
         WanMatrix wan = WanMatrix.load(requireNonNullElse(options.wan(), LocalClusterOptions.FIVE_REGIONS));
         List<String> names =
                 wan.getRegionNames(requireNonNullElse(options.replicaCount(), wan.getDefaultReplicaCount()));
         Integer basePort = options.basePort();
         ClusterConfig config = ClusterConfig.create(
                         basePort == null ? PortLayout.assignFreePorts(names) : PortLayout.assignPorts(names, basePort))
-                .withEmulation(
-                        new EmulationConfig(wan.getRttMillis(names), requireNonNullElse(options.lossRatio(), 0.0), 0));
+                .withEmulation(new EmulationConfig(
+                        wan.getRttMillis(names),
+                        requireNonNullElse(options.lossRatio(), 0.0),
+                        requireNonNullElse(options.lossBurstLength(), 1.0),
+                        0,
+                        Optional.of(peerTlsDirectory)));
         for (Map.Entry<Setting, Long> setting : options.settings().entrySet()) {
             config = config.withSetting(setting.getKey(), setting.getValue());
         }
@@ -44,12 +50,14 @@ final class ConfigResolver {
             config = stored.withReplicas(PortLayout.assignPorts(names, basePort));
         }
         String wan = options.wan();
-        if (wan != null || options.lossRatio() != null) {
+        if (wan != null || options.lossRatio() != null || options.lossBurstLength() != null) {
             EmulationConfig emulation = stored.emulation().orElse(EmulationConfig.createWithoutDelay(replicaCount));
             config = config.withEmulation(new EmulationConfig(
                     wan == null ? emulation.rttMillis() : WanMatrix.load(wan).getRttMillis(names),
                     requireNonNullElse(options.lossRatio(), emulation.lossRatio()),
-                    emulation.jitterMillis()));
+                    requireNonNullElse(options.lossBurstLength(), emulation.lossBurstLength()),
+                    emulation.jitterMillis(),
+                    emulation.peerTlsDirectory()));
         }
         for (Map.Entry<Setting, Long> setting : options.settings().entrySet()) {
             config = config.withSetting(setting.getKey(), setting.getValue());

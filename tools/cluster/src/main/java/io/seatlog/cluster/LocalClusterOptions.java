@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     default chosen so that all are free
  * @param wan {@link #FIVE_REGIONS} (the default), {@link #NO_WAN} or the path of a CSV file of round-trip times
  * @param lossRatio the share of peer packets that is lost; by default 0
+ * @param lossBurstLength the mean number of consecutive packets that a link loses; by default 1
  * @param jvmOptions for each replica, after the standard options and {@code SEATLOG_JAVA_OPTS}
  */
 public record LocalClusterOptions(
@@ -22,13 +23,14 @@ public record LocalClusterOptions(
         @Nullable Integer basePort,
         @Nullable String wan,
         @Nullable Double lossRatio,
+        @Nullable Double lossBurstLength,
         Map<Setting, Long> settings,
         List<String> jvmOptions,
         ReplicaProgram program) {
     public static final String FIVE_REGIONS = "five-regions";
     public static final String NO_WAN = "none";
     public static final LocalClusterOptions DEFAULTS =
-            new LocalClusterOptions(null, null, null, null, Map.of(), List.of(), ReplicaProgram.SEATLOG);
+            new LocalClusterOptions(null, null, null, null, null, Map.of(), List.of(), ReplicaProgram.SEATLOG);
 
     public LocalClusterOptions {
         settings = Map.copyOf(settings);
@@ -36,19 +38,28 @@ public record LocalClusterOptions(
     }
 
     public LocalClusterOptions withReplicaCount(@Nullable Integer replicaCount) {
-        return new LocalClusterOptions(replicaCount, basePort, wan, lossRatio, settings, jvmOptions, program);
+        return new LocalClusterOptions(
+                replicaCount, basePort, wan, lossRatio, lossBurstLength, settings, jvmOptions, program);
     }
 
     public LocalClusterOptions withBasePort(@Nullable Integer basePort) {
-        return new LocalClusterOptions(replicaCount, basePort, wan, lossRatio, settings, jvmOptions, program);
+        return new LocalClusterOptions(
+                replicaCount, basePort, wan, lossRatio, lossBurstLength, settings, jvmOptions, program);
     }
 
     public LocalClusterOptions withWan(@Nullable String wan) {
-        return new LocalClusterOptions(replicaCount, basePort, wan, lossRatio, settings, jvmOptions, program);
+        return new LocalClusterOptions(
+                replicaCount, basePort, wan, lossRatio, lossBurstLength, settings, jvmOptions, program);
     }
 
     public LocalClusterOptions withLossRatio(@Nullable Double lossRatio) {
-        return new LocalClusterOptions(replicaCount, basePort, wan, lossRatio, settings, jvmOptions, program);
+        return new LocalClusterOptions(
+                replicaCount, basePort, wan, lossRatio, lossBurstLength, settings, jvmOptions, program);
+    }
+
+    public LocalClusterOptions withLossBurstLength(@Nullable Double lossBurstLength) {
+        return new LocalClusterOptions(
+                replicaCount, basePort, wan, lossRatio, lossBurstLength, settings, jvmOptions, program);
     }
 
     /** Sets a value of {@code cluster.toml}, such as the seat count or the batch limit. */
@@ -56,14 +67,17 @@ public record LocalClusterOptions(
         Map<Setting, Long> newSettings = new EnumMap<>(Setting.class);
         newSettings.putAll(settings);
         newSettings.put(setting, value);
-        return new LocalClusterOptions(replicaCount, basePort, wan, lossRatio, newSettings, jvmOptions, program);
+        return new LocalClusterOptions(
+                replicaCount, basePort, wan, lossRatio, lossBurstLength, newSettings, jvmOptions, program);
     }
 
     public LocalClusterOptions withJvmOptions(List<String> jvmOptions) {
-        return new LocalClusterOptions(replicaCount, basePort, wan, lossRatio, settings, jvmOptions, program);
+        return new LocalClusterOptions(
+                replicaCount, basePort, wan, lossRatio, lossBurstLength, settings, jvmOptions, program);
     }
 
     public LocalClusterOptions withProgram(ReplicaProgram program) {
-        return new LocalClusterOptions(replicaCount, basePort, wan, lossRatio, settings, jvmOptions, program);
+        return new LocalClusterOptions(
+                replicaCount, basePort, wan, lossRatio, lossBurstLength, settings, jvmOptions, program);
     }
 }

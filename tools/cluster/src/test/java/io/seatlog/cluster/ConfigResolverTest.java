@@ -11,6 +11,7 @@ import io.seatlog.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +24,7 @@ class ConfigResolverTest {
 
     @Test
     void createsTheFiveRegionsByDefault() throws IOException {
-        ClusterConfig config = ConfigResolver.createConfig(OPTIONS);
+        ClusterConfig config = createConfig(OPTIONS);
         assertThat(config.getReplicaNames()).containsExactly("sydney", "tokyo", "frankfurt", "virginia", "sao-paulo");
         assertThat(config.getReplica("frankfurt"))
                 .isEqualTo(new ReplicaConfig("frankfurt", "127.0.0.1", 9202, 9102, 9002));
@@ -32,9 +33,8 @@ class ConfigResolverTest {
 
     @Test
     void hasRoundTripTimesForNineReplicas() throws IOException {
-        assertThat(getRttMillis(ConfigResolver.createConfig(OPTIONS.withReplicaCount(9))))
-                .hasDimensions(9, 9);
-        assertThatThrownBy(() -> ConfigResolver.createConfig(OPTIONS.withReplicaCount(10)))
+        assertThat(getRttMillis(createConfig(OPTIONS.withReplicaCount(9)))).hasDimensions(9, 9);
+        assertThatThrownBy(() -> createConfig(OPTIONS.withReplicaCount(10)))
                 .hasMessageContaining("replicas is 10, expected 1 to 9");
     }
 
@@ -50,14 +50,17 @@ class ConfigResolverTest {
     @Test
     void reopeningChangesOnlyTheGivenOptions() throws IOException {
         ClusterConfig stored =
-                ConfigResolver.createConfig(OPTIONS.withReplicaCount(3).withLossRatio(0.5));
+                createConfig(OPTIONS.withReplicaCount(3).withLossRatio(0.5).withLossBurstLength(4.0));
         assertThat(ConfigResolver.updateConfig(stored, DEFAULTS)).isEqualTo(stored);
 
         ClusterConfig updated =
                 ConfigResolver.updateConfig(stored, DEFAULTS.withWan("none").withBasePort(9500));
         assertThat(updated.clusterId()).isEqualTo(stored.clusterId());
         assertThat(updated.getReplica("tokyo").httpPort()).isEqualTo(9501);
-        assertThat(updated.emulation()).contains(new EmulationConfig(new int[3][3], 0.5, 0));
+        assertThat(updated.emulation()).contains(new EmulationConfig(new int[3][3], 0.5, 4, 0, Optional.of(directory)));
+        assertThat(ConfigResolver.updateConfig(updated, DEFAULTS.withLossBurstLength(2.0))
+                        .emulation())
+                .contains(new EmulationConfig(new int[3][3], 0.5, 2, 0, Optional.of(directory)));
 
         assertThatThrownBy(() -> ConfigResolver.updateConfig(stored, DEFAULTS.withReplicaCount(5)))
                 .hasMessageContaining("replicas is 5, expected 3");
@@ -65,9 +68,13 @@ class ConfigResolverTest {
                 .hasMessageContaining("seat_count is 10, expected 3000000");
     }
 
+    private ClusterConfig createConfig(LocalClusterOptions options) throws IOException {
+        return ConfigResolver.createConfig(options, directory);
+    }
+
     private ClusterConfig createFromWanRows(String rows) throws IOException {
         Path file = Files.writeString(directory.resolve("wan.csv"), "from,to,rtt_ms\n" + rows);
-        return ConfigResolver.createConfig(OPTIONS.withWan(file.toString()));
+        return createConfig(OPTIONS.withWan(file.toString()));
     }
 
     private static int[][] getRttMillis(ClusterConfig config) {

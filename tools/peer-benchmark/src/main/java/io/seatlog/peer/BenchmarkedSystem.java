@@ -9,6 +9,7 @@ import io.seatlog.bench.ClusterSource;
 import io.seatlog.bench.LoadSource;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.cluster.LocalClusterOptions;
+import io.seatlog.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,9 +37,10 @@ enum BenchmarkedSystem {
         }
     }
 
+    /** JRaft replicates on the BULK lane, which as a UDP stream yields to any queue and carries at most 50 MB/s. */
     private LocalClusterOptions createClusterOptions() {
-        return this == SEATLOG
-                ? LocalClusterOptions.DEFAULTS
-                : LocalClusterOptions.DEFAULTS.withProgram(RaftServer.PROGRAM);
+        LocalClusterOptions options =
+                LocalClusterOptions.DEFAULTS.withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("tcp"));
+        return this == SEATLOG ? options : options.withProgram(RaftServer.PROGRAM);
     }
 }

@@ -5,16 +5,14 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.FrontEnd;
+import io.seatlog.server.PeerTransports;
 import io.seatlog.server.SeatServer;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.heap.SoftHeapLimit;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
 import io.seatlog.server.warmup.Warmup;
-import io.seatlog.transport.NetworkEmulation;
 import io.seatlog.transport.Transport;
-import io.seatlog.transport.TransportOptions;
-import io.seatlog.transport.Transports;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,7 +48,9 @@ public final class RaftServer implements Callable<Integer> {
         int self = config.getReplicaIndex(name);
         var inventory = new SeatInventory(config.getSeatCount());
         var recorder = new HistoryRecorder(inventory, true);
-        var log = new RaftLog(config, self, dataDirectory, inventory, createTransport(config, self), recorder);
+        Transport transport = PeerTransports.createTransport(
+                config, name, config.emulation().map(PeerTransports::createNetworkEmulation));
+        var log = new RaftLog(config, self, dataDirectory, inventory, transport, recorder);
         ReplicaConfig replica = config.getReplica(name);
         var options = new FrontEndOptions(
                 name,
@@ -66,16 +66,5 @@ public final class RaftServer implements Callable<Integer> {
             LoggerFactory.getLogger(RaftServer.class).error("The replica has failed and stops", log.awaitFailure());
         }
         return 1;
-    }
-
-    private static Transport createTransport(ClusterConfig config, int self) {
-        var options = new TransportOptions(
-                config.clusterId(),
-                config.computeFingerprint(),
-                self,
-                config.replicas().stream().map(ReplicaConfig::getPeerAddress).toList());
-        return config.emulation()
-                .map(emulation -> Transports.createEmulated(options, new NetworkEmulation(emulation.rttMillis())))
-                .orElseGet(() -> Transports.create(options));
     }
 }

@@ -149,7 +149,7 @@ final class RateController {
             return congestedNanos >= policy.graceNanos() && decreaseRate(deliveryRate);
         }
         congestedNanos = Math.max(0, congestedNanos - sampleNanos / 8);
-        if (!hasQueue && policy.isBackground()) {
+        if (!hasQueue) {
             provenBytesPerSecond = Math.max(provenBytesPerSecond, Math.min(sendRate, deliveryRate));
         }
         return !isDraining && increaseRate(sendRate, deliveryRate);

@@ -2,13 +2,13 @@ package io.seatlog.transport.datagram;
 
 import static io.seatlog.transport.datagram.SimulatedPath.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -52,23 +52,6 @@ class StreamTest {
         SimulatedPath.Stream stream = runConsensusTraffic(path);
         assertThat(stream.getExtraDelayMillis(0.999)).isLessThan(maxMillis);
         assertThat((double) path.offeredBytes / stream.writtenBytes).isLessThan(maxWireRatio);
-    }
-
-    @ParameterizedTest
-    @ValueSource(doubles = {0.01, 0.05})
-    void lossModelAgreesWithStream(double lossRatio) throws ProtocolException {
-        SimulatedPath path = new SimulatedPath(2);
-        path.lossRatio = lossRatio;
-        LossModel model = new LossModel();
-        SplittableRandom random = new SplittableRandom(2);
-        long[] modelNanos = random.ints(20_000, 0, 200)
-                .mapToLong(draw ->
-                        model.drawDelayNanos(SimulatedPath.getMessageBytes(draw), lossRatio, 250 * MILLISECOND, random))
-                .sorted()
-                .toArray();
-        assertThat(modelNanos[19_980] / 1e6)
-                .isPositive()
-                .isCloseTo(runConsensusTraffic(path).getExtraDelayMillis(0.999), within(3.0));
     }
 
     @ParameterizedTest
@@ -121,6 +104,23 @@ class StreamTest {
         path.runMillis(800);
         path.lossRatio = 0.01;
         path.runMillis(7_000);
+        assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.5, 125e6", "0, 300e3"})
+    void urgentStreamClearsItsBacklogSoonAfterCongestion(double lossRatio, double bytesPerSecond)
+            throws ProtocolException {
+        SimulatedPath path = new SimulatedPath(14);
+        SimulatedPath.Stream stream = path.new Stream(RatePolicy.URGENT);
+        stream.writeConsensusTraffic(7);
+        path.runMillis(3_000);
+        path.lossRatio = lossRatio;
+        path.bottleneckBytesPerSecond = bytesPerSecond;
+        path.runMillis(2_000);
+        path.lossRatio = 0;
+        path.bottleneckBytesPerSecond = 125e6;
+        path.runMillis(3_000);
         assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
     }
 
@@ -183,6 +183,20 @@ class StreamTest {
         ByteBuf output = Unpooled.buffer();
         receiver.receiveDatagram(new Datagram(0, sentBytes, 0, 1, repair), 100 * MILLISECOND, output);
         assertThat(ByteBufUtil.getBytes(output)).isEqualTo(isRepaired ? new byte[] {42} : new byte[0]);
+    }
+
+    @Test
+    void sendTimeFieldsMatchWireFormat() {
+        ByteBuf datagram =
+                new Datagram(11, 2, 3, 0, new byte[0]).encode(Unpooled.buffer().writeLong(1));
+        ByteBuf acknowledgment = new Acknowledgment(2, 3, 12, 4, 5, 6, new BitSet())
+                .encode(Unpooled.buffer().writeLong(1));
+        assertThat(SendTimeField.DATAGRAM.getSendNanos(datagram, 100)).isEqualTo(11);
+        assertThat(SendTimeField.ACKNOWLEDGMENT.getSendNanos(acknowledgment, 100))
+                .isEqualTo(12);
+        assertThat(SendTimeField.DATAGRAM.getSendNanos(datagram, 10)).isEqualTo(10);
+        assertThat(SendTimeField.DATAGRAM.getSendNanos(Unpooled.copyLong(1), 100))
+                .isEqualTo(100);
     }
 
     @Test

@@ -1,14 +1,20 @@
 package io.seatlog.server.connection;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.transport.CertificateAuthority;
 import io.seatlog.transport.PeerCredentials;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and locates the files of a cluster's security directory. */
 public final class SecurityFiles {
@@ -27,7 +33,48 @@ public final class SecurityFiles {
         security.generateToken();
     }
 
-    public static PeerCredentials getPeerCredentials(SecurityConfig security, String replicaName) {
+    /** Returns null for plaintext. The first replica of an emulated cluster to start generates the files for all. */
+    public static @Nullable PeerCredentials preparePeerCredentials(ClusterConfig config, String replicaName)
+            throws IOException {
+        if (config.security().isPresent()) {
+            return getPeerCredentials(config.security().get(), replicaName);
+        }
+        Path parent =
+                config.emulation().flatMap(EmulationConfig::peerTlsDirectory).orElse(null);
+        if (parent == null) {
+            return null;
+        }
+        // Certificates name the cluster ID, so those of an earlier cluster in the same directory are unusable.
+        Path directory = parent.resolve(config.clusterId().toString());
+        if (!Files.exists(directory)) {
+            generatePeerFiles(config, Files.createTempDirectory(Files.createDirectories(parent), "new"), directory);
+        }
+        return getPeerCredentials(new SecurityConfig(directory), getPeerFileName(config.getReplicaIndex(replicaName)));
+    }
+
+    /** Of the replicas that start together, one renames its {@code stagingDirectory}, and the others discard theirs. */
+    private static void generatePeerFiles(ClusterConfig config, Path stagingDirectory, Path directory)
+            throws IOException {
+        var authority = CertificateAuthority.create(config.clusterId(), stagingDirectory);
+        for (int index = 0; index < config.replicas().size(); index++) {
+            authority.issueCredentials(index, getPeerFileName(index), List.of());
+        }
+        try {
+            Files.move(stagingDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException exception) {
+            MoreFiles.deleteRecursively(stagingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+            if (!Files.exists(directory)) {
+                throw exception;
+            }
+        }
+    }
+
+    /** A region of a WAN file may be named "ca", like the files of the authority. */
+    private static String getPeerFileName(int replicaIndex) {
+        return "replica-" + replicaIndex;
+    }
+
+    static PeerCredentials getPeerCredentials(SecurityConfig security, String replicaName) {
         return new PeerCredentials(
                 security.getAuthorityFile(),
                 security.getCertificateFile(replicaName),

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -47,6 +48,9 @@ public final class Warmup {
 
     /** Unequal, so that instances commit out of order as they do between regions. */
     private static final int[][] ROUND_TRIP_MILLIS = {{0, 4, 30}, {4, 0, 34}, {30, 34, 0}};
+
+    /** The first lost datagram would otherwise deoptimize the receiving code. */
+    private static final double LOSS_RATIO = 0.01;
 
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final int SEAT_COUNT = 200_000;
@@ -204,22 +208,21 @@ public final class Warmup {
 
     /** A secure cluster also needs compiled TLS and datagram code: interpreted, they stall a link beyond suspicion. */
     static ClusterConfig createConfig(Path directory, ClusterConfig realConfig) throws IOException {
+        Optional<Path> peerTlsDirectory = realConfig
+                .emulation()
+                .flatMap(EmulationConfig::peerTlsDirectory)
+                .map(_ -> directory.resolve("peer.tls"));
         ClusterConfig config = ClusterConfig.create(createReplicas())
                 .withSetting(Setting.SEAT_COUNT, SEAT_COUNT)
                 .withSetting(Setting.RETRY_WINDOW_MS, RETRY_WINDOW_MILLIS)
                 .withSetting(Setting.LOOKAHEAD, realConfig.getSetting(Setting.LOOKAHEAD))
-                .withEmulation(new EmulationConfig(ROUND_TRIP_MILLIS, 0, 0));
-        long carrier = realConfig.getSetting(Setting.PEER_CARRIER);
+                .withEmulation(new EmulationConfig(ROUND_TRIP_MILLIS, LOSS_RATIO, 1, 0, peerTlsDirectory));
         if (realConfig.security().isPresent()) {
             config = config.withSecurity(
                     new SecurityConfig(Files.createDirectories(directory).resolve("security")));
             SecurityFiles.generateFiles(config);
-            // On loopback, auto would select TCP.
-            carrier = carrier == Setting.PEER_CARRIER.parseChoice("auto")
-                    ? Setting.PEER_CARRIER.parseChoice("udp")
-                    : carrier;
         }
-        return config.withSetting(Setting.PEER_CARRIER, carrier);
+        return config.withSetting(Setting.PEER_CARRIER, realConfig.getSetting(Setting.PEER_CARRIER));
     }
 
     private static List<ReplicaConfig> createReplicas() throws IOException {

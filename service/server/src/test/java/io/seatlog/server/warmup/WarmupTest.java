@@ -6,13 +6,16 @@ import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.server.SeatServer;
+import io.seatlog.server.connection.SecurityFiles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,7 +32,25 @@ class WarmupTest {
     void plaintextClusterWarmsUpWithoutTls() throws Exception {
         ClusterConfig config = Warmup.createConfig(directory, PLAINTEXT_CONFIG);
         assertThat(config.security()).isEmpty();
-        assertThat(getCarrier(config)).isEqualTo("auto");
+        assertThat(SecurityFiles.preparePeerCredentials(
+                        config, config.getReplicaNames().getFirst()))
+                .isNull();
+    }
+
+    @Test
+    void localClusterWarmsUpWithItsCarrierAndPeerTls() throws Exception {
+        var emulation = new EmulationConfig(new int[1][1], 0, 1, 0, Optional.of(directory.resolve("real")));
+        ClusterConfig config = Warmup.createConfig(
+                directory.resolve("warmup"),
+                PLAINTEXT_CONFIG
+                        .withEmulation(emulation)
+                        .withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("tcp")));
+        assertThat(config.security()).isEmpty();
+        assertThat(getCarrier(config)).isEqualTo("tcp");
+        assertThat(SecurityFiles.preparePeerCredentials(
+                                config, config.getReplicaNames().getFirst())
+                        .certificate())
+                .startsWith(directory.resolve("warmup"));
     }
 
     @Test
@@ -38,7 +59,9 @@ class WarmupTest {
         ClusterConfig config = Warmup.createConfig(
                 directory, PLAINTEXT_CONFIG.withSecurity(new SecurityConfig(directory.resolve("real-security"))));
         assertThat(config.security()).isPresent();
-        assertThat(getCarrier(config)).isEqualTo("udp");
+        // Under emulation, auto selects UDP.
+        assertThat(config.emulation()).isPresent();
+        assertThat(getCarrier(config)).isEqualTo("auto");
         try (var cluster = new WarmupCluster(config, directory, SeatServer::startNewServer)) {
             cluster.startRound(true);
             while (cluster.getAnsweredCount() == 0
