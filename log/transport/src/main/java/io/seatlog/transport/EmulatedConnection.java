@@ -25,9 +25,7 @@ final class EmulatedConnection extends ChannelDuplexHandler {
         /** Adds the delay of both directions, because the peer cannot identify its link before the hello. */
         CONNECTING,
         SENDER,
-        TCP_RECEIVER,
-        /** Its reads come from datagrams, which have already passed the link. */
-        DATAGRAM_RECEIVER
+        RECEIVER
     }
 
     private final EmulatedLink link;
@@ -78,10 +76,6 @@ final class EmulatedConnection extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (role == Role.DATAGRAM_RECEIVER) {
-            context.fireChannelRead(message);
-            return;
-        }
         var bytes = (ByteBuf) message;
         addUndeliveredBytes(context, bytes.readableBytes());
         untransmitted.add(bytes);
@@ -152,7 +146,7 @@ final class EmulatedConnection extends ChannelDuplexHandler {
     /** TCP sends nothing new without acknowledgments, so a cut link also stops the answer to a hello, and keepalives. */
     @Override
     public void flush(ChannelHandlerContext context) {
-        if (role == Role.CONNECTING || role == Role.SENDER || !link.isCut()) {
+        if (role != Role.RECEIVER || !link.isCut()) {
             context.flush();
         }
     }

@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 /** Decides whether and when each packet from one replica arrives at another. It has no clock. Thread-safe. */
 final class EmulatedLink {
     /** Returned instead of an arrival time. */
-    static final long DROPPED = Long.MIN_VALUE;
+    static final long DROPPED = Bottleneck.DROPPED;
 
     private final NetworkEmulation emulation;
     private final int sender;

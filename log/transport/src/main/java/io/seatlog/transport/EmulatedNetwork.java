@@ -1,7 +1,6 @@
 package io.seatlog.transport;
 
 import io.netty.channel.Channel;
-import io.seatlog.transport.datagram.SendTimeField;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -14,7 +13,7 @@ import java.util.stream.IntStream;
  */
 final class EmulatedNetwork implements Network {
     private final List<EmulatedLink> linksBySender;
-    private final Map<Long, EmulatedUdpSocket.Stream> streamsById = new ConcurrentHashMap<>();
+    private final Map<Long, EmulatedLink> linksByStreamId = new ConcurrentHashMap<>();
 
     EmulatedNetwork(int self, NetworkEmulation emulation) {
         var bottleneck = new Bottleneck(System.nanoTime());
@@ -25,7 +24,7 @@ final class EmulatedNetwork implements Network {
 
     @Override
     public void addUdpSocket(Channel socket) {
-        socket.pipeline().addFirst(new EmulatedUdpSocket(streamsById));
+        socket.pipeline().addFirst(new EmulatedUdpSocket(linksByStreamId));
     }
 
     @Override
@@ -38,22 +37,21 @@ final class EmulatedNetwork implements Network {
     @Override
     public void finishOutboundHandshake(Channel connection, int peer, long streamId) {
         connection.pipeline().get(EmulatedConnection.class).finishHandshake();
-        addStream(connection, streamId, peer, SendTimeField.ACKNOWLEDGMENT);
+        addStream(connection, streamId, peer);
     }
 
     @Override
     public void finishInboundHandshake(Channel connection, Hello hello) {
-        var role = hello.streamId() == Hello.NO_STREAM
-                ? EmulatedConnection.Role.TCP_RECEIVER
-                : EmulatedConnection.Role.DATAGRAM_RECEIVER;
-        connection.pipeline().addFirst(new EmulatedConnection(linksBySender.get(hello.sender()), role));
-        addStream(connection, hello.streamId(), hello.sender(), SendTimeField.DATAGRAM);
+        connection
+                .pipeline()
+                .addFirst(new EmulatedConnection(linksBySender.get(hello.sender()), EmulatedConnection.Role.RECEIVER));
+        addStream(connection, hello.streamId(), hello.sender());
     }
 
-    private void addStream(Channel connection, long streamId, int sender, SendTimeField sendTime) {
+    private void addStream(Channel connection, long streamId, int sender) {
         if (streamId != Hello.NO_STREAM) {
-            streamsById.put(streamId, new EmulatedUdpSocket.Stream(linksBySender.get(sender), sendTime));
-            connection.closeFuture().addListener(_ -> streamsById.remove(streamId));
+            linksByStreamId.put(streamId, linksBySender.get(sender));
+            connection.closeFuture().addListener(_ -> linksByStreamId.remove(streamId));
         }
     }
 }

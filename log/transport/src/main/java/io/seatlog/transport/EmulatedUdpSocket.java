@@ -14,24 +14,23 @@ import java.util.Map;
  * receiver that was paused gets the contents of its socket buffer at once.
  */
 final class EmulatedUdpSocket extends SimpleChannelInboundHandler<DatagramPacket> {
-    record Stream(EmulatedLink link, SendTimeField sendTime) {}
-
-    private final Map<Long, Stream> streamsById;
+    private final Map<Long, EmulatedLink> linksByStreamId;
     private final ArrivalQueue<DatagramPacket> arrivals = new ArrivalQueue<>(ChannelHandlerContext::fireChannelRead);
 
-    EmulatedUdpSocket(Map<Long, Stream> streamsById) {
-        this.streamsById = streamsById;
+    EmulatedUdpSocket(Map<Long, EmulatedLink> linksByStreamId) {
+        this.linksByStreamId = linksByStreamId;
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
         ByteBuf content = packet.content();
-        Stream stream = content.isReadable(Long.BYTES) ? streamsById.get(content.getLong(content.readerIndex())) : null;
-        if (stream == null) {
+        EmulatedLink link =
+                content.isReadable(Long.BYTES) ? linksByStreamId.get(content.getLong(content.readerIndex())) : null;
+        if (link == null) {
             return;
         }
-        long sendNanos = stream.sendTime.getSendNanos(content, System.nanoTime());
-        long arrivalNanos = stream.link.transmitDatagram(sendNanos, content.readableBytes());
+        long sendNanos = SendTimeField.getSendNanos(content, System.nanoTime());
+        long arrivalNanos = link.transmitDatagram(sendNanos, content.readableBytes());
         if (arrivalNanos != EmulatedLink.DROPPED) {
             // The content is a slice, which would keep a whole receive buffer allocated.
             arrivals.addPacket(arrivalNanos, packet.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(content))));

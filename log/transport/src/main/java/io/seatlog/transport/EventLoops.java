@@ -16,20 +16,26 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
+import io.netty.channel.unix.UnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.seatlog.transport.Transport.Lane;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** One thread for each lane and one for incoming datagrams, on epoll where it is available and otherwise on NIO. */
+/**
+ * One thread for the CONSENSUS lane of each peer, one for BULK and incoming handshakes, and one that reads the shared UDP
+ * socket. They use epoll where it is available, and otherwise NIO.
+ */
 final class EventLoops implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
     private static final RawUnixChannelOption TCP_CONGESTION =
@@ -38,17 +44,19 @@ final class EventLoops implements AutoCloseable {
     private final boolean usesEpoll = Epoll.isAvailable();
     private final EventLoopGroup group;
     private final List<EventLoop> loops = new ArrayList<>();
+    private final int self;
 
-    EventLoops(String threadName) {
+    EventLoops(TransportOptions options) {
+        self = options.self();
         group = new MultiThreadIoEventLoopGroup(
-                Lane.values().length + 1,
-                new DefaultThreadFactory(threadName, true),
+                options.addresses().size() + 1,
+                new DefaultThreadFactory("transport-" + self, true),
                 usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
         group.forEach(executor -> loops.add((EventLoop) executor));
     }
 
-    EventLoop getLaneLoop(Lane lane) {
-        return loops.get(lane.ordinal());
+    EventLoop getLinkLoop(LinkKey key) {
+        return loops.get(key.lane() == Lane.BULK ? self : key.peer());
     }
 
     EventLoop getDatagramLoop() {
@@ -58,7 +66,7 @@ final class EventLoops implements AutoCloseable {
     /** Handshakes run on the BULK thread, where they do not delay consensus. */
     ServerBootstrap createTcpServer() {
         return new ServerBootstrap()
-                .group(getLaneLoop(Lane.BULK))
+                .group(loops.get(self))
                 .channel(usesEpoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true);
     }
@@ -91,6 +99,16 @@ final class EventLoops implements AutoCloseable {
         Bootstrap bootstrap = new Bootstrap().group(loop).channelFactory(factory);
         // The option makes one system call receive many datagrams.
         return usesEpoll ? bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, 2048) : bootstrap;
+    }
+
+    /** Several such sockets can have one port, if the platform supports SO_REUSEPORT. */
+    Bootstrap createListeningUdpSocket(EventLoop loop, Network network) {
+        return createUdpSocket(loop, network)
+                .option(
+                        usesEpoll
+                                ? UnixChannelOption.SO_REUSEPORT
+                                : NioChannelOption.of(StandardSocketOptions.SO_REUSEPORT),
+                        true);
     }
 
     /** Runs the writes that are already scheduled, then closes all channels. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream into frames, copying each byte once, straight into the array that the receiver gets. */
 final class FrameDecoder {
-    private final ByteBuffer header = ByteBuffer.allocate(Frame.HEADER_BYTES);
+    private final ByteBuffer header = ByteBuffer.allocate(FrameWriter.HEADER_BYTES);
     private byte @Nullable [] message;
     private int filledBytes;
 
@@ -15,7 +15,7 @@ final class FrameDecoder {
     byte @Nullable [] decode(ByteBuf input) throws ProtocolException {
         if (message == null) {
             filledBytes += fillArray(header.array(), input);
-            if (filledBytes < Frame.HEADER_BYTES) {
+            if (filledBytes < FrameWriter.HEADER_BYTES) {
                 return null;
             }
             int length = header.getInt(0);

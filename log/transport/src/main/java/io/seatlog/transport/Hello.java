@@ -9,13 +9,17 @@ import java.util.UUID;
 /**
  * The first bytes on a connection, from the replica that connects.
  *
- * @param streamId the ID of the datagram stream that carries the rest of the connection's bytes, or {@link #NO_STREAM}
+ * @param streamId the ID of the datagram stream that carries the connection's messages, or {@link #NO_STREAM}
  */
 record Hello(int sender, Lane lane, long streamId) {
     static final long NO_STREAM = 0;
     static final int BYTES = 49;
     private static final int MAGIC = 0x534c4f47;
     private static final int WIRE_VERSION = 2;
+
+    LinkKey getLinkKey() {
+        return new LinkKey(sender, lane);
+    }
 
     static ByteBuf encode(TransportOptions options, int receiver, Lane lane, long streamId) {
         return Unpooled.buffer(BYTES)

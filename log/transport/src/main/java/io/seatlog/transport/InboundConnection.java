@@ -5,35 +5,44 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.seatlog.transport.datagram.InboundStream;
+import io.seatlog.transport.datagram.StreamKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads a peer's hello and then its frames, and sends keepalive bytes back. */
+/** Reads a peer's hello and then its messages, and sends keepalive bytes back. */
 final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     static final long KEEPALIVE_MILLIS = 250;
 
-    /** The keepalive's value. Release 0.1.0 sends 0, ignores the value, and accepts only half the datagram window. */
-    static final byte LARGE_WINDOW_KEEPALIVE = 1;
+    /** Takes over a connection whose hello is valid. */
+    interface Acceptor {
+        /**
+         * Moves {@code channel} to the thread that will read it. There it calls {@code streamFactory} if {@code hello}
+         * names a datagram stream, and then {@code onReady}.
+         */
+        void finishHandshake(Channel channel, Hello hello, Supplier<InboundStream> streamFactory, Runnable onReady);
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(InboundConnection.class);
 
     private final Endpoint endpoint;
-    private final PeerListener listener;
+    private final Acceptor acceptor;
     private final Transport.Receiver receiver;
     private final ByteBuf helloBytes =
             Unpooled.wrappedBuffer(new byte[Hello.BYTES]).clear();
     private final FrameDecoder decoder = new FrameDecoder();
     private @Nullable Hello acceptedHello;
 
-    InboundConnection(Endpoint endpoint, PeerListener listener, Transport.Receiver receiver) {
+    InboundConnection(Endpoint endpoint, Acceptor acceptor, Transport.Receiver receiver) {
         this.endpoint = endpoint;
-        this.listener = listener;
+        this.acceptor = acceptor;
         this.receiver = receiver;
     }
 
@@ -51,7 +60,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void deliverMessage(Channel channel, int peer, byte[] message) {
         try {
-            receiver.onMessage(peer, message);
+            if (channel.isActive()) {
+                receiver.onMessage(peer, message);
+            }
         } catch (IllegalArgumentException e) {
             LOG.warn("Closing the connection from replica {}: malformed message: {}", peer, e.getMessage());
             var _ = channel.close();
@@ -77,8 +88,15 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (tls != null) {
             tls.requirePeer(channel, hello.sender());
         }
+        StreamKey key = PeerTls.exportStreamKey(channel, hello.streamId());
+        Supplier<InboundStream> streamFactory = () -> new InboundStream(
+                key,
+                hello.getLinkKey().getStreamPolicy(),
+                channel,
+                Transport.MAX_MESSAGE_BYTES,
+                message -> deliverMessage(channel, hello.sender(), message));
         // The peer sends nothing until the first keepalive, so no frame is read while the channel changes threads.
-        listener.finishHandshake(channel, hello, () -> {
+        acceptor.finishHandshake(channel, hello, streamFactory, () -> {
             acceptedHello = hello;
             endpoint.network().finishInboundHandshake(channel, hello);
             sendKeepalive(channel);
@@ -88,7 +106,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static void sendKeepalive(Channel channel) {
         if (channel.isActive()) {
             if (channel.isWritable()) {
-                var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {LARGE_WINDOW_KEEPALIVE}));
+                var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
             }
             var _ = channel.eventLoop().schedule(() -> sendKeepalive(channel), KEEPALIVE_MILLIS, TimeUnit.MILLISECONDS);
         }

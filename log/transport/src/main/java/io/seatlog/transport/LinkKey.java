@@ -1,3 +1,10 @@
 package io.seatlog.transport;
 
-record LinkKey(int peer, Transport.Lane lane) {}
+import io.seatlog.transport.Transport.Lane;
+import io.seatlog.transport.datagram.StreamPolicy;
+
+record LinkKey(int peer, Lane lane) {
+    StreamPolicy getStreamPolicy() {
+        return lane == Lane.BULK ? StreamPolicy.BACKGROUND : StreamPolicy.URGENT;
+    }
+}

@@ -23,9 +23,8 @@ final class NettyTransport implements Transport {
         for (int replica = 0; tls == null && replica < options.addresses().size(); replica++) {
             options.resolveAddress(replica);
         }
-        if (tls != null
-                && (carrier == Carrier.UDP
-                        || !TransportOptions.isLoopback(options.addresses().get(options.self())))) {
+        if (carrier == Carrier.UDP
+                || !TransportOptions.isLoopback(options.addresses().get(options.self()))) {
             CodecWarmup.startWarmup();
         }
     }
@@ -35,7 +34,7 @@ final class NettyTransport implements Transport {
         if (loops != null) {
             throw new IllegalStateException("the transport was already started");
         }
-        loops = new EventLoops("transport-" + options.self());
+        loops = new EventLoops(options);
         Endpoint endpoint =
                 new Endpoint(options, carrier, network, tls, loops, new FailureLog(), new PeerAddresses(options));
         // The receiver may send as soon as the listener is bound, so the links must exist before that.

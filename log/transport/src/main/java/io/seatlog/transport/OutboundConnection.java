@@ -5,45 +5,81 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import io.seatlog.transport.Transport.Lane;
-import io.seatlog.transport.datagram.DatagramWriter;
-import io.seatlog.transport.datagram.RatePolicy;
+import io.seatlog.transport.datagram.MessageSource;
+import io.seatlog.transport.datagram.OutboundStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.security.cert.CertificateException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** The handshake and the failure detection of one outgoing connection. */
+/** One outgoing connection: its handshake, its failure detection, and the carrier of its messages. */
 final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** Counts checks rather than time, so that a pause of this process is not taken for the peer's silence. */
     private static final int MAX_SILENT_CHECKS = 12;
 
+    /** Five minutes, after which datagrams no longer go to an address that may have another owner by now. */
+    private static final int MAX_SILENT_STREAM_CHECKS = 1_200;
+
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** Called on the connection's event loop. */
+    interface Owner extends MessageSource {
+        void onEstablished(OutboundConnection connection);
+
+        /** A datagram stream has become silent, or is no longer. It keeps sending in either state. */
+        void onSilenceChanged(OutboundConnection connection);
+    }
 
     private final Endpoint endpoint;
     private final LinkKey key;
     private final InetSocketAddress address;
-    private final OutboundLink link;
+    private final Owner owner;
     private long streamId = Hello.NO_STREAM;
+    private @Nullable Channel connection;
+    private @Nullable OutboundStream stream;
     private boolean isEstablished;
     private int silentChecks;
     private int checksWithoutKeepalive;
 
-    OutboundConnection(Endpoint endpoint, LinkKey key, InetSocketAddress address, OutboundLink link) {
+    OutboundConnection(Endpoint endpoint, LinkKey key, InetSocketAddress address, Owner owner) {
         this.endpoint = endpoint;
         this.key = key;
         this.address = address;
-        this.link = link;
+        this.owner = owner;
     }
 
     /** Whether the connection, now closed, ended during the handshake for a reason other than a timeout. */
     boolean isRejected() {
-        return !isEstablished && silentChecks <= MAX_SILENT_CHECKS;
+        return !isEstablished && !isSilent();
     }
 
-    String describeClose() {
-        if (silentChecks > MAX_SILENT_CHECKS) {
+    boolean isSilent() {
+        return silentChecks > MAX_SILENT_CHECKS;
+    }
+
+    InetSocketAddress getAddress() {
+        return address;
+    }
+
+    void closeConnection() {
+        if (connection != null) {
+            var _ = connection.close();
+        }
+    }
+
+    /** Takes as many of the owner's messages as an established connection can send now. */
+    void sendMessages() {
+        if (stream != null) {
+            stream.sendDatagrams();
+        } else if (connection != null) {
+            FrameWriter.writeMessages(owner, connection);
+        }
+    }
+
+    String describeFailure() {
+        if (isSilent()) {
             return "no answer for " + MAX_SILENT_CHECKS * InboundConnection.KEEPALIVE_MILLIS + " ms";
         }
         return isEstablished ? "the connection was closed" : "the handshake failed; see the logs of both replicas";
@@ -51,6 +87,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        connection = context.channel();
         endpoint.network().addOutboundConnection(context.channel(), key.peer());
     }
 
@@ -78,8 +115,12 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (tls != null && event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
             tls.requirePeer(context.channel(), key.peer());
             sendHello(context.channel());
-        } else if (event == DatagramWriter.Event.ACKNOWLEDGED) {
+        } else if (event == OutboundStream.Event.ACKNOWLEDGED) {
+            boolean wasSilent = isSilent();
             silentChecks = 0;
+            if (wasSilent) {
+                owner.onSilenceChanged(this);
+            }
         }
     }
 
@@ -94,7 +135,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf keepalive) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf keepalive) throws IOException {
         checksWithoutKeepalive = 0;
         if (streamId == Hello.NO_STREAM || !isEstablished) {
             silentChecks = 0;
@@ -106,17 +147,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         Channel channel = context.channel();
         endpoint.network().finishOutboundHandshake(channel, key.peer(), streamId);
         if (streamId != Hello.NO_STREAM) {
-            RatePolicy policy = key.lane() == Lane.BULK ? RatePolicy.BACKGROUND : RatePolicy.URGENT;
-            boolean hasLargeWindow = keepalive.readByte() >= InboundConnection.LARGE_WINDOW_KEEPALIVE;
-            channel.pipeline()
-                    .addFirst(new DatagramWriter(
-                            endpoint.loops().createUdpSocket(channel.eventLoop(), endpoint.network()),
-                            address,
-                            streamId,
-                            policy,
-                            hasLargeWindow));
+            stream = new OutboundStream(
+                    PeerTls.exportStreamKey(channel, streamId), key.getStreamPolicy(), channel, owner);
+            stream.openSocket(endpoint.loops().createUdpSocket(channel.eventLoop(), endpoint.network()));
         }
-        link.onEstablished(channel);
+        owner.onEstablished(this);
     }
 
     private void checkSilence(Channel channel) {
@@ -124,23 +159,26 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         }
         checksWithoutKeepalive++;
-        if (++silentChecks <= MAX_SILENT_CHECKS) {
-            var _ = channel.eventLoop()
-                    .schedule(() -> checkSilence(channel), InboundConnection.KEEPALIVE_MILLIS, TimeUnit.MILLISECONDS);
+        if (++silentChecks > (stream == null ? MAX_SILENT_CHECKS : MAX_SILENT_STREAM_CHECKS)) {
+            var _ = channel.close();
             return;
         }
-        if (checksWithoutKeepalive < MAX_SILENT_CHECKS / 2) {
-            endpoint.failureLog()
-                    .logOnce("Replica " + key.peer() + " at " + address + " answers on TCP but not on UDP; firewalls"
-                            + " must pass both, with 1350 bytes of UDP payload");
+        var _ = channel.eventLoop()
+                .schedule(() -> checkSilence(channel), InboundConnection.KEEPALIVE_MILLIS, TimeUnit.MILLISECONDS);
+        if (silentChecks == MAX_SILENT_CHECKS + 1) {
+            if (checksWithoutKeepalive < MAX_SILENT_CHECKS / 2) {
+                endpoint.failureLog()
+                        .logOnce("Replica " + key.peer() + " at " + address + " answers on TCP but not on UDP;"
+                                + " firewalls must pass both, with 1350 bytes of UDP payload");
+            }
+            owner.onSilenceChanged(this);
         }
-        var _ = channel.close();
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        if (context.channel().isWritable()) {
-            link.scheduleDrain();
+        if (isEstablished && context.channel().isWritable()) {
+            context.executor().execute(this::sendMessages);
         }
     }
 

@@ -1,13 +1,9 @@
 package io.seatlog.transport;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.util.concurrent.Future;
 import io.seatlog.transport.Transport.Lane;
 import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One lane to one peer: queues frames, writes them to the current connection, and replaces a closed connection. */
-final class OutboundLink {
+/**
+ * One lane to one peer: queues messages for the current connection, and replaces a closed or silent one. A silent
+ * datagram stream stays in use until its replacement is ready, because after a cut or a pause it resumes at once.
+ */
+final class OutboundLink implements OutboundConnection.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
     private static final long MIN_RECONNECT_MILLIS = 50;
     private static final long MAX_RECONNECT_MILLIS = 1_000;
@@ -30,7 +29,12 @@ final class OutboundLink {
     private final SendQueue queue;
     private final long maxAgeNanos;
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
-    private @Nullable Channel established;
+    private @Nullable OutboundConnection established;
+    private @Nullable OutboundConnection connecting;
+
+    /** An attempt is running or scheduled. */
+    private boolean isReconnecting = true;
+
     private long reconnectMillis = MIN_RECONNECT_MILLIS;
 
     /** Replaced for each connection, so that every outage logs its causes. */
@@ -39,17 +43,13 @@ final class OutboundLink {
     OutboundLink(Endpoint endpoint, LinkKey key) {
         this.endpoint = endpoint;
         this.key = key;
-        eventLoop = endpoint.loops().getLaneLoop(key.lane());
+        eventLoop = endpoint.loops().getLinkLoop(key);
         queue = new SendQueue(key.lane() == Lane.BULK ? 80 << 20 : 32 << 20);
         maxAgeNanos = TimeUnit.SECONDS.toNanos(key.lane() == Lane.BULK ? 5 : 1);
     }
 
     void send(byte[] message) {
         queue.addFrame(new Frame(System.nanoTime(), message));
-        scheduleDrain();
-    }
-
-    void scheduleDrain() {
         if (drainScheduled.compareAndSet(false, true)) {
             runOnEventLoop(this::drainQueue);
         }
@@ -59,18 +59,65 @@ final class OutboundLink {
     void connectPeer() {
         endpoint.peerAddresses().startLookup(key.peer());
         InetSocketAddress address = endpoint.peerAddresses().findAddress(key.peer());
-        runOnEventLoop(address == null ? () -> onClosed(System.nanoTime(), false) : () -> connectAddress(address));
+        runOnEventLoop(() -> {
+            if (isHealthy()) {
+                isReconnecting = false;
+            } else if (address == null) {
+                scheduleConnect(System.nanoTime(), false);
+            } else {
+                connectAddress(address);
+            }
+        });
     }
 
-    void onEstablished(Channel channel) {
-        established = channel;
+    @Override
+    public byte @Nullable [] pollMessage() {
+        queue.dropFramesBefore(System.nanoTime() - maxAgeNanos);
+        Frame frame = queue.pollFrame();
+        return frame == null ? null : frame.message();
+    }
+
+    @Override
+    public void onEstablished(OutboundConnection connection) {
+        OutboundConnection replaced = established;
+        established = connection;
+        connecting = null;
+        isReconnecting = false;
         outageLog = new FailureLog();
-        drainQueue();
+        if (replaced != null) {
+            replaced.closeConnection();
+        }
+        connection.sendMessages();
+    }
+
+    @Override
+    public void onSilenceChanged(OutboundConnection connection) {
+        if (isHealthy()) {
+            outageLog = new FailureLog();
+            if (connecting != null) {
+                connecting.closeConnection();
+            }
+        } else {
+            replaceConnection(connection);
+        }
+    }
+
+    private boolean isHealthy() {
+        return established != null && !established.isSilent();
+    }
+
+    private void replaceConnection(OutboundConnection connection) {
+        logUnreachable(connection.getAddress(), connection.describeFailure());
+        if (!isReconnecting) {
+            isReconnecting = true;
+            scheduleConnect(System.nanoTime() - maxAgeNanos, false);
+        }
     }
 
     private void connectAddress(InetSocketAddress address) {
         long startNanos = System.nanoTime();
         OutboundConnection connection = new OutboundConnection(endpoint, key, address, this);
+        connecting = connection;
         endpoint.loops()
                 .createTcpClient(eventLoop)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
@@ -78,40 +125,44 @@ final class OutboundLink {
                 .connect(address)
                 .addListener((ChannelFutureListener) attempt -> {
                     if (attempt.isSuccess()) {
-                        attempt.channel().closeFuture().addListener(_ -> {
-                            logUnreachable(address, connection.describeClose());
-                            onClosed(startNanos, connection.isRejected());
-                        });
+                        attempt.channel().closeFuture().addListener(_ -> onClosed(connection, startNanos));
                     } else {
                         logUnreachable(address, attempt.cause().toString());
-                        onClosed(startNanos, false);
+                        scheduleConnect(startNanos, false);
                     }
                 });
     }
 
     private void logUnreachable(InetSocketAddress address, String reason) {
         // The other lane would repeat each line.
-        if (key.lane() == Lane.CONSENSUS && !eventLoop.isShuttingDown()) {
+        if (key.lane() == Lane.CONSENSUS && !isHealthy() && !eventLoop.isShuttingDown()) {
             outageLog.logOnce("Cannot reach replica " + key.peer() + " at " + address + ": " + reason);
         }
     }
 
-    private void onClosed(long startNanos, boolean isRejected) {
+    private void onClosed(OutboundConnection connection, long startNanos) {
+        if (connection.equals(connecting)) {
+            logUnreachable(connection.getAddress(), connection.describeFailure());
+            scheduleConnect(startNanos, connection.isRejected());
+        } else if (connection.equals(established) && !eventLoop.isShuttingDown()) {
+            LOG.info("Lost the {} connection to replica {}", key.lane(), key.peer());
+            established = null;
+            replaceConnection(connection);
+        }
+    }
+
+    /** Drops the messages that were queued before {@code staleNanos}, and schedules the next attempt. */
+    private void scheduleConnect(long staleNanos, boolean isRejected) {
         if (eventLoop.isShuttingDown()) {
             return;
         }
-        if (established != null) {
-            LOG.info("Lost the {} connection to replica {}", key.lane(), key.peer());
+        connecting = null;
+        if (!isHealthy()) {
+            queue.dropFramesBefore(staleNanos);
         }
-        established = null;
-        queue.dropFramesBefore(startNanos);
         // A refused TCP connection is cheap to retry, but a rejected TLS handshake is not.
         reconnectMillis = isRejected ? Math.min(2 * reconnectMillis, MAX_RECONNECT_MILLIS) : MIN_RECONNECT_MILLIS;
-        scheduleConnect(reconnectMillis);
-    }
-
-    private void scheduleConnect(long delayMillis) {
-        var _ = eventLoop.schedule(this::connectPeer, delayMillis, TimeUnit.MILLISECONDS);
+        var _ = eventLoop.schedule(this::connectPeer, reconnectMillis, TimeUnit.MILLISECONDS);
     }
 
     private void runOnEventLoop(Runnable task) {
@@ -122,29 +173,11 @@ final class OutboundLink {
         }
     }
 
-    private static void reportWriteFailure(Future<? super Void> write) {
-        Channel channel = ((ChannelFuture) write).channel();
-        if (!write.isSuccess() && channel.isActive()) {
-            channel.pipeline().fireExceptionCaught(write.cause());
-        }
-    }
-
     private void drainQueue() {
         drainScheduled.set(false);
         queue.dropFramesBefore(System.nanoTime() - maxAgeNanos);
-        Channel channel = established;
-        if (channel == null) {
-            return;
-        }
-        try {
-            Frame frame;
-            while (channel.isWritable() && (frame = queue.pollFrame()) != null) {
-                ByteBuf output = channel.alloc().directBuffer(Frame.HEADER_BYTES + frame.message().length);
-                channel.write(frame.encode(output)).addListener(OutboundLink::reportWriteFailure);
-            }
-            channel.flush();
-        } catch (OutOfMemoryError e) {
-            channel.pipeline().fireExceptionCaught(e);
+        if (established != null) {
+            established.sendMessages();
         }
     }
 }

@@ -7,23 +7,26 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.seatlog.transport.datagram.DatagramListener;
+import io.seatlog.transport.datagram.InboundStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
-/** Accepts connections, and keeps the newest one of each peer and lane. */
+/** Accepts connections, and keeps the newest ones of each peer and lane. */
 final class PeerListener {
-    private record UdpSocket(DatagramListener listener, ChannelFuture binding) {}
-
     private final Endpoint endpoint;
     private final Transport.Receiver receiver;
-    private final Map<InetSocketAddress, UdpSocket> udpSockets = new ConcurrentHashMap<>();
+    private final Map<InetSocketAddress, DatagramListener> udpSockets = new ConcurrentHashMap<>();
     private final HandshakeLimiter handshakes = new HandshakeLimiter();
-    private final Map<LinkKey, Channel> connections = new ConcurrentHashMap<>();
+    private final Map<LinkKey, Queue<Channel>> connections = new HashMap<>();
     private boolean isWildcard;
 
     PeerListener(Endpoint endpoint, Transport.Receiver receiver) {
@@ -41,7 +44,7 @@ final class PeerListener {
                     new UnknownHostException(address.getHostString()));
         }
         if (endpoint.carrier() == Carrier.UDP || !TransportOptions.isLoopback(address)) {
-            ChannelFuture udpBinding = bindUdpSocket(address).binding();
+            ChannelFuture udpBinding = bindUdpSocket(address).getBinding();
             requireBound("UDP", address, udpBinding);
             if (address.getAddress().isAnyLocalAddress()) {
                 // The port is free. This socket would reply from an address that the kernel chooses, which senders
@@ -62,14 +65,12 @@ final class PeerListener {
         requireBound("TCP", address, binding);
     }
 
-    private UdpSocket bindUdpSocket(InetSocketAddress address) {
-        UdpSocket socket = udpSockets.get(address);
-        if (socket == null || socket.binding().cause() != null) {
+    private DatagramListener bindUdpSocket(InetSocketAddress address) {
+        DatagramListener socket = udpSockets.get(address);
+        if (socket == null || socket.getBinding().cause() != null) {
             EventLoops loops = endpoint.loops();
-            var listener = new DatagramListener();
-            socket = new UdpSocket(
-                    listener,
-                    listener.bind(loops.createUdpSocket(loops.getDatagramLoop(), endpoint.network()), address));
+            socket = new DatagramListener(
+                    loop -> loops.createListeningUdpSocket(loop, endpoint.network()), loops.getDatagramLoop(), address);
             udpSockets.put(address, socket);
         }
         return socket;
@@ -88,39 +89,44 @@ final class PeerListener {
         if (tls != null) {
             channel.pipeline().addLast(tls.createServerHandler(channel));
         }
-        channel.pipeline().addLast(new InboundConnection(endpoint, this, receiver));
+        channel.pipeline().addLast(new InboundConnection(endpoint, this::finishHandshake, receiver));
         InetAddress host = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         handshakes.addHandshake(channel, host, endpoint.peerAddresses().isPeerHost(host));
     }
 
-    /** Moves {@code channel} to the thread that will read it, and runs {@code onReady} there. */
-    void finishHandshake(Channel channel, Hello hello, Runnable onReady) {
+    private void finishHandshake(
+            Channel channel, Hello hello, Supplier<InboundStream> streamFactory, Runnable onReady) {
         handshakes.removeHandshake(channel);
-        Channel abandoned = connections.put(new LinkKey(hello.sender(), hello.lane()), channel);
-        if (abandoned != null) {
-            var _ = abandoned.close();
-        }
         boolean usesDatagrams = hello.streamId() != Hello.NO_STREAM;
-        // Catch-up traffic is decoded and decrypted apart from the thread that reads the UDP socket.
-        EventLoop loop = usesDatagrams && hello.lane() == Transport.Lane.CONSENSUS
-                ? endpoint.loops().getDatagramLoop()
-                : endpoint.loops().getLaneLoop(hello.lane());
+        Queue<Channel> linkConnections = connections.computeIfAbsent(hello.getLinkKey(), _ -> new ArrayDeque<>());
+        linkConnections.removeIf(connection -> !connection.isOpen());
+        linkConnections.add(channel);
+        // A peer sends on its previous stream until it learns that this one is accepted.
+        while (linkConnections.size() > (usesDatagrams ? 2 : 1)) {
+            var _ = linkConnections.remove().close();
+        }
+        EventLoop loop = endpoint.loops().getLinkLoop(hello.getLinkKey());
         var localAddress = (InetSocketAddress) channel.localAddress();
-        UdpSocket socket = usesDatagrams && isWildcard ? bindUdpSocket(localAddress) : udpSockets.get(localAddress);
+        DatagramListener socket =
+                usesDatagrams && isWildcard ? bindUdpSocket(localAddress) : udpSockets.get(localAddress);
         channel.deregister()
                 .addListener(_ -> loop.register(channel).addListener(registration -> {
                     if (registration.isSuccess() && usesDatagrams && socket != null) {
-                        addStream(socket, hello.streamId(), channel, onReady);
+                        addStream(socket, streamFactory.get(), hello.lane(), channel, onReady);
                     } else if (registration.isSuccess()) {
                         onReady.run();
                     }
                 }));
     }
 
-    private void addStream(UdpSocket socket, long streamId, Channel channel, Runnable onReady) {
-        socket.binding().addListener(binding -> {
+    private void addStream(
+            DatagramListener socket, InboundStream stream, Transport.Lane lane, Channel channel, Runnable onReady) {
+        socket.getBinding().addListener(binding -> {
             if (binding.isSuccess()) {
-                socket.listener().addStream(streamId, channel);
+                socket.addStream(stream);
+                if (lane == Transport.Lane.CONSENSUS) {
+                    socket.dedicateSocket(stream);
+                }
                 channel.eventLoop().execute(onReady);
             } else {
                 endpoint.failureLog()

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
+import io.seatlog.transport.datagram.StreamKey;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,9 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import javax.crypto.spec.SecretKeySpec;
+import javax.net.ssl.ExtendedSSLSession;
+import javax.net.ssl.SSLKeyException;
 import org.bouncycastle.asn1.x509.GeneralName;
 
 /** Mutual TLS 1.3. A certificate's URI name, not its host name, proves which replica holds it. */
@@ -59,6 +63,19 @@ final class PeerTls {
         var chain =
                 channel.pipeline().get(SslHandler.class).engine().getSession().getPeerCertificates();
         requireIdentity((X509Certificate) chain[0], replica);
+    }
+
+    /**
+     * Derives the secret of a datagram stream from the TLS session of {@code channel} (RFC 8446, section 7.5). A
+     * plaintext connection, which exists only on loopback, has a secret of zeros.
+     */
+    static StreamKey exportStreamKey(Channel channel, long streamId) throws SSLKeyException {
+        SslHandler handler = channel.pipeline().get(SslHandler.class);
+        byte[] secret = handler == null
+                ? new byte[StreamKey.SECRET_BYTES]
+                : ((ExtendedSSLSession) handler.engine().getSession())
+                        .exportKeyingMaterialData("EXPERIMENTAL seatlog datagram stream", null, StreamKey.SECRET_BYTES);
+        return new StreamKey(streamId, new SecretKeySpec(secret, "Generic"));
     }
 
     private void requireIdentity(X509Certificate certificate, int replica)

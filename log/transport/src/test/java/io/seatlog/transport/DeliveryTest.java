@@ -20,7 +20,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @ParameterizedClass
 @CsvSource({"TCP,false", "TCP,true", "UDP,false", "UDP,true"})
@@ -40,7 +42,7 @@ class DeliveryTest {
     @BeforeEach
     void startNodes(@TempDir Path directory) throws IOException {
         CertificateAuthority authority = CertificateAuthority.create(cluster.clusterId, directory);
-        for (int replica = 0; replica < 2; replica++) {
+        for (int replica = 0; replica < 3; replica++) {
             credentials.add(usesTls ? authority.issueCredentials(replica, "replica-" + replica, List.of()) : null);
         }
         sender = startNode(1);
@@ -87,31 +89,32 @@ class DeliveryTest {
         assertDelivery();
     }
 
-    @Test
-    void deliversConsensusMessagesWhileBulkReceiverIsBusy() throws InterruptedException {
+    @ParameterizedTest
+    @EnumSource
+    void deliversConsensusMessagesWhileReceiverOfOtherLinkIsBusy(Lane busyLane) throws InterruptedException {
+        Node busySender = busyLane == Lane.BULK ? sender : startNode(2);
         receiver.transport().close();
-        var bulkStarted = new CountDownLatch(1);
-        var bulkReleased = new CompletableFuture<Boolean>();
+        var busyStarted = new CountDownLatch(1);
+        var busyReleased = new CompletableFuture<Boolean>();
         try (Transport transport = Transports.create(cluster.createOptions(0, credentials.get(0)), carrier)) {
             var busyReceiver = new Node(transport, new LinkedBlockingQueue<>());
             transport.start((peer, message) -> {
                 if (message.length == 7) {
-                    bulkStarted.countDown();
-                    bulkReleased.join();
+                    busyStarted.countDown();
+                    busyReleased.join();
                 }
                 busyReceiver.inbox().add(new TestCluster.Received(peer, message, System.nanoTime()));
             });
             try {
-                for (Lane lane : Lane.values()) {
-                    sender.waitUntilConnected(0, busyReceiver, lane);
-                }
+                busySender.waitUntilConnected(0, busyReceiver, busyLane);
+                sender.waitUntilConnected(0, busyReceiver, Lane.CONSENSUS);
                 do {
-                    sender.transport().send(0, Lane.BULK, createMessage(7));
-                } while (!bulkStarted.await(1, TimeUnit.SECONDS));
+                    busySender.transport().send(0, busyLane, createMessage(7));
+                } while (!busyStarted.await(1, TimeUnit.SECONDS));
                 sender.transport().send(0, Lane.CONSENSUS, createMessage(50));
                 assertThat(busyReceiver.takeMessage().message()).isEqualTo(createMessage(50));
             } finally {
-                bulkReleased.complete(true);
+                busyReleased.complete(true);
             }
         }
     }

@@ -11,13 +11,13 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.DatagramPacket;
 import io.seatlog.transport.TestCluster.Node;
 import io.seatlog.transport.Transport.Lane;
-import io.seatlog.transport.datagram.SendTimeField;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -75,7 +76,7 @@ class EmulationTest {
             socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
             assertThat(socket.getInputStream().read()).isNotNegative();
             socket.getOutputStream()
-                    .write(ByteBufUtil.getBytes(new Frame(0, createMessage(20)).encode(Unpooled.buffer())));
+                    .write(ByteBufUtil.getBytes(FrameWriter.encodeFrame(createMessage(20), Unpooled.buffer())));
         }
         assertThat(receiver.takeMessage().message()).isEqualTo(createMessage(20));
     }
@@ -90,8 +91,7 @@ class EmulationTest {
     @Test
     void countsDelayOfDatagramFromSendTime() {
         var link = new EmulatedLink(createEmulation(7_200_000), 1, 0, new Bottleneck(0), new SplittableRandom(1));
-        var socket = new EmbeddedChannel(
-                new EmulatedUdpSocket(Map.of(7L, new EmulatedUdpSocket.Stream(link, SendTimeField.DATAGRAM))));
+        var socket = new EmbeddedChannel(new EmulatedUdpSocket(Map.of(7L, link)));
         long oldSendNanos = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
         for (long sendNanos : new long[] {System.nanoTime(), oldSendNanos}) {
             socket.writeInbound(new DatagramPacket(Unpooled.copyLong(7, sendNanos), cluster.addresses.getFirst()));
@@ -101,22 +101,30 @@ class EmulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"AUTO", "TCP"})
-    void keepsOrderAndEveryMessageUnderJitterLossAndBandwidthLimit(Carrier carrier) throws Exception {
+    @CsvSource({"AUTO, CONSENSUS, false", "AUTO, BULK, true", "TCP, CONSENSUS, true"})
+    void keepsEveryMessageUnderJitterLossAndBandwidthLimit(Carrier carrier, Lane lane, boolean isOrdered)
+            throws Exception {
         NetworkEmulation emulation = createEmulation(10);
         Node receiver = startNode(0, carrier, emulation);
         Node sender = startNode(1, carrier, emulation);
-        sender.waitUntilConnected(0, receiver, Lane.CONSENSUS);
+        sender.waitUntilConnected(0, receiver, lane);
         emulation.setJitterMillis(20);
         emulation.setLossRatio(0.05);
         emulation.setLossBurstLength(3);
         emulation.setBytesPerSecond(200_000);
         long startNanos = System.nanoTime();
         for (int length = 1_000; length < 1_100; length++) {
-            sender.transport().send(0, Lane.CONSENSUS, createMessage(length));
+            sender.transport().send(0, lane, createMessage(length));
         }
-        for (int length = 1_000; length < 1_100; length++) {
-            assertThat(receiver.takeMessage().message()).isEqualTo(createMessage(length));
+        List<byte[]> messages = new ArrayList<>();
+        while (messages.size() < 100) {
+            messages.add(receiver.takeMessage().message());
+        }
+        if (!isOrdered) {
+            messages.sort(Comparator.comparingInt(message -> message.length));
+        }
+        for (int index = 0; index < 100; index++) {
+            assertThat(messages.get(index)).isEqualTo(createMessage(1_000 + index));
         }
         assertThat(System.nanoTime() - startNanos).isGreaterThan(500_000_000);
     }
@@ -136,6 +144,21 @@ class EmulationTest {
     }
 
     @Test
+    void deliversOnlyFreshMessagesAfterLongCutWithoutAnyReply() throws Exception {
+        NetworkEmulation emulation = createEmulation(0);
+        Node receiver = startNode(0, Carrier.AUTO, emulation);
+        Node sender = startNode(1, Carrier.AUTO, emulation);
+        sender.waitUntilConnected(0, receiver, Lane.CONSENSUS);
+        emulation.setBlockedSenders(Set.of(0, 1));
+        sender.transport().send(0, Lane.CONSENSUS, createMessage(20));
+        // Longer than the silence after which the sender tries to replace the connection.
+        Thread.sleep(3_600);
+        emulation.setBlockedSenders(Set.of(0));
+        sender.transport().send(0, Lane.CONSENSUS, createMessage(30));
+        assertThat(receiver.takeMessage().message()).isEqualTo(createMessage(30));
+    }
+
+    @Test
     void connectionSetupTakesThreeRoundTrips() throws Exception {
         Node receiver = startNode(0, Carrier.AUTO, createEmulation(400));
         long startNanos = System.nanoTime();
@@ -146,7 +169,7 @@ class EmulationTest {
     @Test
     void stopsReadingTcpAtFullWindow() {
         var link = new EmulatedLink(createEmulation(7_200_000), 1, 0, new Bottleneck(0), new SplittableRandom(1));
-        var connection = new EmbeddedChannel(new EmulatedConnection(link, EmulatedConnection.Role.TCP_RECEIVER));
+        var connection = new EmbeddedChannel(new EmulatedConnection(link, EmulatedConnection.Role.RECEIVER));
         connection.writeInbound(Unpooled.wrappedBuffer(new byte[EmulatedConnection.WINDOW_BYTES - 1]));
         assertThat(connection.config().isAutoRead()).isTrue();
         connection.writeInbound(Unpooled.wrappedBuffer(new byte[1]));

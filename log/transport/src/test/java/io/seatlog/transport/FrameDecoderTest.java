@@ -44,19 +44,19 @@ class FrameDecoderTest {
         }
         ByteBuf rest = Unpooled.wrappedBuffer(stream);
         for (byte[] message : decoded) {
-            ByteBuf encoded = new Frame(0, message).encode(Unpooled.buffer());
+            ByteBuf encoded = FrameWriter.encodeFrame(message, Unpooled.buffer());
             assertThat(rest.readSlice(encoded.readableBytes())).isEqualTo(encoded);
         }
-        boolean hasHeader = rest.readableBytes() >= Frame.HEADER_BYTES;
+        boolean hasHeader = rest.readableBytes() >= FrameWriter.HEADER_BYTES;
         long nextLength = hasHeader ? rest.getUnsignedInt(rest.readerIndex()) : 0;
         assertThat(isRejected).isEqualTo(nextLength > Transport.MAX_MESSAGE_BYTES);
-        assertThat((long) rest.readableBytes()).isLessThan(Frame.HEADER_BYTES + nextLength);
+        assertThat((long) rest.readableBytes()).isLessThan(FrameWriter.HEADER_BYTES + nextLength);
     }
 
     private static byte[] encodeFrames(List<Integer> lengths) {
         ByteBuf output = Unpooled.buffer();
         for (int index = 0; index < lengths.size(); index++) {
-            new Frame(index, TestCluster.createMessage(lengths.get(index))).encode(output);
+            FrameWriter.encodeFrame(TestCluster.createMessage(lengths.get(index)), output);
         }
         return ByteBufUtil.getBytes(output);
     }

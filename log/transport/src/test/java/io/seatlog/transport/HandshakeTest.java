@@ -101,7 +101,7 @@ class HandshakeTest {
         Node receiver = cluster.startNode(0);
         try (Socket socket = connectSocket()) {
             socket.getOutputStream().write(encodeHello());
-            assertThat(socket.getInputStream().read()).isEqualTo(InboundConnection.LARGE_WINDOW_KEEPALIVE);
+            assertThat(socket.getInputStream().read()).isZero();
             DataOutputStream output = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
             output.writeInt(length);
             output.write(new byte[13]);
@@ -142,7 +142,7 @@ class HandshakeTest {
         CertificateAuthority authority = createAuthority("trusted");
         startNode(cluster.createOptions(0, authority.issueCredentials(0, "a", List.of())));
         PeerTls tls = new PeerTls(cluster.clusterId, 2, authority.issueCredentials(2, "c", List.of()));
-        try (EventLoops loops = new EventLoops("impostor")) {
+        try (EventLoops loops = new EventLoops(cluster.createOptions(0, null))) {
             var channel = loops.createTcpClient(loops.getDatagramLoop())
                     .handler(new ChannelInboundHandlerAdapter())
                     .connect(cluster.addresses.getFirst())

@@ -1,17 +1,16 @@
 package io.seatlog.transport.datagram;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import java.net.ProtocolException;
-import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import javax.crypto.Cipher;
-import javax.crypto.KeyGenerator;
-import javax.crypto.SecretKey;
-import javax.crypto.spec.GCMParameterSpec;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Has the JIT compile error correction and AES-GCM on dummy data, while a starting replica reads its disk. Uncompiled,
@@ -21,9 +20,7 @@ public final class CodecWarmup {
     private static final AtomicBoolean IS_STARTED = new AtomicBoolean();
     private static final int DATAGRAM_COUNT = 20_000;
     private static final int LOSS_PERIOD = 40;
-    private static final int RECORD_COUNT = 20_000;
-    private static final int MAX_RECORD_BYTES = 16 << 10;
-    private static final int TAG_BYTES = 16;
+    private static final int MAX_MESSAGE_BYTES = 4 << 10;
 
     private CodecWarmup() {}
 
@@ -32,9 +29,8 @@ public final class CodecWarmup {
         if (!IS_STARTED.getAndSet(true)) {
             Thread.ofPlatform().name("codec-warmup").daemon().start(() -> {
                 try {
-                    encryptRecords();
                     transferStream();
-                } catch (GeneralSecurityException | ProtocolException e) {
+                } catch (ProtocolException e) {
                     throw new IllegalStateException("the codec warm-up failed", e);
                 }
             });
@@ -43,50 +39,35 @@ public final class CodecWarmup {
 
     /** Returns the bytes that a stream with periodic loss has delivered. */
     static long transferStream() throws ProtocolException {
-        var input = new StreamSender.Input() {
-            @Override
-            public int getReadableBytes() {
-                return Datagram.MAX_STREAM_BYTES;
-            }
-
-            @Override
-            public void readBytes(byte[] target, int offset, int length) {}
-        };
+        var random = new SplittableRandom(1);
+        var key = new StreamKey(1, new SecretKeySpec(new byte[StreamKey.SECRET_BYTES], "Generic"));
+        var cipher = new PacketCipher(key, PacketCipher.Kind.DATAGRAM);
+        var deliveredBytes = new AtomicLong();
         Queue<Datagram> datagrams = new ArrayDeque<>();
-        var sender = new StreamSender(input, datagrams::add, RatePolicy.BACKGROUND, Datagram.WINDOW_SYMBOLS, 0);
-        var receiver = new StreamReceiver(0);
-        ByteBuf output = Unpooled.buffer();
-        long deliveredBytes = 0;
+        var sender = new StreamSender(
+                () -> new byte[random.nextInt(MAX_MESSAGE_BYTES)], datagrams::add, StreamPolicy.BACKGROUND, 0);
+        var assembler = new MessageAssembler(MAX_MESSAGE_BYTES, message -> deliveredBytes.addAndGet(message.length));
+        var receiver = new StreamReceiver(assembler, StreamPolicy.BACKGROUND, 0);
         for (long nowNanos = 0, count = 0; count < DATAGRAM_COUNT; ) {
             nowNanos += sender.sendDatagrams(nowNanos);
             for (Datagram datagram = datagrams.poll(); datagram != null; datagram = datagrams.poll()) {
                 if (++count % LOSS_PERIOD != 0) {
-                    Acknowledgment reply = receiver.receiveDatagram(datagram, nowNanos, output.clear());
-                    deliveredBytes += output.readableBytes();
+                    Acknowledgment reply = receiver.receiveDatagram(encryptAndDecrypt(datagram, cipher), nowNanos);
                     if (reply != null) {
                         sender.receiveAcknowledgment(reply, nowNanos);
                     }
                 }
             }
         }
-        return deliveredBytes;
+        return deliveredBytes.get();
     }
 
-    /** The processor's AES instructions are used only by optimized code, which many short records reach soonest. */
-    static void encryptRecords() throws GeneralSecurityException {
-        SecretKey key = KeyGenerator.getInstance("AES").generateKey();
-        Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-        ByteBuffer plaintext = ByteBuffer.allocate(MAX_RECORD_BYTES);
-        ByteBuffer ciphertext = ByteBuffer.allocate(MAX_RECORD_BYTES + TAG_BYTES);
-        ByteBuffer nonce = ByteBuffer.allocate(12);
-        for (int index = 0; index < RECORD_COUNT; index++) {
-            var parameters = new GCMParameterSpec(
-                    Byte.SIZE * TAG_BYTES, nonce.putInt(0, index).array());
-            cipher.init(Cipher.ENCRYPT_MODE, key, parameters);
-            cipher.doFinal(
-                    plaintext.clear().limit(index % 64 == 0 ? MAX_RECORD_BYTES : index % 256), ciphertext.clear());
-            cipher.init(Cipher.DECRYPT_MODE, key, parameters);
-            cipher.doFinal(ciphertext.flip(), plaintext.clear());
+    private static Datagram encryptAndDecrypt(Datagram datagram, PacketCipher cipher) throws ProtocolException {
+        ByteBuf packet = cipher.encryptPacket(datagram::encode, ByteBufAllocator.DEFAULT);
+        try {
+            return Datagram.decode(Objects.requireNonNull(cipher.decryptPacket(ByteBufUtil.getBytes(packet))));
+        } finally {
+            packet.release();
         }
     }
 }

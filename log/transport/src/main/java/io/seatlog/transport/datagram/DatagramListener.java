@@ -2,57 +2,106 @@ package io.seatlog.transport.datagram;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
+import io.seatlog.transport.datagram.InboundStream.Arrival;
+import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
-/** Receives all datagram streams on one socket, and passes each stream's datagrams to its {@link InboundStream}. */
-public final class DatagramListener extends SimpleChannelInboundHandler<DatagramPacket> {
+/** Receives the datagram streams of one local address, and passes each datagram to its {@link InboundStream}. */
+public final class DatagramListener {
     /** A request, which the kernel may reduce. */
     private static final int RECEIVE_BUFFER_BYTES = 8 << 20;
 
+    private final Function<EventLoop, Bootstrap> socketFactory;
+    private final InetSocketAddress address;
     private final Map<Long, InboundStream> streams = new ConcurrentHashMap<>();
+    private final ChannelFuture binding;
 
-    /** The streams that have received datagrams in the current read cycle. */
-    private final Set<InboundStream> readStreams = new LinkedHashSet<>();
+    /** Binds the shared socket, which {@code sharedLoop} reads. {@code socketFactory} should allow port reuse. */
+    public DatagramListener(
+            Function<EventLoop, Bootstrap> socketFactory, EventLoop sharedLoop, InetSocketAddress address) {
+        this.socketFactory = socketFactory;
+        this.address = address;
+        binding = createSocket(sharedLoop).bind(address);
+    }
 
-    public ChannelFuture bind(Bootstrap udpBootstrap, InetSocketAddress address) {
-        return udpBootstrap
+    public ChannelFuture getBinding() {
+        return binding;
+    }
+
+    /** Receives {@code stream} on the shared socket, whose buffer a slow consumer of the stream cannot overflow. */
+    public void addStream(InboundStream stream) {
+        streams.putIfAbsent(stream.getStreamId(), stream);
+        stream.getConnection().closeFuture().addListener(_ -> streams.remove(stream.getStreamId(), stream));
+    }
+
+    /**
+     * Gives an added {@code stream} a socket and buffer of its own, which its own thread reads. That socket has the same
+     * port and is connected to the sender, so the kernel prefers it. If it cannot be opened, or the sender's address
+     * changes, the shared socket receives the stream.
+     */
+    public void dedicateSocket(InboundStream stream) {
+        Channel connection = stream.getConnection();
+        stream.getSenderAddress().addListener(_ -> {
+            ChannelFuture opening = createSocket(connection.eventLoop())
+                    .connect(stream.getSenderAddress().getNow(), address);
+            connection.closeFuture().addListener(_ -> {
+                if (opening.channel().isOpen()) {
+                    var _ = opening.channel().close();
+                }
+            });
+        });
+    }
+
+    private Bootstrap createSocket(EventLoop loop) {
+        return socketFactory
+                .apply(loop)
                 .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(64 << 10))
-                .handler(this)
-                .bind(address);
+                .handler(new SocketReader());
     }
 
-    /** The stream is decoded on the event loop of {@code connection}, and ends with the connection. */
-    public void addStream(long streamId, Channel connection) {
-        var stream = new InboundStream(streamId, connection);
-        streams.putIfAbsent(streamId, stream);
-        connection.closeFuture().addListener(_ -> streams.remove(streamId, stream));
-    }
+    private final class SocketReader extends SimpleChannelInboundHandler<DatagramPacket> {
+        /** What the current read cycle has received. */
+        private final Map<InboundStream, List<Arrival>> batches = new LinkedHashMap<>();
 
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-        ByteBuf input = packet.content();
-        InboundStream stream = input.readableBytes() < Long.BYTES ? null : streams.get(input.readLong());
-        if (stream != null) {
-            stream.addDatagram(input, packet.sender());
-            readStreams.add(stream);
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+            ByteBuf input = packet.content();
+            InboundStream stream =
+                    input.isReadable(Long.BYTES) ? streams.get(input.getLong(input.readerIndex())) : null;
+            if (stream != null) {
+                batches.computeIfAbsent(stream, _ -> new ArrayList<>())
+                        .add(new Arrival(ByteBufUtil.getBytes(input), System.nanoTime(), packet.sender()));
+            }
         }
-    }
 
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-        readStreams.forEach(stream -> stream.dispatchDatagrams(context.channel()));
-        readStreams.clear();
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            batches.forEach((stream, batch) -> stream.addDatagrams(batch, context.channel()));
+            batches.clear();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            // A connected socket reports the ICMP errors of acknowledgments to a stopped peer.
+            if (!(cause instanceof IOException)) {
+                context.fireExceptionCaught(cause);
+            }
+        }
     }
 }

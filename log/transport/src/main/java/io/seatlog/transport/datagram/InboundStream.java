@@ -3,76 +3,92 @@ package io.seatlog.transport.datagram;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.DatagramPacket;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
-/**
- * Collects one stream's datagrams on the socket's thread, and decodes them on the thread of the stream's TCP channel,
- * which gets the bytes as reads. A stream on another thread than the socket thus cannot overflow the socket's buffer.
- */
-final class InboundStream {
+/** Decrypts and decodes one stream on the thread of its TCP connection, whichever thread has read the datagrams. */
+public final class InboundStream {
     /** A full window with its repair symbols. Further datagrams are dropped, as by a full socket buffer. */
     private static final int MAX_QUEUED_DATAGRAMS = Datagram.WINDOW_SYMBOLS * 3 / 2;
 
-    private record Arrival(Datagram datagram, long receiveNanos, InetSocketAddress sender) {}
+    record Arrival(byte[] packet, long receiveNanos, InetSocketAddress sender) {}
 
     private final long streamId;
     private final Channel connection;
-    private final StreamReceiver receiver = new StreamReceiver(System.nanoTime());
+    private final StreamReceiver receiver;
+    private final PacketCipher datagramCipher;
+    private final PacketCipher acknowledgmentCipher;
+    private final Promise<InetSocketAddress> senderAddress;
     private final AtomicInteger queuedCount = new AtomicInteger();
-    private List<Arrival> arrivals = new ArrayList<>();
 
-    InboundStream(long streamId, Channel connection) {
-        this.streamId = streamId;
+    /** The stream ends with {@code connection}, and reports its errors to that channel's pipeline. */
+    public InboundStream(
+            StreamKey key, StreamPolicy policy, Channel connection, int maxMessageBytes, Consumer<byte[]> output) {
         this.connection = connection;
+        streamId = key.streamId();
+        receiver = new StreamReceiver(new MessageAssembler(maxMessageBytes, output), policy, System.nanoTime());
+        datagramCipher = new PacketCipher(key, PacketCipher.Kind.DATAGRAM);
+        acknowledgmentCipher = new PacketCipher(key, PacketCipher.Kind.ACKNOWLEDGMENT);
+        senderAddress = connection.eventLoop().newPromise();
     }
 
-    void addDatagram(ByteBuf input, InetSocketAddress sender) {
-        try {
-            if (queuedCount.get() < MAX_QUEUED_DATAGRAMS) {
-                arrivals.add(new Arrival(Datagram.decode(input), System.nanoTime(), sender));
-            }
-        } catch (ProtocolException e) {
-            connection.pipeline().fireExceptionCaught(e);
-        }
+    long getStreamId() {
+        return streamId;
     }
 
-    /** Decodes the datagrams added since the last call. Acknowledgments leave through {@code socket}. */
-    void dispatchDatagrams(Channel socket) {
-        List<Arrival> batch = arrivals;
-        arrivals = new ArrayList<>();
-        queuedCount.addAndGet(batch.size());
+    Channel getConnection() {
+        return connection;
+    }
+
+    /** Completes with the source of the first authentic datagram. */
+    Future<InetSocketAddress> getSenderAddress() {
+        return senderAddress;
+    }
+
+    /** Thread-safe. Acknowledgments leave through {@code socket}. */
+    void addDatagrams(List<Arrival> batch, Channel socket) {
         if (connection.eventLoop().inEventLoop()) {
             decodeDatagrams(batch, socket);
-        } else if (!connection.eventLoop().isShuttingDown()) {
-            connection.eventLoop().execute(() -> decodeDatagrams(batch, socket));
+        } else if (queuedCount.get() < MAX_QUEUED_DATAGRAMS
+                && !connection.eventLoop().isShuttingDown()) {
+            queuedCount.addAndGet(batch.size());
+            connection.eventLoop().execute(() -> {
+                queuedCount.addAndGet(-batch.size());
+                decodeDatagrams(batch, socket);
+            });
         }
     }
 
     private void decodeDatagrams(List<Arrival> batch, Channel socket) {
-        queuedCount.addAndGet(-batch.size());
         if (!connection.isActive()) {
             return;
         }
-        ByteBuf streamBytes = connection.alloc().heapBuffer(batch.size() * Datagram.MAX_STREAM_BYTES);
         try {
             for (Arrival arrival : batch) {
-                Acknowledgment reply = receiver.receiveDatagram(arrival.datagram, arrival.receiveNanos, streamBytes);
-                if (reply != null && socket.isWritable()) {
-                    ByteBuf output = reply.encode(socket.alloc().directBuffer().writeLong(streamId));
-                    var _ = socket.writeAndFlush(new DatagramPacket(output, arrival.sender));
-                }
-            }
-            if (streamBytes.isReadable()) {
-                connection.pipeline().fireChannelRead(streamBytes.retain()).fireChannelReadComplete();
+                decodeDatagram(arrival, socket);
             }
         } catch (ProtocolException | RuntimeException | OutOfMemoryError e) {
             connection.pipeline().fireExceptionCaught(e);
-        } finally {
-            streamBytes.release();
+        }
+    }
+
+    private void decodeDatagram(Arrival arrival, Channel socket) throws ProtocolException {
+        ByteBuf plaintext = datagramCipher.decryptPacket(arrival.packet);
+        if (plaintext == null) {
+            return;
+        }
+        if (!senderAddress.isDone()) {
+            senderAddress.trySuccess(arrival.sender);
+        }
+        Acknowledgment reply = receiver.receiveDatagram(Datagram.decode(plaintext), arrival.receiveNanos);
+        if (reply != null && socket.isWritable()) {
+            ByteBuf packet = acknowledgmentCipher.encryptPacket(reply::encode, socket.alloc());
+            var _ = socket.writeAndFlush(new DatagramPacket(packet, arrival.sender));
         }
     }
 }

@@ -12,6 +12,12 @@ final class RateController {
     private static final long MIN_DELAY_CHANGE_NANOS = 3_000_000;
     private static final long BASE_DELAY_PERIOD_NANOS = 30_000_000_000L;
 
+    /**
+     * A congested path delivers without interruption. A longer interval between acknowledgments than this shows a cut or
+     * a pause, whose loss and delay say nothing about the capacity.
+     */
+    private static final long INTERRUPTION_NANOS = 45_000_000;
+
     /** A queue that outlasts this much backing off is other traffic's, and yielding to it would starve the stream. */
     private static final long FOREIGN_QUEUE_NANOS = 1_500_000_000;
 
@@ -35,6 +41,9 @@ final class RateController {
     private double bytesPerSecond;
     private double increase;
 
+    /** The limit during the last sample. */
+    private double sampledBytesPerSecond;
+
     /** The highest rate that the path has delivered without congestion. Each episode of congestion reduces it. */
     private double provenBytesPerSecond;
 
@@ -50,6 +59,7 @@ final class RateController {
     private long congestedNanos;
     private double lossRatio;
     private long changeNanos;
+    private long lastReceiveNanos;
     private @Nullable Acknowledgment sampleStart;
 
     // One-way delays include the offset between the two clocks, so only their differences have a meaning.
@@ -68,6 +78,7 @@ final class RateController {
     /** Returns to the initial limit, for a stream that has been idle. It keeps the base delay and the loss ratio. */
     void restartProbing(long nowNanos) {
         bytesPerSecond = policy.initialBytesPerSecond();
+        sampledBytesPerSecond = bytesPerSecond;
         increase = policy.maxIncrease();
         provenBytesPerSecond = 0;
         isProbing = true;
@@ -78,8 +89,14 @@ final class RateController {
         changeNanos = nowNanos;
     }
 
-    double getBytesPerSecond() {
-        return bytesPerSecond;
+    /**
+     * A background stream uses a raised limit only for as long as one sample takes, and then waits for the result at its
+     * previous limit. An excessive step would otherwise fill the path's queue for a round trip more.
+     */
+    double getBytesPerSecond(long nowNanos) {
+        boolean isWaiting =
+                policy.isBackground() && nowNanos - changeNanos > getSampleNanos() + 2 * Acknowledgment.INTERVAL_NANOS;
+        return isWaiting ? Math.min(bytesPerSecond, sampledBytesPerSecond) : bytesPerSecond;
     }
 
     double getLossRatio() {
@@ -90,7 +107,10 @@ final class RateController {
     void addAcknowledgment(Acknowledgment latest, long nowNanos) {
         long delayNanos = latest.leastDelayNanos();
         updateBaseDelay(delayNanos, nowNanos);
-        if (latest.sendNanos() - changeNanos < 0) {
+        boolean isInterrupted = latest.receiveNanos() - lastReceiveNanos > INTERRUPTION_NANOS;
+        lastReceiveNanos = latest.receiveNanos();
+        if (isInterrupted || latest.sendNanos() - changeNanos < 0) {
+            startSample(null, Long.MAX_VALUE);
             return;
         }
         if (sampleStart == null) {
@@ -98,17 +118,22 @@ final class RateController {
         }
         // The minimum of each half ignores jitter and short pauses of the receiver.
         long elapsedNanos = latest.sendNanos() - sampleStart.sendNanos();
-        long sampleNanos = isProbing ? policy.probingSampleNanos() : SAMPLE_NANOS;
+        long sampleNanos = getSampleNanos();
         if (elapsedNanos < sampleNanos / 2) {
             firstHalfDelayNanos = Math.min(firstHalfDelayNanos, delayNanos);
         } else {
             secondHalfDelayNanos = Math.min(secondHalfDelayNanos, delayNanos);
         }
         if (elapsedNanos >= sampleNanos) {
+            sampledBytesPerSecond = bytesPerSecond;
             boolean isChanged = adjustRate(sampleStart, latest);
             changeNanos = isChanged ? nowNanos : changeNanos;
             startSample(isChanged ? null : latest, isChanged ? Long.MAX_VALUE : secondHalfDelayNanos);
         }
+    }
+
+    private long getSampleNanos() {
+        return isProbing ? policy.probingSampleNanos() : SAMPLE_NANOS;
     }
 
     private void startSample(@Nullable Acknowledgment start, long delayNanos) {

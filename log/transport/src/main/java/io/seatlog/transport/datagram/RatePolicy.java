@@ -10,7 +10,6 @@ package io.seatlog.transport.datagram;
  * @param increaseRetention the fraction of the step that remains after an episode of congestion
  * @param decreaseFactor the limit after congestion, as a fraction of the delivered rate
  * @param graceNanos how long congestion must last before the stream backs off
- * @param maxCoveredCount the most source symbols per repair symbol; more repair longer bursts, and cost both ends CPU
  */
 public record RatePolicy(
         double initialBytesPerSecond,
@@ -22,22 +21,13 @@ public record RatePolicy(
         double decreaseFactor,
         long maxQueueNanos,
         double maxLossRatio,
-        long graceNanos,
-        int maxCoveredCount) {
+        long graceNanos) {
+    /** The initial limit is a quarter of 1 Gbit/s, and covers one replica that proposes 400,000 commands/s. */
     public static final RatePolicy URGENT = new RatePolicy(
-            12e6,
-            Double.POSITIVE_INFINITY,
-            100_000_000,
-            1,
-            1.4,
-            0.15,
-            0.85,
-            100_000_000,
-            0.15,
-            800_000_000,
-            Datagram.MAX_COVERED_COUNT);
+            30e6, Double.POSITIVE_INFINITY, 100_000_000, 1, 1.4, 0.15, 0.85, 100_000_000, 0.15, 800_000_000);
+
     public static final RatePolicy BACKGROUND =
-            new RatePolicy(3e6, 50e6, 40_000_000, 0.5, 1.05, 0.5, 0.6, 15_000_000, 0.08, 0, 32);
+            new RatePolicy(3e6, 50e6, 40_000_000, 0.5, 1.05, 0.5, 0.6, 15_000_000, 0.08, 0);
 
     /** Whether the stream carries transfers that take any bandwidth, and yield at the first sign of congestion. */
     boolean isBackground() {

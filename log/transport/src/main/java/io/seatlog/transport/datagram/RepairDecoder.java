@@ -51,6 +51,10 @@ final class RepairDecoder {
         return false;
     }
 
+    void dropEquationsBefore(long sequence) {
+        equations.removeIf(equation -> equation.terms.firstKey() < sequence);
+    }
+
     /** Adds an equation whose {@code terms} are all missing symbols, and returns those that are now determined. */
     Map<Long, byte[]> addEquation(Map<Long, Integer> terms, byte[] symbol) {
         Equation added = new Equation(terms, symbol);

@@ -2,23 +2,14 @@ package io.seatlog.transport.datagram;
 
 import io.netty.buffer.ByteBuf;
 
-/** For WAN emulation: where each kind of packet has the clock of the replica that sent it. */
-public enum SendTimeField {
-    /** {@link Datagram#sendNanos}. */
-    DATAGRAM(Long.BYTES),
-    /** {@link Acknowledgment#receiveNanos}. */
-    ACKNOWLEDGMENT(3 * Long.BYTES);
-
-    private final int offset;
-
-    SendTimeField(int offset) {
-        this.offset = offset;
-    }
+/** For WAN emulation: reads the clock of the replica that sent a datagram or an acknowledgment. */
+public final class SendTimeField {
+    private SendTimeField() {}
 
     /** Returns at most {@code nowNanos}, also if {@code packet}, which starts with the stream ID, is malformed. */
-    public long getSendNanos(ByteBuf packet, long nowNanos) {
-        return packet.isReadable(offset + Long.BYTES)
-                ? Math.min(packet.getLong(packet.readerIndex() + offset), nowNanos)
+    public static long getSendNanos(ByteBuf packet, long nowNanos) {
+        return packet.isReadable(PacketCipher.CLOCK_OFFSET + Long.BYTES)
+                ? Math.min(packet.getLong(packet.readerIndex() + PacketCipher.CLOCK_OFFSET), nowNanos)
                 : nowNanos;
     }
 }

@@ -1,26 +1,18 @@
 package io.seatlog.transport.datagram;
 
-import io.netty.buffer.ByteBuf;
 import java.net.ProtocolException;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Turns datagrams back into the byte stream. It has no socket and no clock. */
+/** Repairs and acknowledges the datagrams of a stream. It has no socket and no clock. */
 final class StreamReceiver {
-    private static final long ACKNOWLEDGMENT_INTERVAL_NANOS = 20_000_000;
     private static final long LOSS_SAMPLE_NANOS = 100_000_000;
     private static final int MIN_HEAVY_LOSS_BYTES = 32 * Datagram.MAX_BYTES;
-    private static final int RING_SYMBOLS = Datagram.WINDOW_SYMBOLS + Datagram.MAX_COVERED_COUNT;
     private static final byte[] NO_SYMBOL = {};
 
-    /** The window from {@code nextSequence}, and the delivered symbols before it that a repair may still cover. */
-    private final byte[] @Nullable [] ring = new byte[RING_SYMBOLS][];
-
+    private final ReceiveWindow window;
     private final RepairDecoder decoder = new RepairDecoder();
-    private long nextSequence;
-    private long endSequence;
     private long receivedBytes;
     private long newestSendNanos;
     private long newestSentBytes;
@@ -36,18 +28,19 @@ final class StreamReceiver {
      */
     private boolean hasHeavyLoss;
 
-    StreamReceiver(long nowNanos) {
+    StreamReceiver(MessageAssembler assembler, StreamPolicy policy, long nowNanos) {
+        window = new ReceiveWindow(assembler, policy.gapTimeoutNanos());
         sampleStartNanos = nowNanos;
-        acknowledgedNanos = nowNanos - ACKNOWLEDGMENT_INTERVAL_NANOS;
+        acknowledgedNanos = nowNanos - Acknowledgment.INTERVAL_NANOS;
     }
 
-    /** Appends the stream bytes that are now in order to {@code output}, and returns a reply if one is due. */
+    /** Delivers the messages that are due, and returns a reply if one is due. */
     @Nullable
-    Acknowledgment receiveDatagram(Datagram datagram, long nowNanos, ByteBuf output) throws ProtocolException {
+    Acknowledgment receiveDatagram(Datagram datagram, long nowNanos) throws ProtocolException {
         long sequence = datagram.sequence();
-        long maxSequence = nextSequence + Datagram.WINDOW_SYMBOLS - Math.max(1, datagram.coveredCount());
-        if (sequence < 0 || sequence > maxSequence) {
-            throw new ProtocolException("datagram sequence is " + sequence + ", expected 0 to " + maxSequence);
+        if (datagram.firstSequence() > window.getNextSequence()) {
+            window.abandonSymbolsBefore(datagram.firstSequence());
+            decoder.dropEquationsBefore(datagram.firstSequence());
         }
         receivedBytes += datagram.getWireBytes();
         // Reporting a reordered datagram instead of the newest would look like loss to the sender.
@@ -58,24 +51,26 @@ final class StreamReceiver {
         leastDelayNanos = Math.min(leastDelayNanos, nowNanos - datagram.sendNanos());
         updateLossSample(nowNanos);
         if (datagram.coveredCount() > 0) {
-            receiveRepair(datagram);
-        } else if (datagram.symbol().length > 0 && sequence >= nextSequence && getSymbol(sequence) == null) {
-            storeSymbol(sequence, datagram.symbol());
+            receiveRepair(datagram, nowNanos);
+        } else if (datagram.symbol().length > 0 && window.isMissing(sequence)) {
+            window.addSymbol(sequence, datagram.symbol(), nowNanos);
             if (decoder.hasUnknown(sequence)) {
-                decoder.addEquation(Map.of(sequence, 1), datagram.symbol()).forEach(this::storeSymbol);
+                addEquation(Map.of(sequence, 1), datagram.symbol(), nowNanos);
             }
         }
-        writeStreamBytes(output);
-        if (nowNanos - acknowledgedNanos < ACKNOWLEDGMENT_INTERVAL_NANOS) {
+        window.deliverSymbols(nowNanos);
+        if (nowNanos - acknowledgedNanos < Acknowledgment.INTERVAL_NANOS) {
             return null;
         }
         acknowledgedNanos = nowNanos;
-        BitSet received = new BitSet();
-        for (int offset = 0; offset < Math.min(endSequence - nextSequence, Datagram.REPORTED_SYMBOLS); offset++) {
-            received.set(offset, getSymbol(nextSequence + offset) != null);
-        }
         Acknowledgment reply = new Acknowledgment(
-                newestSendNanos, newestSentBytes, nowNanos, leastDelayNanos, receivedBytes, nextSequence, received);
+                nowNanos,
+                receivedBytes,
+                newestSendNanos,
+                newestSentBytes,
+                leastDelayNanos,
+                window.getNextSequence(),
+                window.getReceivedBits());
         leastDelayNanos = Long.MAX_VALUE;
         return reply;
     }
@@ -92,49 +87,36 @@ final class StreamReceiver {
         sampleStartReceivedBytes = receivedBytes;
     }
 
-    private void receiveRepair(Datagram repair) {
+    private void receiveRepair(Datagram repair, long nowNanos) throws ProtocolException {
         int count = repair.coveredCount();
-        if (hasHeavyLoss || repair.sequence() + count <= nextSequence) {
+        if (hasHeavyLoss || !window.hasMissingSymbol(repair.sequence(), count)) {
             return;
         }
         int[] coefficients = GaloisField.getCoefficients(repair.sentBytes(), count + 1);
         byte[][] symbols = new byte[count + 1][];
         Map<Long, Integer> unknowns = new HashMap<>();
         for (int index = 0; index < count; index++) {
-            byte[] symbol = getSymbol(repair.sequence() + index);
+            long sequence = repair.sequence() + index;
+            byte[] symbol = window.findSymbol(sequence);
             symbols[index] = symbol == null ? NO_SYMBOL : symbol;
-            if (symbol == null) {
-                unknowns.put(repair.sequence() + index, coefficients[index]);
+            if (symbol == null && sequence < window.getNextSequence()) {
+                // A delayed repair symbol, which covers an abandoned source symbol.
+                return;
+            } else if (symbol == null) {
+                unknowns.put(sequence, coefficients[index]);
             }
         }
-        if (!unknowns.isEmpty()) {
-            // Subtracting the known symbols from the repair symbol leaves the sum of the unknown ones.
-            coefficients[count] = 1;
-            symbols[count] = repair.symbol();
-            decoder.addEquation(unknowns, GaloisField.combineSymbols(coefficients, symbols))
-                    .forEach(this::storeSymbol);
-        }
+        // Subtracting the known symbols from the repair symbol leaves the sum of the unknown ones.
+        coefficients[count] = 1;
+        symbols[count] = repair.symbol();
+        addEquation(unknowns, GaloisField.combineSymbols(coefficients, symbols), nowNanos);
     }
 
-    private void writeStreamBytes(ByteBuf output) throws ProtocolException {
-        for (byte[] symbol = getSymbol(nextSequence); symbol != null; symbol = getSymbol(nextSequence)) {
-            int length = symbol.length < Short.BYTES ? 0 : (symbol[0] & 0xff) << 8 | (symbol[1] & 0xff);
-            if (Short.BYTES + length > symbol.length) {
-                throw new ProtocolException(
-                        "symbol has " + symbol.length + " bytes, expected at least " + (Short.BYTES + length));
+    private void addEquation(Map<Long, Integer> terms, byte[] sum, long nowNanos) throws ProtocolException {
+        for (Map.Entry<Long, byte[]> solved : decoder.addEquation(terms, sum).entrySet()) {
+            if (window.isMissing(solved.getKey())) {
+                window.addSymbol(solved.getKey(), solved.getValue(), nowNanos);
             }
-            output.writeBytes(symbol, Short.BYTES, length);
-            ring[Math.floorMod(nextSequence - Datagram.MAX_COVERED_COUNT, RING_SYMBOLS)] = null;
-            nextSequence++;
         }
-    }
-
-    private byte @Nullable [] getSymbol(long sequence) {
-        return ring[Math.floorMod(sequence, RING_SYMBOLS)];
-    }
-
-    private void storeSymbol(long sequence, byte[] symbol) {
-        ring[Math.floorMod(sequence, RING_SYMBOLS)] = symbol;
-        endSequence = Math.max(endSequence, sequence + 1);
     }
 }

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** Turns a byte stream into source, repair and retransmitted datagrams. It has no socket and no clock. */
+/** Turns messages into source, repair and retransmitted datagrams. It has no socket and no clock. */
 final class StreamSender {
     /** A whole batch leaves at once, and still fits a receive buffer of Linux's traditional default size. */
     private static final int BURST_BYTES = 160 << 10;
@@ -24,23 +24,18 @@ final class StreamSender {
 
     private static final byte[] NO_SYMBOL = {};
 
-    /** The stream's unsent bytes. */
-    interface Input {
-        int getReadableBytes();
-
-        void readBytes(byte[] target, int offset, int length);
-    }
-
-    private final Input input;
+    private final MessageSplitter input;
     private final Consumer<Datagram> output;
     private final RateController rate;
-    private final int maxCoveredCount;
-    private final int windowSymbols;
+    private final StreamPolicy policy;
     private final byte[][] symbols = new byte[WINDOW_SYMBOLS][];
     private final long[] firstSendNanos = new long[WINDOW_SYMBOLS];
     private final long[] lastSendNanos = new long[WINDOW_SYMBOLS];
     private final Queue<Long> retransmissions = new ArrayDeque<>();
-    private long acknowledgedSequence;
+
+    /** The symbols before it are acknowledged or abandoned. */
+    private long firstSequence;
+
     private long coveredSequence;
     private long nextSequence;
     private long sentBytes;
@@ -53,13 +48,18 @@ final class StreamSender {
     private long sourceNanos;
     private long transmitNanos;
 
-    StreamSender(Input input, Consumer<Datagram> output, RatePolicy policy, int windowSymbols, long nowNanos) {
-        this.windowSymbols = windowSymbols;
-        this.input = input;
+    /** For how long no acknowledgment has arrived while this process ran. */
+    private long silentNanos;
+
+    /** New symbols and retransmissions alternate, so that the backlog of an outage does not delay fresh messages. */
+    private boolean isRetransmissionNext;
+
+    StreamSender(MessageSource source, Consumer<Datagram> output, StreamPolicy policy, long nowNanos) {
+        this.policy = policy;
         this.output = output;
         this.nowNanos = nowNanos;
-        rate = new RateController(policy, nowNanos);
-        maxCoveredCount = policy.maxCoveredCount();
+        rate = new RateController(policy.rate(), nowNanos);
+        input = new MessageSplitter(source);
         repairNanos = nowNanos;
         sourceNanos = nowNanos;
         transmitNanos = nowNanos;
@@ -67,13 +67,12 @@ final class StreamSender {
 
     /** Sends what is due at {@code timeNanos}, and returns the delay until the next call if no new input comes. */
     long sendDatagrams(long timeNanos) {
-        tokenBytes = Math.min(BURST_BYTES, tokenBytes + (timeNanos - nowNanos) * rate.getBytesPerSecond() / 1e9);
+        tokenBytes =
+                Math.min(BURST_BYTES, tokenBytes + (timeNanos - nowNanos) * rate.getBytesPerSecond(timeNanos) / 1e9);
+        silentNanos += Math.min(timeNanos - nowNanos, KEEPALIVE_NANOS);
         nowNanos = timeNanos;
-        coveredSequence = Math.max(coveredSequence, acknowledgedSequence);
-        while (coveredSequence < nextSequence
-                && nowNanos - firstSendNanos[getSlot(coveredSequence)] > RepairSchedule.COVERED_NANOS) {
-            coveredSequence++;
-        }
+        coveredSequence = skipOlderSymbols(Math.max(coveredSequence, firstSequence), RepairSchedule.COVERED_NANOS);
+        abandonStaleSymbols();
         if (coveredSequence == nextSequence) {
             repairCredit = 0;
             tailCount = 0;
@@ -92,47 +91,73 @@ final class StreamSender {
             throw new ProtocolException("the acknowledgment is for data that was not sent: nextSequence is "
                     + acknowledgment.nextSequence() + ", sentBytes is " + acknowledgment.sentBytes());
         }
-        if (acknowledgment.sentBytes() <= acknowledgedSentBytes
-                || acknowledgment.nextSequence() < acknowledgedSequence) {
+        if (acknowledgment.sentBytes() <= acknowledgedSentBytes) {
             return;
         }
         acknowledgedSentBytes = acknowledgment.sentBytes();
+        silentNanos = 0;
         rate.addAcknowledgment(acknowledgment, timeNanos);
-        while (acknowledgedSequence < acknowledgment.nextSequence()) {
-            symbols[getSlot(acknowledgedSequence++)] = NO_SYMBOL;
-        }
+        long reportedStart = acknowledgment.nextSequence();
+        releaseSymbolsBefore(reportedStart);
         // A symbol is lost once the receiver has seen a datagram sent after the last repair that could cover it.
         long lostBeforeNanos = acknowledgment.sendNanos() - RepairSchedule.COVERED_NANOS;
-        long reportedEnd = Math.min(nextSequence, acknowledgedSequence + Datagram.REPORTED_SYMBOLS);
-        for (long sequence = acknowledgedSequence; sequence < reportedEnd; sequence++) {
+        long reportedEnd = Math.min(nextSequence, reportedStart + Datagram.REPORTED_SYMBOLS);
+        for (long sequence = firstSequence; sequence < reportedEnd; sequence++) {
             int slot = getSlot(sequence);
             if (firstSendNanos[slot] - lostBeforeNanos >= 0) {
                 break;
             }
             if (lastSendNanos[slot] != NOT_IN_FLIGHT
                     && lastSendNanos[slot] - lostBeforeNanos < 0
-                    && !acknowledgment.received().get((int) (sequence - acknowledgedSequence))) {
+                    && !acknowledgment.received().get((int) (sequence - reportedStart))) {
                 lastSendNanos[slot] = NOT_IN_FLIGHT;
                 retransmissions.add(sequence);
             }
         }
     }
 
+    private void abandonStaleSymbols() {
+        if (silentNanos > policy.stallTimeoutNanos()) {
+            releaseSymbolsBefore(coveredSequence);
+        } else if (nextSequence - firstSequence == WINDOW_SYMBOLS) {
+            // On a flapping path, every retransmission can meet the next cut.
+            releaseSymbolsBefore(skipOlderSymbols(firstSequence, policy.stallTimeoutNanos()));
+        }
+    }
+
+    private long skipOlderSymbols(long startSequence, long ageNanos) {
+        long sequence = startSequence;
+        while (sequence < nextSequence && nowNanos - firstSendNanos[getSlot(sequence)] > ageNanos) {
+            sequence++;
+        }
+        return sequence;
+    }
+
+    private void releaseSymbolsBefore(long sequence) {
+        while (firstSequence < sequence) {
+            symbols[getSlot(firstSequence++)] = NO_SYMBOL;
+        }
+    }
+
     private boolean sendNextDatagram() {
-        if (!retransmissions.isEmpty()) {
+        boolean hasNewSource = nextSequence - firstSequence < WINDOW_SYMBOLS && input.hasSymbol();
+        if (!retransmissions.isEmpty() && (isRetransmissionNext || !hasNewSource)) {
+            // Where nothing overtakes a gap, new symbols would only delay its repair.
+            isRetransmissionNext = policy.isOrdered();
             long sequence = retransmissions.remove();
-            if (sequence >= acknowledgedSequence) {
+            if (sequence >= firstSequence) {
                 sendSource(sequence);
             }
         } else if (repairCredit >= 1) {
             repairCredit--;
             sendRepair();
-        } else if (input.getReadableBytes() > 0 && nextSequence - acknowledgedSequence < windowSymbols) {
+        } else if (hasNewSource) {
+            isRetransmissionNext = true;
             sendNewSource();
         } else if (tailCount > 0 && nowNanos - repairNanos >= RepairSchedule.TAIL_INTERVAL_NANOS) {
             sendRepair();
         } else if (getProbeDelay() <= 0) {
-            transmitSymbol(acknowledgedSequence, 0, NO_SYMBOL);
+            transmitSymbol(firstSequence, 0, NO_SYMBOL);
         } else {
             return false;
         }
@@ -141,22 +166,17 @@ final class StreamSender {
 
     /** Probes make the receiver report a lost tail, so the sender needs no retransmission timer. */
     private long getProbeDelay() {
-        return transmitNanos + (acknowledgedSequence < nextSequence ? PROBE_NANOS : KEEPALIVE_NANOS) - nowNanos;
+        return transmitNanos + (firstSequence < nextSequence ? PROBE_NANOS : KEEPALIVE_NANOS) - nowNanos;
     }
 
     private void sendNewSource() {
         if (nowNanos - sourceNanos > IDLE_NANOS) {
             rate.restartProbing(nowNanos);
         }
-        int length = Math.min(input.getReadableBytes(), Datagram.MAX_STREAM_BYTES);
-        byte[] symbol = new byte[Short.BYTES + length];
-        symbol[0] = (byte) (length >> 8);
-        symbol[1] = (byte) length;
-        input.readBytes(symbol, Short.BYTES, length);
-        symbols[getSlot(nextSequence)] = symbol;
+        symbols[getSlot(nextSequence)] = input.takeSymbol();
         firstSendNanos[getSlot(nextSequence)] = nowNanos;
         sendSource(nextSequence++);
-        coveredSequence = Math.max(coveredSequence, nextSequence - maxCoveredCount);
+        coveredSequence = Math.max(coveredSequence, nextSequence - policy.maxCoveredCount());
         repairCredit += RepairSchedule.getRepairRatio(rate.getLossRatio());
         tailCount = RepairSchedule.getTailCount((int) (nextSequence - coveredSequence));
     }
@@ -186,7 +206,7 @@ final class StreamSender {
         sentBytes += wireBytes;
         tokenBytes -= wireBytes;
         transmitNanos = nowNanos;
-        output.accept(new Datagram(nowNanos, sentBytes, sequence, coveredCount, symbol));
+        output.accept(new Datagram(nowNanos, sentBytes, firstSequence, sequence, coveredCount, symbol));
     }
 
     private static int getSlot(long sequence) {

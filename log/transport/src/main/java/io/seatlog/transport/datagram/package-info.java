@@ -1,6 +1,6 @@
 /**
- * A reliable, ordered byte stream in one direction over UDP. Forward error correction repairs a lost datagram within
- * milliseconds, where TCP needs a round trip. Like TCP, the stream lies below TLS and has no cryptography of its own.
+ * An encrypted stream of messages in one direction over UDP. Forward error correction repairs a lost datagram within
+ * milliseconds, where TCP needs a round trip. The stream is reliable while its receiver answers.
  */
 @NullMarked
 package io.seatlog.transport.datagram;

@@ -12,26 +12,13 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class DatagramFuzzTest {
-    private static final class EndlessInput implements StreamSender.Input {
-        @Override
-        public int getReadableBytes() {
-            return 300;
-        }
-
-        @Override
-        public void readBytes(byte[] target, int offset, int length) {
-            target[offset] = 1;
-        }
-    }
-
-    /** Corrupt content is for TLS to detect. Here it may only cause a ProtocolException, which ends the stream. */
+    /** Only a faulty peer could encrypt such packets. They may cause only a ProtocolException, which ends the stream. */
     @Property(seed = "1", tries = 300)
     void corruptPacketsCauseOnlyProtocolException(@ForAll long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         Queue<Datagram> datagrams = new ArrayDeque<>();
-        StreamSender sender =
-                new StreamSender(new EndlessInput(), datagrams::add, RatePolicy.BACKGROUND, Datagram.WINDOW_SYMBOLS, 0);
-        StreamReceiver receiver = new StreamReceiver(0);
+        StreamSender sender = new StreamSender(() -> new byte[300], datagrams::add, StreamPolicy.BACKGROUND, 0);
+        StreamReceiver receiver = new StreamReceiver(new MessageAssembler(1_000, _ -> {}), StreamPolicy.URGENT, 0);
         try {
             for (long nowNanos = 0; nowNanos < 400_000_000; nowNanos += 25_000_000) {
                 assertThat(sender.sendDatagrams(nowNanos)).isPositive();
@@ -39,10 +26,11 @@ class DatagramFuzzTest {
                     ByteBuf packet = corruptPacket(datagram.encode(Unpooled.buffer()), 300, random);
                     Acknowledgment reply = random.nextInt(20) == 0
                             ? null
-                            : receiver.receiveDatagram(Datagram.decode(packet), nowNanos, Unpooled.buffer());
+                            : receiver.receiveDatagram(Datagram.decode(packet), nowNanos);
                     if (reply != null) {
                         ByteBuf replyPacket = reply.encode(Unpooled.buffer());
-                        assertThat(Long.BYTES + replyPacket.readableBytes()).isLessThanOrEqualTo(Datagram.MAX_BYTES);
+                        assertThat(PacketCipher.OVERHEAD_BYTES + replyPacket.readableBytes())
+                                .isLessThanOrEqualTo(Datagram.MAX_BYTES);
                         sender.receiveAcknowledgment(
                                 Acknowledgment.decode(corruptPacket(replyPacket, 3, random)), nowNanos);
                     }

@@ -1,20 +1,28 @@
 package io.seatlog.transport.datagram;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Runs streams in virtual time over one path: a drop-tail bottleneck, then delay, loss, jitter and duplication. */
 final class SimulatedPath {
     static final long MILLISECOND = 1_000_000;
     private static final long RECEIVER_CLOCK_OFFSET = -987_654_321_000L;
+    private static final int MAX_MESSAGE_BYTES = 100_000;
+
+    /** About what Linux's traditional default receive buffer holds. */
+    private static final int SOCKET_BUFFER_DATAGRAMS = 180;
 
     long delayNanos = 125 * MILLISECOND;
     long jitterNanos;
@@ -23,7 +31,7 @@ final class SimulatedPath {
     double duplicateRatio;
     double bottleneckBytesPerSecond = 125e6;
     long bufferNanos = 250 * MILLISECOND;
-    int windowSymbols = Datagram.WINDOW_SYMBOLS;
+    boolean isReverseCut;
     long offeredBytes;
     long overflowBytes;
 
@@ -41,7 +49,7 @@ final class SimulatedPath {
 
     private record Event(long nanos, long order, Action action) {}
 
-    private record Message(long endOffset, long sendNanos) {}
+    private record Write(long endOffset, long nanos) {}
 
     SimulatedPath(long seed) {
         random = new SplittableRandom(seed);
@@ -89,29 +97,47 @@ final class SimulatedPath {
         } while (random.nextDouble() < duplicateRatio);
     }
 
-    private static byte getStreamByte(long offset) {
-        return (byte) ((offset * 0x9e3779b97f4a7c15L) >>> 56);
+    private static byte[] createMessage(int index, int length) {
+        byte[] message = new byte[length];
+        new SplittableRandom(index + ((long) length << 32)).nextBytes(message);
+        return ByteBuffer.wrap(message).putInt(index).array();
     }
 
-    /** A sender and a receiver. It checks every delivered byte, and records each message's delay above the path's. */
-    final class Stream implements StreamSender.Input {
-        final List<Long> extraDelays = new ArrayList<>();
+    /** A sender and a receiver. It checks every delivered message, and records its delay above the path's. */
+    final class Stream {
         long writtenBytes;
         long deliveredBytes;
+        int reorderedCount;
         private final StreamSender sender;
-        private final StreamReceiver receiver = new StreamReceiver(nowNanos + RECEIVER_CLOCK_OFFSET);
-        private final Queue<Message> messages = new ArrayDeque<>();
+        private final StreamReceiver receiver;
+        private final Queue<Write> writes = new ArrayDeque<>();
+        private final List<Long> writeNanosByIndex = new ArrayList<>();
+        private final Map<Integer, Long> extraDelaysByIndex = new HashMap<>();
+        private final Queue<Datagram> socketBuffer = new ArrayDeque<>();
+        private boolean isReceiverPaused;
         private long readBytes;
         private long timerNanos;
 
-        Stream(RatePolicy policy) {
-            sender = new StreamSender(this, this::sendDatagram, policy, windowSymbols, nowNanos);
+        Stream(StreamPolicy policy) {
+            sender = new StreamSender(this::pollMessage, this::sendDatagram, policy, nowNanos);
+            var assembler = new MessageAssembler(MAX_MESSAGE_BYTES, this::deliverMessage);
+            receiver = new StreamReceiver(assembler, policy, nowNanos + RECEIVER_CLOCK_OFFSET);
         }
 
+        /** {@code length} is at least 4. Above 100,000 it is split into several messages. */
         void writeMessage(long length) {
             writtenBytes += length;
-            messages.add(new Message(writtenBytes, nowNanos));
+            writes.add(new Write(writtenBytes, nowNanos));
             pollSender();
+        }
+
+        void pauseReceiver(long millis) throws ProtocolException {
+            isReceiverPaused = true;
+            runMillis(millis);
+            isReceiverPaused = false;
+            while (!socketBuffer.isEmpty()) {
+                receiveDatagram(socketBuffer.remove());
+            }
         }
 
         /** Schedules about 2.5 MB/s in 1,500 messages a second, some of 100 KB. */
@@ -125,20 +151,45 @@ final class SimulatedPath {
         }
 
         double getExtraDelayMillis(double quantile) {
-            extraDelays.sort(null);
-            return (double) extraDelays.get((int) (quantile * (extraDelays.size() - 1))) / MILLISECOND;
+            List<Long> delays = extraDelaysByIndex.values().stream().sorted().toList();
+            return (double) delays.get((int) (quantile * (delays.size() - 1))) / MILLISECOND;
         }
 
-        @Override
-        public int getReadableBytes() {
-            return Math.clamp(writtenBytes - readBytes, 0, Integer.MAX_VALUE);
+        /** Counts the messages, if none was split. */
+        int getWrittenCount() {
+            return writeNanosByIndex.size() + writes.size();
         }
 
-        @Override
-        public void readBytes(byte[] target, int offset, int length) {
-            for (int index = 0; index < length; index++) {
-                target[offset + index] = getStreamByte(readBytes++);
+        /** Returns Long.MAX_VALUE if a message from {@code firstIndex} on is not delivered. */
+        long getMaxExtraDelayNanos(int firstIndex) {
+            return IntStream.range(firstIndex, getWrittenCount())
+                    .mapToLong(index -> extraDelaysByIndex.getOrDefault(index, Long.MAX_VALUE))
+                    .max()
+                    .orElseThrow();
+        }
+
+        private byte[] pollMessage() {
+            Write write = writes.peek();
+            if (write == null) {
+                return null;
             }
+            int length = (int) Math.min(write.endOffset - readBytes, MAX_MESSAGE_BYTES);
+            readBytes += length;
+            if (readBytes == write.endOffset) {
+                writes.remove();
+            }
+            writeNanosByIndex.add(write.nanos);
+            return createMessage(writeNanosByIndex.size() - 1, length);
+        }
+
+        private void deliverMessage(byte[] message) {
+            int index = ByteBuffer.wrap(message).getInt();
+            reorderedCount += index == extraDelaysByIndex.size() ? 0 : 1;
+            if (!Arrays.equals(message, createMessage(index, message.length))
+                    || extraDelaysByIndex.put(index, nowNanos - writeNanosByIndex.get(index) - delayNanos) != null) {
+                throw new AssertionError("message " + index + " is corrupt or a duplicate");
+            }
+            deliveredBytes += message.length;
         }
 
         private void pollSender() {
@@ -160,18 +211,14 @@ final class SimulatedPath {
         }
 
         private void receiveDatagram(Datagram datagram) throws ProtocolException {
-            ByteBuf output = Unpooled.buffer(Datagram.MAX_BYTES);
-            Acknowledgment reply = receiver.receiveDatagram(datagram, nowNanos + RECEIVER_CLOCK_OFFSET, output);
-            byte[] bytes = output.array();
-            for (int index = 0, end = output.writerIndex(); index < end; index++) {
-                if (bytes[index] != getStreamByte(deliveredBytes++)) {
-                    throw new AssertionError("wrong byte at stream offset " + (deliveredBytes - 1));
+            if (isReceiverPaused) {
+                if (socketBuffer.size() < SOCKET_BUFFER_DATAGRAMS) {
+                    socketBuffer.add(datagram);
                 }
+                return;
             }
-            while (!messages.isEmpty() && messages.element().endOffset <= deliveredBytes) {
-                extraDelays.add(nowNanos - messages.remove().sendNanos - delayNanos);
-            }
-            if (reply != null && random.nextDouble() >= lossRatio) {
+            Acknowledgment reply = receiver.receiveDatagram(datagram, nowNanos + RECEIVER_CLOCK_OFFSET);
+            if (reply != null && !isReverseCut && random.nextDouble() >= lossRatio) {
                 propagatePacket(nowNanos, () -> {
                     sender.receiveAcknowledgment(Acknowledgment.decode(reply.encode(Unpooled.buffer())), nowNanos);
                     pollSender();

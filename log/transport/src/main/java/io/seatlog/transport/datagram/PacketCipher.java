@@ -1,0 +1,119 @@
+package io.seatlog.transport.datagram;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.function.Consumer;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.KDF;
+import javax.crypto.SecretKey;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.HKDFParameterSpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * AES-GCM for one kind of packet of one stream. Each packet is protected by itself, so that a lost one blocks no other.
+ *
+ * <p>A packet starts with three authenticated but unencrypted longs: the stream ID, its sender's clock, and a byte count
+ * that grows with each packet. That count is the nonce, and selects a new key every 4 GiB, far below GCM's usage limit.
+ */
+final class PacketCipher {
+    /** The stream ID and the authentication tag. */
+    static final int OVERHEAD_BYTES = 24;
+
+    /** Fits common tunnels on a path with an MTU of 1500. */
+    static final int MAX_PACKET_BYTES = 1350;
+
+    static final int CLOCK_OFFSET = Long.BYTES;
+    private static final int COUNTER_OFFSET = 2 * Long.BYTES;
+    private static final int HEADER_BYTES = 3 * Long.BYTES;
+    private static final int TAG_BYTES = 16;
+    private static final int KEY_BYTES = 32;
+
+    enum Kind {
+        DATAGRAM,
+        ACKNOWLEDGMENT
+    }
+
+    private final StreamKey streamKey;
+    private final Kind kind;
+    private final Cipher cipher;
+    private final ByteBuf plaintext = Unpooled.wrappedBuffer(new byte[MAX_PACKET_BYTES]);
+    private final byte[] ciphertext = new byte[MAX_PACKET_BYTES];
+    private final ByteBuffer nonce = ByteBuffer.allocate(12);
+    private long lastEncryptedCounter = -1;
+    private long keyIndex = -1;
+    private @Nullable SecretKey key;
+
+    PacketCipher(StreamKey streamKey, Kind kind) {
+        this.streamKey = streamKey;
+        this.kind = kind;
+        try {
+            cipher = Cipher.getInstance("AES/GCM/NoPadding");
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("AES-GCM is not available", e);
+        }
+    }
+
+    /** Returns a packet of what {@code encoder} writes, which must start with the clock and the byte count. */
+    ByteBuf encryptPacket(Consumer<ByteBuf> encoder, ByteBufAllocator allocator) {
+        encoder.accept(plaintext.clear().writeLong(streamKey.streamId()));
+        long counter = plaintext.getLong(COUNTER_OFFSET);
+        if (counter <= lastEncryptedCounter) {
+            throw new IllegalStateException("the nonce is " + counter + ", expected more than " + lastEncryptedCounter);
+        }
+        lastEncryptedCounter = counter;
+        try {
+            initializeCipher(Cipher.ENCRYPT_MODE);
+            int length =
+                    cipher.doFinal(plaintext.array(), HEADER_BYTES, plaintext.writerIndex() - HEADER_BYTES, ciphertext);
+            return allocator
+                    .directBuffer(HEADER_BYTES + length)
+                    .writeBytes(plaintext.array(), 0, HEADER_BYTES)
+                    .writeBytes(ciphertext, 0, length);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot encrypt a packet", e);
+        }
+    }
+
+    /** Returns what the encoder wrote, valid until the next call, or null if {@code packet} is not authentic. */
+    @Nullable
+    ByteBuf decryptPacket(byte[] packet) {
+        if (packet.length < HEADER_BYTES + TAG_BYTES || packet.length > MAX_PACKET_BYTES) {
+            return null;
+        }
+        plaintext.clear().writeBytes(packet, 0, HEADER_BYTES);
+        try {
+            initializeCipher(Cipher.DECRYPT_MODE);
+            int length =
+                    cipher.doFinal(packet, HEADER_BYTES, packet.length - HEADER_BYTES, plaintext.array(), HEADER_BYTES);
+            return plaintext.setIndex(CLOCK_OFFSET, HEADER_BYTES + length);
+        } catch (AEADBadTagException e) {
+            return null;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot decrypt a packet", e);
+        }
+    }
+
+    private void initializeCipher(int mode) throws GeneralSecurityException {
+        long counter = plaintext.getLong(COUNTER_OFFSET);
+        if (keyIndex != counter >>> Integer.SIZE) {
+            keyIndex = counter >>> Integer.SIZE;
+            byte[] label = ByteBuffer.allocate(1 + Long.BYTES)
+                    .put((byte) kind.ordinal())
+                    .putLong(keyIndex)
+                    .array();
+            key = KDF.getInstance("HKDF-SHA256")
+                    .deriveKey("AES", HKDFParameterSpec.expandOnly(streamKey.secret(), label, KEY_BYTES));
+        }
+        cipher.init(
+                mode,
+                key,
+                new GCMParameterSpec(
+                        Byte.SIZE * TAG_BYTES, nonce.putLong(0, counter).array()));
+        cipher.updateAAD(plaintext.array(), 0, HEADER_BYTES);
+    }
+}
