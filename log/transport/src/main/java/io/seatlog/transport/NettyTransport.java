@@ -71,6 +71,12 @@ final class NettyTransport implements Transport {
     }
 
     @Override
+    public long getQueueDelayMicros(int peer) {
+        OutboundLink link = links.get(new LinkKey(peer, Lane.CONSENSUS));
+        return link == null ? 0 : link.getQueueDelayNanos() / 1_000;
+    }
+
+    @Override
     public synchronized void close() {
         links.clear();
         if (loops != null) {

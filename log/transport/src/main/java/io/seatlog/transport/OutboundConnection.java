@@ -40,6 +40,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private @Nullable Channel connection;
     private @Nullable OutboundStream stream;
     private boolean isEstablished;
+    private volatile boolean isSilent;
     private int silentChecks;
     private int checksWithoutKeepalive;
 
@@ -56,7 +57,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     boolean isSilent() {
-        return silentChecks > MAX_SILENT_CHECKS;
+        return isSilent;
     }
 
     InetSocketAddress getAddress() {
@@ -116,9 +117,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             tls.requirePeer(context.channel(), key.peer());
             sendHello(context.channel());
         } else if (event == OutboundStream.Event.ACKNOWLEDGED) {
-            boolean wasSilent = isSilent();
             silentChecks = 0;
-            if (wasSilent) {
+            if (isSilent) {
+                isSilent = false;
                 owner.onSilenceChanged(this);
             }
         }
@@ -159,7 +160,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             return;
         }
         checksWithoutKeepalive++;
-        if (++silentChecks > (stream == null ? MAX_SILENT_CHECKS : MAX_SILENT_STREAM_CHECKS)) {
+        isSilent = ++silentChecks > MAX_SILENT_CHECKS;
+        if (silentChecks > (stream == null ? MAX_SILENT_CHECKS : MAX_SILENT_STREAM_CHECKS)) {
             var _ = channel.close();
             return;
         }

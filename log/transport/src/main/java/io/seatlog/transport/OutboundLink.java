@@ -29,7 +29,7 @@ final class OutboundLink implements OutboundConnection.Owner {
     private final SendQueue queue;
     private final long maxAgeNanos;
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
-    private @Nullable OutboundConnection established;
+    private volatile @Nullable OutboundConnection established;
     private @Nullable OutboundConnection connecting;
 
     /** An attempt is running or scheduled. */
@@ -103,7 +103,13 @@ final class OutboundLink implements OutboundConnection.Owner {
     }
 
     private boolean isHealthy() {
-        return established != null && !established.isSilent();
+        OutboundConnection connection = established;
+        return connection != null && !connection.isSilent();
+    }
+
+    /** Thread-safe. Messages that wait for a connection do not count, because less load would not shorten their wait. */
+    long getQueueDelayNanos() {
+        return isHealthy() ? queue.getDelayNanos(System.nanoTime()) : 0;
     }
 
     private void replaceConnection(OutboundConnection connection) {

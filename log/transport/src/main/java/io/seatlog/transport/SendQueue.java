@@ -33,6 +33,12 @@ final class SendQueue {
         return frame;
     }
 
+    /** Returns the age of the oldest frame, or 0. Thread-safe. */
+    long getDelayNanos(long nowNanos) {
+        Frame head = frames.peek();
+        return head == null ? 0 : Math.max(0, nowNanos - head.sendNanos());
+    }
+
     void dropFramesBefore(long limitNanos) {
         for (Frame head = frames.peek(); head != null && head.sendNanos() - limitNanos < 0; head = frames.peek()) {
             pollFrame();

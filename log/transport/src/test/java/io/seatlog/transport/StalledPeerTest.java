@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** The peer is a plain socket that accepts the hello and then stops reading or answering. */
 class StalledPeerTest {
@@ -31,6 +32,23 @@ class StalledPeerTest {
                 }
                 // The queue's 32 MiB, and what the socket buffers took.
                 assertThat(receivedCount).isBetween(1, 64);
+            }
+        }
+    }
+
+    @Test
+    @Timeout(30)
+    void reportsQueueDelayOnlyForConnectedPeer() throws IOException, InterruptedException {
+        try (TestCluster cluster = new TestCluster();
+                ServerSocket server = bindPeer(cluster)) {
+            Transport transport = cluster.startNode(0).transport();
+            try (var _ = acceptConsensusLane(server)) {
+                while (transport.getQueueDelayMicros(1) < 100_000) {
+                    transport.send(1, Lane.CONSENSUS, new byte[1 << 20]);
+                    transport.send(2, Lane.CONSENSUS, new byte[1]);
+                    Thread.sleep(5);
+                    assertThat(transport.getQueueDelayMicros(2)).isZero();
+                }
             }
         }
     }
