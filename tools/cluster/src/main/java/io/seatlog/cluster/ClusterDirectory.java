@@ -20,16 +20,18 @@ import java.nio.file.Path;
  * initialized, so {@code cluster.toml} exists only for a complete cluster.
  */
 record ClusterDirectory(Path path) {
+    static final String CONFIG_FILE_NAME = "cluster.toml";
+
     ClusterDirectory {
         path = path.toAbsolutePath().normalize();
     }
 
     Path getConfigFile() {
-        return path.resolve(LocalCluster.CONFIG_FILE_NAME);
+        return path.resolve(CONFIG_FILE_NAME);
     }
 
     Path getProvisionalConfigFile() {
-        return path.resolve(LocalCluster.CONFIG_FILE_NAME + ".creating");
+        return path.resolve(CONFIG_FILE_NAME + ".creating");
     }
 
     Path getLockFile() {
@@ -88,7 +90,7 @@ record ClusterDirectory(Path path) {
     }
 
     void saveConfig(ClusterConfig config, Path file) throws IOException {
-        Path temporaryFile = path.resolve(LocalCluster.CONFIG_FILE_NAME + ".tmp");
+        Path temporaryFile = path.resolve(CONFIG_FILE_NAME + ".tmp");
         config.save(temporaryFile);
         syncFile(temporaryFile);
         renameDurably(temporaryFile, file);

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** A cluster on this machine, with one OS process per replica, and the means to inject faults into it. Thread-safe. */
 public final class LocalCluster implements AutoCloseable {
-    public static final String CONFIG_FILE_NAME = "cluster.toml";
+    public static final String CONFIG_FILE_NAME = ClusterDirectory.CONFIG_FILE_NAME;
 
     private static final Logger LOG = LoggerFactory.getLogger(LocalCluster.class);
     /** Long enough to replay a large log. A replica that exits is reported at once. */
