@@ -30,6 +30,7 @@ final class BatchTask {
     private byte[] outcomes = {};
     private int[] resultOffsets = {};
     private boolean hasOnlyNewCommands;
+    private boolean needsRequestHashes;
 
     BatchTask(PendingCommands pendingCommands, int batchIndex, long retryWindowMicros) {
         this.pendingCommands = pendingCommands;
@@ -42,6 +43,7 @@ final class BatchTask {
     void reserveRequestIds(OrderedBatch batch, DeduplicationTable table) {
         commands.load(batch.batch());
         timestampMicros = batch.timestampMicros();
+        needsRequestHashes = batch.needsRequestHashes();
         commandIndexes = batch.listCommandIndexes();
         outcomes = new byte[commandIndexes.length];
         hasOnlyNewCommands = true;
@@ -146,7 +148,7 @@ final class BatchTask {
                     offsets[entry],
                     offsets[entry + 1]);
         }
-        return new AppliedBatch(results, resultSum, lookups.copyHashes());
+        return new AppliedBatch(results, resultSum, needsRequestHashes ? lookups.copyHashes() : new long[0]);
     }
 
     private void storeResult(int entry) {

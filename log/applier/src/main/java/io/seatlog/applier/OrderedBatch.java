@@ -10,14 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestampMicros Unix time of the commands; it can decrease from one batch to the next
  * @param selection the indexes of the commands to apply, or null for all
+ * @param needsRequestHashes whether {@link AppliedBatch#requestHashes} is filled, which costs time
  */
 public record OrderedBatch(
-        Batch batch, long timestampMicros, @Nullable BitSet selection) {
+        Batch batch, long timestampMicros, @Nullable BitSet selection, boolean needsRequestHashes) {
     public OrderedBatch {
         if (selection != null && selection.length() > batch.commandCount()) {
             throw new IllegalArgumentException("selection has the index " + (selection.length() - 1)
                     + ", but commandCount is " + batch.commandCount());
         }
+    }
+
+    public OrderedBatch(Batch batch, long timestampMicros, @Nullable BitSet selection) {
+        this(batch, timestampMicros, selection, false);
     }
 
     static long computeAgeMicros(long idHigh, long timestampMicros) {

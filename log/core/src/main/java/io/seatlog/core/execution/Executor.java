@@ -194,7 +194,7 @@ public final class Executor {
             return;
         }
         executedCommands.put(node.id, executed);
-        orderedBatches.add(new OrderedBatch(batch, node.timestamp, selection));
+        orderedBatches.add(new OrderedBatch(batch, node.timestamp, selection, joiner.isWatching()));
         orderedIds.add(node.id);
     }
 

@@ -66,6 +66,11 @@ final class RetryJoiner {
         }
     }
 
+    /** Whether {@link #matchRequests} needs the request hashes of the next batches. */
+    boolean isWatching() {
+        return !instancesBySequence.isEmpty();
+    }
+
     /** Stops watching the commands that the own instance at {@code timestamp} has applied. */
     void onOwnResults(long timestamp, Results results) {
         WatchedInstance instance = instancesByTimestamp.get(timestamp);
@@ -76,8 +81,7 @@ final class RetryJoiner {
 
     /** Records which watched commands may repeat a command that {@code batch} has executed. */
     void matchRequests(AppliedBatch batch) {
-        int count = instancesBySequence.isEmpty() ? 0 : batch.results().getCount();
-        for (int entry = 0; entry < count; entry++) {
+        for (int entry = 0; entry < batch.requestHashes().length; entry++) {
             if (batch.results().getOutcome(entry) == Outcome.EXECUTED) {
                 hashes.findSequences(batch.requestHashes()[entry], onMatch);
             }
