@@ -55,7 +55,15 @@ class ArchitectureTest {
         "io.seatlog.core..",
         "io.seatlog.client.internal.."
     };
-    private static final String[] ACYCLIC_PACKAGES = {"io.seatlog.client.."};
+    private static final String[] ACYCLIC_PACKAGES = {
+        "io.seatlog.applier..",
+        "io.seatlog.core.execution..",
+        "io.seatlog.server",
+        "io.seatlog.server.warmup..",
+        "io.seatlog.server.heap..",
+        "io.seatlog.server.http..",
+        "io.seatlog.client.."
+    };
     private static final Pattern NONDETERMINISTIC_MEMBER = Pattern.compile(String.join(
             "|",
             "java\\.lang\\.System\\.(?!arraycopy|getLogger).*",

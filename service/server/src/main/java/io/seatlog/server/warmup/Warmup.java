@@ -7,23 +7,14 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
-import io.seatlog.config.EmulationConfig;
-import io.seatlog.config.ReplicaConfig;
-import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
-import io.seatlog.server.connection.SecurityFiles;
 import io.seatlog.server.heap.HeapPreTouch;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -46,15 +37,7 @@ public final class Warmup {
     /** With fewer cores the compiler cannot finish in time, and the peak rate is out of reach anyway. */
     private static final int MIN_CORE_COUNT = 4;
 
-    /** Unequal, so that instances commit out of order as they do between regions. */
-    private static final int[][] ROUND_TRIP_MILLIS = {{0, 4, 30}, {4, 0, 34}, {30, 34, 0}};
-
-    /** The first lost datagram would otherwise deoptimize the receiving code. */
-    private static final double LOSS_RATIO = 0.01;
-
     private static final int MAX_ATTEMPT_COUNT = 3;
-    private static final int SEAT_COUNT = 200_000;
-    private static final long RETRY_WINDOW_MILLIS = 1_000;
     private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
 
     private static final Duration FIRST_CLUSTER_DURATION = Duration.ofSeconds(2);
@@ -122,9 +105,11 @@ public final class Warmup {
             deleteDirectory(directory);
             waitUntil(() -> gate.getLogStatus().state().isServing());
             readinessDeadline = System.nanoTime() + MAX_READINESS_DELAY.toNanos();
+            if (!gate.isOpen() && !isStopped) {
+                LOGGER.info("Clients see STARTING during the warm-up, for up to {} s", MAX_READINESS_DELAY.toSeconds());
+            }
             // A replica that restarts during a sale needs its cores to catch up.
-            waitUntil(() -> getMetric(Metric.EXECUTION_LAG_MICROS) < CAUGHT_UP_LAG_MICROS
-                    || System.nanoTime() >= readinessDeadline);
+            waitUntil(() -> getMetric(Metric.EXECUTION_LAG_MICROS) < CAUGHT_UP_LAG_MICROS || isReadinessDue());
             runRound(_ -> {});
             if (!isCancelled()) {
                 LOGGER.info("Warming up on a disposable cluster");
@@ -133,7 +118,10 @@ public final class Warmup {
                 // Stopping a cluster deoptimizes much of the code, unless the compiler has seen one stop before.
                 runClusterWithRetries(Math.min(deadline, System.nanoTime() + FIRST_CLUSTER_DURATION.toNanos()));
                 runClusterWithRetries(deadline);
-                HeapPreTouch.touchHeap(() -> isStopped || hasRealLoad || System.nanoTime() >= deadline);
+                HeapPreTouch.touchHeap(() -> {
+                    openGateIfDue();
+                    return isStopped || hasRealLoad;
+                });
                 LOGGER.info("The warm-up has ended");
             }
             deleteDirectory(directory);
@@ -163,7 +151,17 @@ public final class Warmup {
 
     /** The load of the peers does not compile the client interfaces, so only a replica that serves can rely on real load. */
     private boolean isCancelled() {
-        return isStopped || (hasRealLoad && gate.isOpen());
+        return isStopped || (hasRealLoad && (gate.isOpen() || isReadinessDue()));
+    }
+
+    private void openGateIfDue() {
+        if (isReadinessDue()) {
+            gate.openGate();
+        }
+    }
+
+    private boolean isReadinessDue() {
+        return System.nanoTime() - readinessDeadline >= 0;
     }
 
     private void waitUntil(BooleanSupplier condition) {
@@ -189,9 +187,10 @@ public final class Warmup {
 
     private void runCluster(long deadline) throws IOException {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        try (var cluster = new WarmupCluster(createConfig(directory, realConfig), directory, launcher)) {
+        try (var cluster = new WarmupCluster(WarmupConfig.createConfig(directory, realConfig), directory, launcher)) {
             boolean isCompiled = false;
             while (!isCompiled && !isCancelled() && System.nanoTime() < deadline) {
+                openGateIfDue();
                 long compiledBefore = compiler.getTotalCompilationTime();
                 long answeredBefore = cluster.getAnsweredCount();
                 cluster.startRound(hasRealLoad);
@@ -199,55 +198,8 @@ public final class Warmup {
                 isCompiled = cluster.hasRunEveryFault()
                         && compiler.getTotalCompilationTime() - compiledBefore < IDLE_COMPILATION_MILLIS
                         && cluster.getAnsweredCount() - answeredBefore >= LOADED_COMMAND_COUNT;
-                if (System.nanoTime() >= readinessDeadline) {
-                    gate.openGate();
-                }
             }
         }
-    }
-
-    /** A secure cluster also needs compiled TLS and datagram code: interpreted, they stall a link beyond suspicion. */
-    static ClusterConfig createConfig(Path directory, ClusterConfig realConfig) throws IOException {
-        Optional<Path> peerTlsDirectory = realConfig
-                .emulation()
-                .flatMap(EmulationConfig::peerTlsDirectory)
-                .map(_ -> directory.resolve("peer.tls"));
-        ClusterConfig config = ClusterConfig.create(createReplicas())
-                .withSetting(Setting.SEAT_COUNT, SEAT_COUNT)
-                .withSetting(Setting.RETRY_WINDOW_MS, RETRY_WINDOW_MILLIS)
-                .withSetting(Setting.LOOKAHEAD, realConfig.getSetting(Setting.LOOKAHEAD))
-                .withEmulation(new EmulationConfig(ROUND_TRIP_MILLIS, LOSS_RATIO, 1, 0, peerTlsDirectory));
-        if (realConfig.security().isPresent()) {
-            config = config.withSecurity(
-                    new SecurityConfig(Files.createDirectories(directory).resolve("security")));
-            SecurityFiles.generateFiles(config);
-        }
-        return config.withSetting(Setting.PEER_CARRIER, realConfig.getSetting(Setting.PEER_CARRIER));
-    }
-
-    private static List<ReplicaConfig> createReplicas() throws IOException {
-        List<ServerSocket> sockets = new ArrayList<>();
-        try {
-            List<ReplicaConfig> replicas = new ArrayList<>();
-            for (int index = 0; index < ROUND_TRIP_MILLIS.length; index++) {
-                replicas.add(new ReplicaConfig(
-                        "warmup-" + index,
-                        ReplicaConfig.DEFAULT_HOST,
-                        reservePort(sockets),
-                        reservePort(sockets),
-                        reservePort(sockets)));
-            }
-            return replicas;
-        } finally {
-            for (ServerSocket socket : sockets) {
-                socket.close();
-            }
-        }
-    }
-
-    private static int reservePort(List<ServerSocket> sockets) throws IOException {
-        sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-        return sockets.getLast().getLocalPort();
     }
 
     private static void deleteDirectory(Path directory) throws IOException {

@@ -83,13 +83,16 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         singleCommands.sendCommands();
         if (random.nextInt(STEPS_PER_HEDGE) == 0) {
             // The first attempts of the older batch have mostly executed, and those of the new one have not.
-            fallback.sendBatch(random.nextBoolean() ? batch : olderBatch);
+            fallback.sendBatch((random.nextBoolean() ? batch : olderBatch).setMayHaveExecuted(random.nextBoolean()));
             olderBatch = batch;
         }
     }
 
     private void sendBatch(CommandBatch.Builder batch) {
         stream.onNext(batch.setFirstSequence(sentCount).build());
+        if (random.nextInt(STEPS_PER_HEDGE) == 0) {
+            stream.onNext(CommandBatch.newBuilder().setPing(1 + sentCount).build());
+        }
         sentCount += batch.getOperationsCount();
     }
 

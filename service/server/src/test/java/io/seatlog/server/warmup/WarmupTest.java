@@ -30,7 +30,7 @@ class WarmupTest {
 
     @Test
     void plaintextClusterWarmsUpWithoutTls() throws Exception {
-        ClusterConfig config = Warmup.createConfig(directory, PLAINTEXT_CONFIG);
+        ClusterConfig config = WarmupConfig.createConfig(directory, PLAINTEXT_CONFIG);
         assertThat(config.security()).isEmpty();
         assertThat(SecurityFiles.preparePeerCredentials(
                         config, config.getReplicaNames().getFirst()))
@@ -40,7 +40,7 @@ class WarmupTest {
     @Test
     void localClusterWarmsUpWithItsCarrierAndPeerTls() throws Exception {
         var emulation = new EmulationConfig(new int[1][1], 0, 1, 0, Optional.of(directory.resolve("real")));
-        ClusterConfig config = Warmup.createConfig(
+        ClusterConfig config = WarmupConfig.createConfig(
                 directory.resolve("warmup"),
                 PLAINTEXT_CONFIG
                         .withEmulation(emulation)
@@ -56,7 +56,7 @@ class WarmupTest {
     @Test
     @Timeout(120)
     void secureClusterWarmsUpOverTlsAndUdp() throws Exception {
-        ClusterConfig config = Warmup.createConfig(
+        ClusterConfig config = WarmupConfig.createConfig(
                 directory, PLAINTEXT_CONFIG.withSecurity(new SecurityConfig(directory.resolve("real-security"))));
         assertThat(config.security()).isPresent();
         // Under emulation, auto selects UDP.
@@ -75,7 +75,7 @@ class WarmupTest {
     @Test
     @Timeout(120)
     void loadHasJoinsAndSuspicions() throws Exception {
-        ClusterConfig config = Warmup.createConfig(directory, PLAINTEXT_CONFIG);
+        ClusterConfig config = WarmupConfig.createConfig(directory, PLAINTEXT_CONFIG);
         try (var cluster = new WarmupCluster(config, directory, SeatServer::startNewServer)) {
             var stub = SeatLogGrpc.newBlockingStub(cluster.clients.get(1).channel);
             List<Predicate<ReplicaStatus>> conditionsByRound = List.of(
