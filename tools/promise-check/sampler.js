@@ -19,7 +19,7 @@ function ignoreMissing(error) {
 }
 
 /** @param {string | undefined} text @param {string} name The start of a line. */
-function findNumber(text, name, divisor = 1) {
+export function findNumber(text, name, divisor = 1) {
   const match = text?.match(new RegExp(`^${name}\\s+(\\S+)`, 'm'));
   return match ? Math.ceil(Number(match[1]) / divisor) : undefined;
 }

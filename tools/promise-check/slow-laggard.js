@@ -2,9 +2,11 @@
 import { execFile } from 'node:child_process';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
+import { sendHttpRequest } from './client.js';
 import { waitUntil } from './cluster.js';
 import { expectService, expectStatusText, recordInterval } from './fault-steps.js';
 import { getTimeMs } from './history.js';
+import { findNumber } from './sampler.js';
 
 /** @import {Endpoint} from './client.js' */
 /** @import {Fault} from './fault-steps.js' */
@@ -20,13 +22,16 @@ const PEER_PORT_OFFSET = 200;
 /** With much less, the transfer times out, and its source retains nothing. */
 const SNAPSHOT_BYTES_PER_SECOND = 600_000;
 
-/** Measures the traffic on all links between the replicas. @param {Endpoint[]} replicas */
+/** Measures the TCP and UDP traffic on all links between the replicas. @param {Endpoint[]} replicas */
 async function measurePeerBytesPerSecond(replicas) {
   const ports = replicas.map(({ httpPort }) => httpPort + PEER_PORT_OFFSET);
   const filter = ports.map((port) => `sport = :${port} or dport = :${port}`).join(' or ');
   const readByteCount = async () => {
     const { stdout } = await promisify(execFile)('ss', ['--tcp', '--info', '--numeric', filter]);
-    return [...stdout.matchAll(/bytes_received:(\d+)/g)].reduce((sum, match) => sum + Number(match[1]), 0);
+    let byteCount = [...stdout.matchAll(/bytes_received:(\d+)/g)].reduce((sum, match) => sum + Number(match[1]), 0);
+    for (const { text } of await Promise.all(replicas.map((replica) => sendHttpRequest(replica, '/metrics'))))
+      byteCount += findNumber(text, 'seatlog_peer_datagram_bytes_total') ?? 0;
+    return byteCount;
   };
   const [firstByteCount, startMs] = [await readByteCount(), getTimeMs()];
   await sleep(MEASUREMENT_MS);
@@ -41,7 +46,7 @@ export async function throttleLaggard(context, [laggard, ...healthy]) {
   // Each message now has three receivers. The laggard will be the fourth.
   const consensusBytesPerSecond = (await measurePeerBytesPerSecond(healthy)) / (healthy.length - 1);
   if (consensusBytesPerSecond <= 0)
-    throw new Error(`ss reports ${consensusBytesPerSecond} bytes/s between the replicas`);
+    throw new Error(`measured ${consensusBytesPerSecond} bytes/s between the replicas`);
   const bytesPerSecond = Math.ceil(consensusBytesPerSecond + SNAPSHOT_BYTES_PER_SECOND);
   console.error(`${laggard.name} is limited to ${bytesPerSecond} bytes/s`);
   await recordInterval(intervals, 'slow-link', 'slow-laggard', [laggard], async () => {

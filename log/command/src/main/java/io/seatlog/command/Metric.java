@@ -17,6 +17,7 @@ public enum Metric {
             "Times that a majority of the clocks began to differ from cluster time by over 1 s"),
     SNAPSHOTS_SAVED_TOTAL("Snapshots written to disk"),
     SNAPSHOTS_INSTALLED_TOTAL("Snapshots received from a peer and installed"),
+    PEER_DATAGRAM_BYTES_TOTAL("Bytes sent to peers over UDP, with repair datagrams and retransmissions"),
     IN_FLIGHT_COMMANDS("Commands admitted here and not yet answered"),
     EXECUTION_LAG_MICROS("Cluster time minus the executed watermark"),
     EXECUTED_WATERMARK_MICROS("Timestamp through which every instance has executed here"),

@@ -26,7 +26,9 @@ import io.seatlog.transport.relay.RelayTransport;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -257,7 +259,11 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     @Override
     public LogStatus getStatus() {
-        return pipeline.getStatus();
+        LogStatus status = pipeline.getStatus();
+        Map<Metric, Long> metrics = new EnumMap<>(Metric.class);
+        metrics.putAll(status.metrics());
+        metrics.put(Metric.PEER_DATAGRAM_BYTES_TOTAL, transport.getSentDatagramBytes());
+        return new LogStatus(status.state(), status.suspectedReplicas(), metrics, status.notices());
     }
 
     /** Returns the time from which timestamps are taken, which a wrong local clock does not affect. */

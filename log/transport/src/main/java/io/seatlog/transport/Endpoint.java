@@ -1,5 +1,6 @@
 package io.seatlog.transport;
 
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** What all connections of one started transport share. {@code tls} is null for plaintext. */
@@ -10,4 +11,5 @@ record Endpoint(
         @Nullable PeerTls tls,
         EventLoops loops,
         FailureLog failureLog,
-        PeerAddresses peerAddresses) {}
+        PeerAddresses peerAddresses,
+        LongAdder sentDatagramBytes) {}

@@ -3,6 +3,7 @@ package io.seatlog.transport;
 import io.seatlog.transport.datagram.CodecWarmup;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** One connection for each direction, peer and lane. */
@@ -12,6 +13,7 @@ final class NettyTransport implements Transport {
     private final @Nullable PeerTls tls;
     private final Network network;
     private final Map<LinkKey, OutboundLink> links = new ConcurrentHashMap<>();
+    private final LongAdder sentDatagramBytes = new LongAdder();
     private @Nullable EventLoops loops;
 
     NettyTransport(TransportOptions options, Carrier carrier, Network network) {
@@ -35,8 +37,8 @@ final class NettyTransport implements Transport {
             throw new IllegalStateException("the transport was already started");
         }
         loops = new EventLoops(options);
-        Endpoint endpoint =
-                new Endpoint(options, carrier, network, tls, loops, new FailureLog(), new PeerAddresses(options));
+        Endpoint endpoint = new Endpoint(
+                options, carrier, network, tls, loops, new FailureLog(), new PeerAddresses(options), sentDatagramBytes);
         // The receiver may send as soon as the listener is bound, so the links must exist before that.
         for (int peer = 0; peer < options.addresses().size(); peer++) {
             for (Lane lane : Lane.values()) {
@@ -74,6 +76,11 @@ final class NettyTransport implements Transport {
     public long getQueueDelayMicros(int peer) {
         OutboundLink link = links.get(new LinkKey(peer, Lane.CONSENSUS));
         return link == null ? 0 : link.getQueueDelayNanos() / 1_000;
+    }
+
+    @Override
+    public long getSentDatagramBytes() {
+        return sentDatagramBytes.sum();
     }
 
     @Override

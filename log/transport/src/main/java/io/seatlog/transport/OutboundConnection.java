@@ -149,7 +149,11 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         endpoint.network().finishOutboundHandshake(channel, key.peer(), streamId);
         if (streamId != Hello.NO_STREAM) {
             stream = new OutboundStream(
-                    PeerTls.exportStreamKey(channel, streamId), key.getStreamPolicy(), channel, owner);
+                    PeerTls.exportStreamKey(channel, streamId),
+                    key.getStreamPolicy(),
+                    channel,
+                    owner,
+                    endpoint.sentDatagramBytes());
             stream.openSocket(endpoint.loops().createUdpSocket(channel.eventLoop(), endpoint.network()));
         }
         owner.onEstablished(this);

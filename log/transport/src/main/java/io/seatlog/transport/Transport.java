@@ -32,6 +32,11 @@ public interface Transport extends AutoCloseable {
         return 0;
     }
 
+    /** Returns the size of all datagrams sent so far, with headers, repairs and retransmissions. Thread-safe. */
+    default long getSentDatagramBytes() {
+        return 0;
+    }
+
     @Override
     void close();
 }

@@ -73,6 +73,15 @@ class DeliveryTest {
     }
 
     @Test
+    void countsBytesOfDatagramsOnly() throws InterruptedException {
+        sender.waitUntilConnected(0, receiver, Lane.CONSENSUS);
+        sender.transport().send(0, Lane.CONSENSUS, createMessage(100_000));
+        receiver.takeMessage();
+        long minBytes = carrier == Carrier.UDP ? 100_000 : 0;
+        assertThat(sender.transport().getSentDatagramBytes()).isBetween(minBytes, 3 * minBytes);
+    }
+
+    @Test
     void reconnectsToRestartedPeer() throws InterruptedException {
         sender.waitUntilConnected(0, receiver, Lane.CONSENSUS);
         receiver.transport().close();

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link StreamSender} on a UDP socket of its own, on the thread of the stream's TCP connection. */
@@ -30,12 +31,15 @@ public final class OutboundStream extends SimpleChannelInboundHandler<DatagramPa
     private final StreamSender sender;
     private final PacketCipher datagramCipher;
     private final PacketCipher acknowledgmentCipher;
+    private final LongAdder sentBytes;
     private @Nullable Channel socket;
     private @Nullable Future<?> timer;
     private long timerNanos;
 
     /** The stream ends with {@code connection}, and reports its errors to that channel's pipeline. */
-    public OutboundStream(StreamKey key, StreamPolicy policy, Channel connection, MessageSource source) {
+    public OutboundStream(
+            StreamKey key, StreamPolicy policy, Channel connection, MessageSource source, LongAdder sentBytes) {
+        this.sentBytes = sentBytes;
         this.connection = connection;
         sender = new StreamSender(source, this::writeDatagram, policy, System.nanoTime());
         datagramCipher = new PacketCipher(key, PacketCipher.Kind.DATAGRAM);
@@ -93,6 +97,7 @@ public final class OutboundStream extends SimpleChannelInboundHandler<DatagramPa
 
     private void writeDatagram(Datagram datagram) {
         if (socket != null && socket.isWritable()) {
+            sentBytes.add(datagram.getWireBytes());
             var _ = socket.write(datagramCipher.encryptPacket(datagram::encode, socket.alloc()));
         }
     }

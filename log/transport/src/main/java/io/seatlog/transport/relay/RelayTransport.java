@@ -33,6 +33,11 @@ public final class RelayTransport implements Transport {
     }
 
     @Override
+    public long getSentDatagramBytes() {
+        return direct.getSentDatagramBytes();
+    }
+
+    @Override
     public void close() {
         ticker.interrupt();
         direct.close();
