@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.server.backup.BackupFile;
@@ -63,7 +64,7 @@ final class ConfigureCommand implements Callable<Integer> {
         }
         Files.createDirectories(outputDirectory);
         SecurityFiles.generateFiles(config);
-        config.save(configFile);
+        ConfigFile.saveConfig(config, configFile);
         spec.commandLine()
                 .getOut()
                 .printf(

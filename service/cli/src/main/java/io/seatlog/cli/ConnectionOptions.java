@@ -9,6 +9,7 @@ import io.seatlog.client.SeatClient;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,7 +58,7 @@ final class ConnectionOptions {
 
     /** Loads a cluster.toml, or the one in a directory. */
     static ClusterConfig loadConfig(Path path) throws IOException {
-        return ClusterConfig.load(Files.isDirectory(path) ? path.resolve(LocalCluster.CONFIG_FILE_NAME) : path);
+        return ConfigFile.loadConfig(Files.isDirectory(path) ? path.resolve(LocalCluster.CONFIG_FILE_NAME) : path);
     }
 
     ClientCredentials loadCredentials() throws IOException {

@@ -56,6 +56,9 @@ class ArchitectureTest {
         "io.seatlog.client.internal.."
     };
     private static final String[] ACYCLIC_PACKAGES = {
+        "io.seatlog.transport..",
+        "io.seatlog.config..",
+        "io.seatlog.cluster..",
         "io.seatlog.applier..",
         "io.seatlog.core.execution..",
         "io.seatlog.server",

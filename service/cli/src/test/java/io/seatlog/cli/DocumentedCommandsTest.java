@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.seatlog.cluster.FaultSchedule;
-import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,7 +75,8 @@ class DocumentedCommandsTest {
     void sampleFilesLoad() throws IOException {
         Path configFile = directory.resolve("cluster.toml");
         for (String block : Manual.readTestedBlocks("configuration.md", "toml")) {
-            assertThat(ClusterConfig.load(Files.writeString(configFile, block)).security())
+            assertThat(ConfigFile.loadConfig(Files.writeString(configFile, block))
+                            .security())
                     .isPresent();
         }
         for (String block : Manual.readTestedBlocks("cli.md", "csv")) {

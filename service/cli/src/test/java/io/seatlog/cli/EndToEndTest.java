@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import io.seatlog.client.RequestIds;
 import io.seatlog.cluster.PidFile;
-import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -153,7 +153,7 @@ class EndToEndTest {
     }
 
     private HttpRequest.Builder createHttpRequest(String replica, String path) throws IOException {
-        int port = ClusterConfig.load(getConfigFile()).getReplica(replica).httpPort();
+        int port = ConfigFile.loadConfig(getConfigFile()).getReplica(replica).httpPort();
         return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
                 .version(HttpClient.Version.HTTP_1_1);
     }

@@ -8,6 +8,7 @@ import io.seatlog.client.SeatClient;
 import io.seatlog.client.SeatMap;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.server.SeatServer;
@@ -31,7 +32,7 @@ final class InProcessCluster implements AutoCloseable {
         config = ClusterConfig.create(PortLayout.assignFreePorts(List.of(names)))
                 .withSetting(Setting.SEAT_COUNT, seatCount)
                 .withSetting(Setting.FEED_RETENTION_MIB, feedRetentionMib);
-        config.save(directory.resolve("cluster.toml"));
+        ConfigFile.saveConfig(config, directory.resolve("cluster.toml"));
         servers = new SeatServer[names.length];
         for (int index = 0; index < names.length; index++) {
             SeatServer.initializeDataDirectory(config, names[index], directory.resolve(names[index]));

@@ -14,6 +14,7 @@ import io.seatlog.cluster.Fault;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.server.SeatServer;
@@ -102,11 +103,12 @@ class OperationsTest {
     @BeforeAll
     static void startCluster() throws Exception {
         source = TestDeployment.createWithTls(directory.resolve("source"));
-        source.config
-                .withSetting(Setting.RETRY_WINDOW_MS, 600_000)
-                .withSetting(Setting.WARMUP_MS, 0)
-                .withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("udp"))
-                .save(source.configFile);
+        ConfigFile.saveConfig(
+                source.config
+                        .withSetting(Setting.RETRY_WINDOW_MS, 600_000)
+                        .withSetting(Setting.WARMUP_MS, 0)
+                        .withSetting(Setting.PEER_CARRIER, Setting.PEER_CARRIER.parseChoice("udp")),
+                source.configFile);
         source.initializeReplicas();
         cluster = LocalCluster.open(source.directory, LocalClusterOptions.DEFAULTS);
     }
@@ -161,7 +163,7 @@ class OperationsTest {
             restored.initializeReplicas("--backup", backupFile);
             assertThat(restored.runInit("sydney", "--backup", backupFile).errors())
                     .contains("already holds");
-            ClusterConfig sourceConfig = ClusterConfig.load(source.configFile);
+            ClusterConfig sourceConfig = ConfigFile.loadConfig(source.configFile);
             assertThatThrownBy(() -> SeatServer.start(sourceConfig, "sydney", restored.directory.resolve("sydney")))
                     .hasMessageContaining("belongs to another");
             // A replica that loses its disk before the first command must still learn the restored state.
@@ -202,7 +204,7 @@ class OperationsTest {
 
             // A client with only the new files has a valid token, but trusts only tokyo.
             Path clientConfigFile = deployment.directory.resolve("client.toml");
-            deployment.config.withSecurity(new SecurityConfig(renewed)).save(clientConfigFile);
+            ConfigFile.saveConfig(deployment.config.withSecurity(new SecurityConfig(renewed)), clientConfigFile);
             assertThat(CliResult.runCommand("status", "--json", "--config", clientConfigFile)
                             .parseJson()
                             .findValuesAsString("state"))

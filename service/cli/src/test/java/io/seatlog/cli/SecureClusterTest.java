@@ -10,6 +10,7 @@ import io.seatlog.client.SeatClient;
 import io.seatlog.client.SeatResult;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.SecurityConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,7 +92,7 @@ class SecureClusterTest {
     @Test
     void plaintextClientGetsNoFeedAndIsToldOfTls() throws Exception {
         Path configFile = directory.resolve("plaintext.toml");
-        ClusterConfig.create(deployment.config.replicas()).save(configFile);
+        ConfigFile.saveConfig(ClusterConfig.create(deployment.config.replicas()), configFile);
         assertThat(waitForDiagnosis("needs a [security] table", configFile, "watch")
                         .output())
                 .isEmpty();
@@ -102,7 +103,7 @@ class SecureClusterTest {
         var replicas = new ArrayList<>(deployment.config.replicas());
         replicas.set(1, PortLayout.assignFreePorts(NAMES).get(1));
         Path configFile = deployment.directory.resolve("one-down.toml");
-        deployment.config.withReplicas(replicas).save(configFile);
+        ConfigFile.saveConfig(deployment.config.withReplicas(replicas), configFile);
 
         requireSuccess(CliResult.runCommand("status", "--config", configFile, "--replica", "sydney", "--wait", "60s"));
         CliResult result = CliResult.runCommand("status", "--config", configFile, "--wait", "0s");
@@ -120,7 +121,7 @@ class SecureClusterTest {
                 securityDirectory.resolve(correctFileName),
                 StandardCopyOption.REPLACE_EXISTING);
         Path configFile = directory.resolve(name + ".toml");
-        deployment.config.withSecurity(new SecurityConfig(securityDirectory)).save(configFile);
+        ConfigFile.saveConfig(deployment.config.withSecurity(new SecurityConfig(securityDirectory)), configFile);
         return configFile;
     }
 

@@ -9,6 +9,7 @@ import io.seatlog.client.SeatClient;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +31,7 @@ final class TestDeployment implements AutoCloseable {
         this.directory = Files.createDirectories(directory);
         this.config = config;
         configFile = directory.resolve("cluster.toml");
-        config.save(configFile);
+        ConfigFile.saveConfig(config, configFile);
     }
 
     static TestDeployment createWithTls(Path directory, Object... options) throws IOException {
@@ -40,7 +41,8 @@ final class TestDeployment implements AutoCloseable {
         requireSuccess(CliResult.runCommand(ObjectArrays.concat(arguments, options, Object.class)));
         return new TestDeployment(
                 directory,
-                ClusterConfig.load(directory.resolve("cluster.toml")).withReplicas(PortLayout.assignFreePorts(NAMES)));
+                ConfigFile.loadConfig(directory.resolve("cluster.toml"))
+                        .withReplicas(PortLayout.assignFreePorts(NAMES)));
     }
 
     static TestDeployment createPlaintext(Path directory) throws IOException {

@@ -1,10 +1,7 @@
 package io.seatlog.config;
 
 import io.seatlog.core.model.Thresholds;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -70,15 +67,6 @@ public record ClusterConfig(
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty());
-    }
-
-    /** @throws IllegalArgumentException if the content is invalid; the message names the file, the key and the value */
-    public static ClusterConfig load(Path file) throws IOException {
-        return ConfigParser.parseFile(file);
-    }
-
-    public void save(Path file) throws IOException {
-        Files.writeString(file, ConfigFormatter.formatConfig(this, file));
     }
 
     public ClusterConfig withSetting(Setting setting, long value) {

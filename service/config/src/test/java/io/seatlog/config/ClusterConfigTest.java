@@ -49,7 +49,7 @@ class ClusterConfigTest {
     Path directory;
 
     private ClusterConfig loadText(String text) throws IOException {
-        return ClusterConfig.load(Files.writeString(directory.resolve("cluster.toml"), text));
+        return ConfigFile.loadConfig(Files.writeString(directory.resolve("cluster.toml"), text));
     }
 
     private static List<ReplicaConfig> createReplicas(int count) {
@@ -114,7 +114,7 @@ class ClusterConfigTest {
     void namesEncodingOfUtf16File() throws IOException {
         Path file = Files.writeString(directory.resolve("cluster.toml"), SAMPLE, StandardCharsets.UTF_16);
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> ClusterConfig.load(file))
+                .isThrownBy(() -> ConfigFile.loadConfig(file))
                 .withMessageContaining("UTF-16");
     }
 
@@ -128,8 +128,8 @@ class ClusterConfigTest {
                                 new int[3][3], 0.1, 2.5, 3, Optional.of(directory.resolve("peer.tls")))),
                 ClusterConfig.create(createReplicas(15)).withThresholds(new Thresholds(15, 3, 2)),
                 ClusterConfig.create(createReplicas(1)).withEmulation(EmulationConfig.createWithoutDelay(1)))) {
-            config.save(file);
-            assertThat(ClusterConfig.load(file)).isEqualTo(config);
+            ConfigFile.saveConfig(config, file);
+            assertThat(ConfigFile.loadConfig(file)).isEqualTo(config);
         }
     }
 

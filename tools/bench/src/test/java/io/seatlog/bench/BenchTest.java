@@ -13,7 +13,7 @@ import io.seatlog.bench.report.TimelineSecond;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.command.LogStatus;
-import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.seats.SeatInventory;
 import java.io.IOException;
@@ -105,9 +105,10 @@ class BenchTest {
         cluster.members.getFirst().isSilent = true;
         Path configFile = directory.resolve("cluster.toml");
         int[][] rttMillis = {{0, 200, 300}, {200, 0, 100}, {300, 100, 0}};
-        ClusterConfig.load(configFile)
-                .withEmulation(new EmulationConfig(rttMillis, 0, 1, 0, Optional.empty()))
-                .save(configFile);
+        ConfigFile.saveConfig(
+                ConfigFile.loadConfig(configFile)
+                        .withEmulation(new EmulationConfig(rttMillis, 0, 1, 0, Optional.empty())),
+                configFile);
         Path trace = Files.writeString(directory.resolve("trace.csv"), """
                 offset_us,region,request_id,operation,seats,owner,ttl_ms
                 500000,sydney,a,hold,1,7,60000

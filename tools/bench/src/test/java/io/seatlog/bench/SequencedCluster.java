@@ -10,6 +10,7 @@ import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Results;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.seats.SeatInventory;
@@ -94,10 +95,11 @@ final class SequencedCluster implements AutoCloseable {
             replicas.add(new ReplicaConfig(
                     name, "127.0.0.1", members.size(), member.frontEnd.getGrpcPort(), member.frontEnd.getHttpPort()));
         }
-        ClusterConfig.create(replicas)
-                .withSetting(Setting.SEAT_COUNT, seatCount)
-                .withSetting(Setting.RETRY_WINDOW_MS, 10_000)
-                .save(configFile);
+        ConfigFile.saveConfig(
+                ClusterConfig.create(replicas)
+                        .withSetting(Setting.SEAT_COUNT, seatCount)
+                        .withSetting(Setting.RETRY_WINDOW_MS, 10_000),
+                configFile);
         var _ = timer.scheduleWithFixedDelay(this::advanceWatermark, 0, 10, TimeUnit.MILLISECONDS);
     }
 

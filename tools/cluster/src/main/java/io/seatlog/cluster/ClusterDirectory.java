@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -70,7 +71,7 @@ record ClusterDirectory(Path path) {
     /** Discards an interrupted creation, whose replicas never ran, and starts a new one. */
     void beginCreation(ClusterConfig config) throws IOException {
         if (Files.exists(getProvisionalConfigFile())) {
-            for (String name : ClusterConfig.load(getProvisionalConfigFile()).getReplicaNames()) {
+            for (String name : ConfigFile.loadConfig(getProvisionalConfigFile()).getReplicaNames()) {
                 emptyReplicaDirectory(name);
             }
         }
@@ -91,7 +92,7 @@ record ClusterDirectory(Path path) {
 
     void saveConfig(ClusterConfig config, Path file) throws IOException {
         Path temporaryFile = path.resolve(CONFIG_FILE_NAME + ".tmp");
-        config.save(temporaryFile);
+        ConfigFile.saveConfig(config, temporaryFile);
         syncFile(temporaryFile);
         renameDurably(temporaryFile, file);
     }

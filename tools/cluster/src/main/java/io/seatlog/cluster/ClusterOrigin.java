@@ -1,6 +1,7 @@
 package io.seatlog.cluster;
 
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +12,7 @@ public final class ClusterOrigin {
 
     /** No condition suffices alone: a deployment can enable emulation, and {@code seatlog cluster} can run one. */
     public static boolean isLocalTestCluster(Path configFile) throws IOException {
-        ClusterConfig config = ClusterConfig.load(configFile);
+        ClusterConfig config = ConfigFile.loadConfig(configFile);
         return config.emulation().isPresent()
                 && config.security().isEmpty()
                 && Files.exists(new ClusterDirectory(configFile.resolveSibling(".")).getLockFile());

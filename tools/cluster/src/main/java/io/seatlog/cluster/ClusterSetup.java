@@ -1,6 +1,7 @@
 package io.seatlog.cluster;
 
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Optional;
@@ -34,7 +35,7 @@ record ClusterSetup(ClusterDirectory directory, LocalClusterOptions options) {
     }
 
     private ClusterConfig reopenDirectory() throws IOException {
-        ClusterConfig stored = ClusterConfig.load(directory.getConfigFile());
+        ClusterConfig stored = ConfigFile.loadConfig(directory.getConfigFile());
         for (String name : stored.getReplicaNames()) {
             Optional<ProcessHandle> process = new PidFile(directory.getReplicaDirectory(name), name).findProcess();
             if (process.isPresent()) {

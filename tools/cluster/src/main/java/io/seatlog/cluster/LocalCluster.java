@@ -7,6 +7,7 @@ import io.seatlog.api.Faults;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.Setting;
 import io.seatlog.replica.MarkerFile;
 import java.io.Closeable;
@@ -107,7 +108,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Like {@link #attach(Path)}, with the program and JVM options for restarts. */
     public static LocalCluster attach(Path configFile, LocalClusterOptions options) throws IOException {
-        return new LocalCluster(configFile, ClusterConfig.load(configFile), options, null);
+        return new LocalCluster(configFile, ConfigFile.loadConfig(configFile), options, null);
     }
 
     private void startReplicas() throws IOException, InterruptedException {

@@ -8,7 +8,7 @@ import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.SetFaultsResponse;
-import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,7 +44,7 @@ final class FakeReplica {
         }
         if (mode.equals("start")) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> System.err.println(SHUTDOWN_MESSAGE)));
-            NettyServerBuilder.forAddress(ClusterConfig.load(Path.of(arguments[2]))
+            NettyServerBuilder.forAddress(ConfigFile.loadConfig(Path.of(arguments[2]))
                             .getReplica(arguments[4])
                             .getGrpcAddress())
                     .addService(new StatusService())

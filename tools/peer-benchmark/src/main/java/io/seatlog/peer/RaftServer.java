@@ -2,6 +2,7 @@ package io.seatlog.peer;
 
 import io.seatlog.cluster.ReplicaProgram;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.FrontEnd;
@@ -43,7 +44,7 @@ public final class RaftServer implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClusterConfig config = ClusterConfig.load(configFile);
+        ClusterConfig config = ConfigFile.loadConfig(configFile);
 
         int self = config.getReplicaIndex(name);
         var inventory = new SeatInventory(config.getSeatCount());
