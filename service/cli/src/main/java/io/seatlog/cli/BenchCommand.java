@@ -14,6 +14,7 @@ import io.seatlog.bench.fault.RandomFaults;
 import io.seatlog.bench.load.HeapReservation;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.Requirement;
+import io.seatlog.bench.report.RequirementResult;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
 import io.seatlog.bench.workload.GeneratedWorkload;
@@ -206,7 +207,7 @@ final class BenchCommand implements Callable<Integer> {
 
         BenchReport report = Bench.runBenchmark(
                 options, new ProgressPrinter(spec.commandLine().getErr()));
-        List<Requirement.Result> results =
+        List<RequirementResult> results =
                 selectRequirements(scenario, options.faults(), report.regions().size()).stream()
                         .map(requirement -> requirement.evaluateReport(report))
                         .toList();
@@ -214,7 +215,7 @@ final class BenchCommand implements Callable<Integer> {
                 isJson
                         ? report.formatJson(results)
                         : (TextReport.formatReport(report) + TextReport.formatRequirements(results)).stripTrailing());
-        return report.isClean() && results.stream().allMatch(Requirement.Result::passed) ? ExitCode.OK : ExitCode.ERROR;
+        return report.isClean() && results.stream().allMatch(RequirementResult::passed) ? ExitCode.OK : ExitCode.ERROR;
     }
 
     private List<Requirement> selectRequirements(Scenario scenario, FaultSource faults, int replicaCount)

@@ -56,6 +56,7 @@ class ArchitectureTest {
         "io.seatlog.client.internal.."
     };
     private static final String[] ACYCLIC_PACKAGES = {
+        "io.seatlog.bench..",
         "io.seatlog.transport..",
         "io.seatlog.config..",
         "io.seatlog.cluster..",

@@ -14,6 +14,7 @@ import io.seatlog.command.Outcome;
 import io.seatlog.seats.SeatPayload;
 import io.seatlog.seats.SeatResult;
 import java.util.Arrays;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A reusable decoder of {@link ExecutedInstance}. An entry is one executed command. Not thread-safe. */
@@ -41,8 +42,11 @@ final class DecodedInstance {
     private long[] ledgerIndexes = {};
     private long[] predecessorMillis = {};
 
-    /** @throws IllegalArgumentException if the instance is malformed */
-    void load(ExecutedInstance instance, SequentialReplay replay) {
+    /**
+     * @param findLedgerIndex takes the high and the low half of a request ID
+     * @throws IllegalArgumentException if the instance is malformed
+     */
+    void load(ExecutedInstance instance, LongBinaryOperator findLedgerIndex) {
         coordinator = instance.getCoordinator();
         timestampMicros = instance.getTimestampMicros();
         int commandCount = instance.getCommandCount();
@@ -69,7 +73,8 @@ final class DecodedInstance {
             int end = resultsReader.getPosition();
             resultCodes[entryCount] = start == end ? 0 : decodeResult(resultReader.reset(results, start, end));
             Command command = getCommand(entryCount);
-            ledgerIndexes[entryCount] = replay.findLedgerIndex(command.getRequestIdHigh(), command.getRequestIdLow());
+            ledgerIndexes[entryCount] =
+                    findLedgerIndex.applyAsLong(command.getRequestIdHigh(), command.getRequestIdLow());
         }
         isLoaded = true;
     }

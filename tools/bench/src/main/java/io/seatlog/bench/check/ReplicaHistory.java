@@ -80,7 +80,7 @@ final class ReplicaHistory {
                 && replay.isInitialized()
                 && event.getInstance().getTimestampMicros() > replay.getInitialWatermarkMicros()) {
             try {
-                instance.load(event.getInstance(), replay);
+                instance.load(event.getInstance(), replay::findLedgerIndex);
             } catch (RuntimeException _) {
                 // The next step fails in the same way, after the earlier events.
             }
@@ -175,7 +175,7 @@ final class ReplicaHistory {
             return true;
         }
         if (!instance.isLoaded()) {
-            instance.load(event, replay);
+            instance.load(event, replay::findLedgerIndex);
         }
         if (hasUnknownCommand(instance)) {
             if (event.getTimestampMicros() > replay.getWatermarkMicros() && !acquireContiguity()) {

@@ -83,7 +83,7 @@ public record BenchReport(
         return formatJson(List.of());
     }
 
-    public String formatJson(List<Requirement.Result> requirements) {
+    public String formatJson(List<RequirementResult> requirements) {
         ObjectNode json = JsonMapper.shared().valueToTree(this);
         return json.set("requirements", JsonMapper.shared().valueToTree(requirements))
                 .toString();

@@ -3,7 +3,6 @@ package io.seatlog.bench.report;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A limit on one measure of a run.
@@ -21,10 +20,7 @@ public record Requirement(Measure measure, Bound bound, long limit, List<String>
         AT_LEAST
     }
 
-    /** @param measured null if the run gave no value, as for a replica that never served again; that is a miss */
-    public record Result(String requirement, @Nullable Double measured, boolean passed) {}
-
-    public Result evaluateReport(BenchReport report) {
+    public RequirementResult evaluateReport(BenchReport report) {
         double value = measure.computeValue(new Measure.Scope(
                 report,
                 selectValues(report.regions()),
@@ -33,7 +29,7 @@ public record Requirement(Measure measure, Bound bound, long limit, List<String>
                         : selectValues(report.afterHeal().regions()),
                 selectValues(report.replicas())));
         boolean isMet = bound == Bound.AT_MOST ? value <= limit : value >= limit;
-        return new Result(toString(), Double.isNaN(value) ? null : value, isMet);
+        return new RequirementResult(toString(), Double.isNaN(value) ? null : value, isMet);
     }
 
     private <T> List<T> selectValues(Map<String, T> valuesByRegion) {

@@ -65,9 +65,9 @@ public final class TextReport {
     }
 
     /** Returns one line for each requirement. */
-    public static String formatRequirements(List<Requirement.Result> results) {
+    public static String formatRequirements(List<RequirementResult> results) {
         var output = new TextReport();
-        for (Requirement.Result result : results) {
+        for (RequirementResult result : results) {
             output.appendText("%-12s %s: ", result.passed() ? "Passed" : "FAILED", result.requirement());
             if (result.measured() == null) {
                 output.appendText("not reached or not measurable in this run%n");

@@ -87,7 +87,7 @@ class RequirementTest {
         return createReport(new BenchReport.Replica("SERVING", 2_500, 225, 0, 1_500L, 1_200L, Map.of()), 4);
     }
 
-    private static Requirement.Result evaluateLimit(
+    private static RequirementResult evaluateLimit(
             BenchReport report, Measure measure, Bound bound, long limit, String... exceptedRegions) {
         return new Requirement(measure, bound, limit, List.of(exceptedRegions)).evaluateReport(report);
     }
@@ -134,7 +134,7 @@ class RequirementTest {
     @Test
     void omitsExceptedRegions() {
         assertThat(evaluateLimit(createReport(), Measure.SLOWEST_ANSWER_MS, Bound.AT_MOST, 800, "tokyo"))
-                .isEqualTo(new Requirement.Result("slowest_answer_ms at most 800, except in tokyo", 300.0, true));
+                .isEqualTo(new RequirementResult("slowest_answer_ms at most 800, except in tokyo", 300.0, true));
         assertThat(evaluateLimit(createReport(), Measure.DECIDED_AFTER_KILL_MS, Bound.AT_MOST, 800, "tokyo")
                         .measured())
                 .isEqualTo(700);
@@ -144,7 +144,7 @@ class RequirementTest {
     @EnumSource(names = {"SERVING_AGAIN_MS", "DECIDED_AFTER_KILL_MS", "PEAK_RSS_MIB", "SETTLING_MS"})
     void missingValueFailsAnyLimit(Measure measure) {
         BenchReport report = createReport(new BenchReport.Replica(null, 0, 0, 0, null, null, Map.of()), 9);
-        Requirement.Result result = evaluateLimit(report, measure, Bound.AT_MOST, Long.MAX_VALUE);
+        RequirementResult result = evaluateLimit(report, measure, Bound.AT_MOST, Long.MAX_VALUE);
 
         assertThat(TextReport.formatRequirements(List.of(result)))
                 .startsWith("FAILED")
