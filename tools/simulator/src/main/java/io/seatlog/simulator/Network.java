@@ -112,16 +112,12 @@ final class Network {
         return (heartbeatFaultMask >> replica & 1) != 0;
     }
 
-    /** Exempts the links of {@code topology} from all impairments, and applies its cuts. Delayed packets still arrive. */
+    /** Exempts the links of {@code topology} from all impairments, although delayed packets still arrive. Its cuts drop everything. */
     void healLinks(Topology topology) {
         healedTopology = topology;
     }
 
     void sendPacket(int sender, int destination, boolean isBulk, byte[] packet) {
-        if (healedTopology.isCut(sender, destination)) {
-            printPacket(sender, destination, "lost", packet);
-            return;
-        }
         var lane = new Lane(sender, destination, isBulk);
         if (findBytesPerSecond(lane) == Long.MAX_VALUE) {
             applyImpairments(sender, destination, packet);
@@ -217,7 +213,11 @@ final class Network {
         long queueMicros = busyUntilNanos[sender] / 1000 - context.getTime();
         context.scheduler().schedule(queueMicros + latency - random.drawUniform(0, latency / 20) + extraMicros, () -> {
             context.trace().hashBytes(bytes);
-            receiver.receivePacket(sender, destination, bytes);
+            if (healedTopology.isCut(sender, destination)) {
+                printPacket(sender, destination, "lost", bytes);
+            } else {
+                receiver.receivePacket(sender, destination, bytes);
+            }
         });
     }
 }
