@@ -240,3 +240,16 @@ tests:
             exp_annotations:
               summary: A consumer of the change feed asked for changes that the replica no longer retains.
               runbook: docs/operations.md#expired-feed-cursor
+
+  - interval: 5s
+    input_series:
+      - {series: 'seatlog_relayed_peers{job="seatlog", instance="a"}', values: 1x60}
+      - {series: 'seatlog_relayed_peers{job="seatlog", instance="b"}', values: 0x58 1x2}
+    alert_rule_test:
+      - alertname: SeatlogLinkDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: The replica reaches a peer only through others.
+              runbook: docs/operations.md#cut-link

@@ -68,6 +68,15 @@ groups:
           summary: The replica does not hear from a peer.
           runbook: docs/operations.md#partition
 
+      - alert: SeatlogLinkDown
+        expr: seatlog_relayed_peers{job="seatlog"} > 0
+        for: 1m
+        labels:
+          severity: warning
+        annotations:
+          summary: The replica reaches a peer only through others.
+          runbook: docs/operations.md#cut-link
+
       - alert: SeatlogExecutionLag
         expr: seatlog_execution_lag_seconds{job="seatlog"} > 1
         for: 30s

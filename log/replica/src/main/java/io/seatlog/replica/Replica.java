@@ -26,9 +26,7 @@ import io.seatlog.transport.relay.RelayTransport;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -56,7 +54,7 @@ public final class Replica implements CommandLog, AutoCloseable {
     private final FileDisk disk;
     private final MarkerFile marker;
     private final ReplicaStorage storage;
-    private final Transport transport;
+    private final RelayTransport transport;
     private final ReplicaFaults faults = new ReplicaFaults();
     private final ThreadLocal<EnvelopeDecoder> decoder;
     private final List<Worker<?>> workers;
@@ -70,7 +68,7 @@ public final class Replica implements CommandLog, AutoCloseable {
             MarkerFile marker,
             CoreConfig config,
             StateMachine stateMachine,
-            Transport transport,
+            RelayTransport transport,
             ExecutionListener listener) {
         this.disk = disk;
         this.marker = marker;
@@ -259,11 +257,7 @@ public final class Replica implements CommandLog, AutoCloseable {
 
     @Override
     public LogStatus getStatus() {
-        LogStatus status = pipeline.getStatus();
-        Map<Metric, Long> metrics = new EnumMap<>(Metric.class);
-        metrics.putAll(status.metrics());
-        metrics.put(Metric.PEER_DATAGRAM_BYTES_TOTAL, transport.getSentDatagramBytes());
-        return new LogStatus(status.state(), status.suspectedReplicas(), metrics, status.notices());
+        return TransportStatus.extendStatus(pipeline.getStatus(), transport);
     }
 
     /** Returns the time from which timestamps are taken, which a wrong local clock does not affect. */

@@ -9,10 +9,12 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import io.seatlog.storage.StorageException;
+import io.seatlog.transport.Transport;
 import io.seatlog.transport.TransportOptions;
 import io.seatlog.transport.Transports;
 import java.io.IOException;
@@ -75,6 +77,7 @@ class ReplicaTest {
     private final List<InetSocketAddress> addresses = new ArrayList<>();
     private final Replica[] replicas = new Replica[REPLICA_COUNT];
     private long requestCount;
+    private volatile boolean isLinkCut;
 
     @BeforeEach
     void startCluster() throws IOException {
@@ -98,6 +101,16 @@ class ReplicaTest {
         for (Replica replica : replicas) {
             replica.close();
         }
+    }
+
+    @Test
+    void reportsARelayedLinkUntilItWorksAgain() throws Exception {
+        isLinkCut = true;
+        assertThat(addToCounter(0, 5)).isEqualTo(5);
+        assertThat(waitUntilRelayedPeers(1).formatNotices(List.of("a", "b", "c")))
+                .anyMatch(notice -> notice.startsWith("The link to c is down, so messages go through b."));
+        isLinkCut = false;
+        assertThat(waitUntilRelayedPeers(0).notices()).noneMatch(notice -> notice.startsWith("The link"));
     }
 
     @Test
@@ -238,10 +251,41 @@ class ReplicaTest {
 
     private void startReplica(int index, String name) {
         replicas[index] = Replica.start(
-                createOptions(index, name),
-                new Counter(),
-                Transports.create(new TransportOptions(CLUSTER_ID, 0, index, addresses)),
-                new ExecutionListener() {});
+                createOptions(index, name), new Counter(), createTransport(index), new ExecutionListener() {});
+    }
+
+    /** While {@link #isLinkCut}, replica 0 cannot send to replica 2. */
+    private Transport createTransport(int index) {
+        Transport delegate = Transports.create(new TransportOptions(CLUSTER_ID, 0, index, addresses));
+        return new Transport() {
+            @Override
+            public void start(Receiver receiver) {
+                delegate.start((peer, message) -> {
+                    if (!isLinkCut || peer != 0 || index != 2) {
+                        receiver.onMessage(peer, message);
+                    }
+                });
+            }
+
+            @Override
+            public void send(int peer, Lane lane, byte[] message) {
+                delegate.send(peer, lane, message);
+            }
+
+            @Override
+            public void close() {
+                delegate.close();
+            }
+        };
+    }
+
+    private LogStatus waitUntilRelayedPeers(long expectedCount) throws InterruptedException {
+        LogStatus status;
+        do {
+            Thread.sleep(20);
+            status = replicas[0].getStatus();
+        } while (status.metrics().get(Metric.RELAYED_PEERS) != expectedCount);
+        return status;
     }
 
     private BatchBuilder createCommand(long amount) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A rejoin without a voting quorum needs every link, because no replica forwards probes. */
+/** A rejoin without a voting quorum needs contact between all pairs. In production, the relay below the protocol provides it. */
 class RebootWithCutLinkTest extends Scenario {
     @ParameterizedTest(name = "no messages from replica 4 to {0}")
     @ValueSource(ints = {R0, R1})

@@ -52,7 +52,7 @@ public final class Relay {
         if (route.isDirect()) {
             sendOnLink(peer, lane, message);
         } else {
-            sendOnLink(route.replicas().get(1), lane, RelayCodec.encodeRouted(route, lane, message));
+            sendOnLink(route.getFirstHop(), lane, RelayCodec.encodeRouted(route, lane, message));
         }
     }
 

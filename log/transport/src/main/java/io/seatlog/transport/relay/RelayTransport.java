@@ -1,6 +1,9 @@
 package io.seatlog.transport.relay;
 
 import io.seatlog.transport.Transport;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,11 +15,12 @@ public final class RelayTransport implements Transport {
     private final Transport direct;
     private final Relay relay;
     private final Thread ticker;
+    private final Map<Integer, Route> relayedRoutes = new ConcurrentSkipListMap<>();
 
     /** Takes ownership of {@code direct}. */
     public RelayTransport(Transport direct, int self, int replicaCount) {
         this.direct = direct;
-        relay = new Relay(self, replicaCount, direct::send, () -> System.nanoTime() / 1000, RelayTransport::logRoute);
+        relay = new Relay(self, replicaCount, direct::send, () -> System.nanoTime() / 1000, this::onRouteChanged);
         ticker = Thread.ofPlatform().daemon().name("transport-relay-" + self).unstarted(this::runTicks);
     }
 
@@ -30,6 +34,16 @@ public final class RelayTransport implements Transport {
     @Override
     public void send(int peer, Lane lane, byte[] message) {
         relay.sendMessage(peer, lane, message);
+    }
+
+    /** Covers the first hop of the route. Each forwarder measures its own links. */
+    @Override
+    public long getQueueDelayMicros(int peer) {
+        return direct.getQueueDelayMicros(relay.getRoute(peer).getFirstHop());
+    }
+
+    public List<Route> listRelayedRoutes() {
+        return List.copyOf(relayedRoutes.values());
     }
 
     @Override
@@ -54,10 +68,12 @@ public final class RelayTransport implements Transport {
         }
     }
 
-    private static void logRoute(Route route) {
+    private void onRouteChanged(Route route) {
         if (route.isDirect()) {
+            relayedRoutes.remove(route.getDestination());
             LOG.info("Sending to replica {} directly", route.getDestination());
         } else {
+            relayedRoutes.put(route.getDestination(), route);
             LOG.warn("Relaying to replica {} through replicas {}", route.getDestination(), route.listForwarders());
         }
     }

@@ -13,6 +13,10 @@ public record Route(List<Integer> replicas) {
         return replicas.getLast();
     }
 
+    public int getFirstHop() {
+        return replicas.get(1);
+    }
+
     public List<Integer> listForwarders() {
         return replicas.subList(1, getHopCount());
     }
