@@ -5,6 +5,7 @@ import io.seatlog.bench.BenchListener;
 import io.seatlog.bench.BenchOptions;
 import io.seatlog.bench.ClusterSource;
 import io.seatlog.bench.LoadSource;
+import io.seatlog.bench.RegionShare;
 import io.seatlog.bench.Scenario;
 import io.seatlog.bench.client.ClientInterface;
 import io.seatlog.bench.client.ClientSetup;
@@ -70,8 +71,27 @@ final class BenchCommand implements Callable<Integer> {
             names = "--histories",
             paramLabel = "N",
             description =
-                    "With --config: check the order of only the first N replicas, to save bandwidth. Default: all.")
+                    "With --config: check the order of only the first N replicas, to save bandwidth. Default: all, or 1 with --region.")
     private @Nullable Integer historyCount;
+
+    @Option(
+            names = "--region",
+            paramLabel = "NAME",
+            description = "With --config and --start-at: send only this region's share of the load.")
+    private @Nullable String region;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "UNIX_MS",
+            description = "For --region: when all generators start their warm-up and load.")
+    private long startUnixMillis;
+
+    @Option(
+            names = "--fallbacks",
+            paramLabel = "NAME",
+            split = ",",
+            description = "For --region: the replicas to fail over to first. Default: the order of --config.")
+    private @Nullable List<String> fallbacks;
 
     @Option(names = "--rate", paramLabel = "R", description = "Commands per second in all regions. Default: 400000.")
     private @Nullable Double rate;
@@ -238,11 +258,7 @@ final class BenchCommand implements Callable<Integer> {
                     maxFaultyCount,
                     fileFaults.schedule());
         }
-        for (String option : List.of("--fault-kinds", "--fault-duration", "--max-faulty")) {
-            if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
-                throw new ParameterException(spec.commandLine(), option + " requires --random-faults");
-            }
-        }
+        requireOption("--random-faults", "--fault-kinds", "--fault-duration", "--max-faulty");
         return faultFile == null ? scenario.loadFaults() : fileFaults;
     }
 
@@ -260,7 +276,11 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private BenchOptions createOptions(Scenario scenario) throws IOException {
-        rejectCombination("--trace", "--workload", "--rate", "--duration");
+        rejectCombination("--trace", "--workload", "--rate", "--duration", "--region");
+        requireOption("--config", "--histories", "--region");
+        requireOption("--start-at", "--region");
+        requireOption("--region", "--start-at", "--fallbacks");
+        rejectCombination("--region", "--scenario", "--faults", "--random-faults");
         FaultSource faults = selectFaults(scenario);
         if (!faults.dependsOnSeed()) {
             rejectCombination("--trace", "--seed");
@@ -300,9 +320,6 @@ final class BenchCommand implements Callable<Integer> {
             options = options.withJvmOptions(List.of("-Xmx" + scenario.heapMib() + "m"));
         }
         if (configFile == null) {
-            if (historyCount != null) {
-                throw new ParameterException(spec.commandLine(), "--histories requires --config");
-            }
             return new ClusterSource.Owned(clusterOptions.applyOptions(options), dataDirectory);
         }
         if (!options.settings().isEmpty()) {
@@ -310,7 +327,20 @@ final class BenchCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "the scenario " + scenario.name() + " changes the cluster's settings, so it cannot use --config");
         }
+        if (region != null) {
+            var share = new RegionShare(region, Objects.requireNonNullElse(fallbacks, List.of()), startUnixMillis);
+            return new ClusterSource.Existing(configFile, Objects.requireNonNullElse(historyCount, 1), share);
+        }
         return new ClusterSource.Existing(configFile, Objects.requireNonNullElse(historyCount, Integer.MAX_VALUE));
+    }
+
+    private void requireOption(String requiredOption, String... dependentOptions) {
+        ParseResult arguments = spec.commandLine().getParseResult();
+        for (String option : dependentOptions) {
+            if (arguments.hasMatchedOption(option) && !arguments.hasMatchedOption(requiredOption)) {
+                throw new ParameterException(spec.commandLine(), option + " requires " + requiredOption);
+            }
+        }
     }
 
     private void rejectCombination(String option, String... excludedOptions) {

@@ -30,6 +30,8 @@ class ArgumentsTest {
                     cluster --data-dir DIR --loss-burst-length 0 | 2 | loss_burst_length = 0.0
                     cluster --data-dir DIR --wan five            | 2 | wan is "five"
                     cluster --data-dir DIR --seats 0             | 2 | seat_count = 0
+                    bench --config c --region tokyo              | 2 | --region requires --start-at
+                    bench --region tokyo --start-at 1            | 2 | --region requires --config
                     bench --fault-kinds kill                     | 2 | --fault-kinds requires --random-faults
                     bench --random-faults 0 --fault-kinds cut    | 2 | --random-faults is 0; expected 1 to 1000
                     bench --random-faults 1 --fault-kinds crash  | 2 | 'crash'

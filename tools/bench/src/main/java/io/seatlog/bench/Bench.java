@@ -25,8 +25,8 @@ public final class Bench {
     public static BenchReport runBenchmark(BenchOptions options, BenchListener listener)
             throws IOException, InterruptedException {
         switch (options.cluster()) {
-            case ClusterSource.Existing(Path configFile, int _) -> {
-                try (LocalCluster cluster = LocalCluster.attach(configFile)) {
+            case ClusterSource.Existing existing -> {
+                try (LocalCluster cluster = LocalCluster.attach(existing.configFile())) {
                     return new BenchRun(options, cluster, listener).executeRun();
                 }
             }

@@ -26,6 +26,7 @@ import io.seatlog.bench.workload.Workload;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
 import io.seatlog.client.ResultHandler;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.Fault;
@@ -45,12 +46,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run on a cluster that is up. */
 final class BenchRun {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration START_DELAY = Duration.ofMillis(100);
+
+    /** Within this time after the load, the commands of the other generators have their answers. */
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
+
     private static final long SECOND_MICROS = 1_000_000;
     private static final long POLL_INTERVAL_MICROS = 50_000;
     private static final double TRACE_WARMUP_RATE = 200_000;
@@ -65,6 +71,11 @@ final class BenchRun {
     private final ClientNetwork clientNetwork;
     private final FaultInjector faultInjector;
     private final boolean ownsCluster;
+    private final @Nullable RegionShare share;
+    private final int historyCount;
+
+    /** A replica serves few histories at once, so each of several generators checks only the replicas that it follows. */
+    private final List<String> checkedReplicas;
 
     BenchRun(BenchOptions options, LocalCluster cluster, BenchListener listener) throws IOException {
         this.options = options;
@@ -72,6 +83,18 @@ final class BenchRun {
         this.listener = listener;
         config = cluster.getConfig();
         ownsCluster = options.cluster() instanceof ClusterSource.Owned;
+        if (options.cluster() instanceof ClusterSource.Existing existing) {
+            share = existing.share();
+            historyCount = existing.historyCount();
+        } else {
+            share = null;
+            historyCount = Integer.MAX_VALUE;
+        }
+        checkedReplicas = share == null
+                ? config.getReplicaNames()
+                : share.orderReplicas(config.getReplicaNames()).stream()
+                        .limit(historyCount)
+                        .toList();
         workload = createWorkload(options, config, listener);
         Duration loadDuration =
                 Duration.of(workload.getDurationMicros(), ChronoUnit.MICROS).minus(options.warmup());
@@ -86,14 +109,16 @@ final class BenchRun {
     BenchReport executeRun() throws IOException, InterruptedException {
         ClientCredentials credentials = ClusterCredentials.loadCredentials(config);
         warmUpGenerator();
-        var requestIds = new RequestIds(new SecureRandom().nextLong());
+        var requestIds =
+                share == null ? new RequestIds(new SecureRandom().nextLong()) : share.createRequestIds(options.seed());
         var checkedRun = new CheckedRun(
                 workload,
                 requestIds,
-                config.getReplicaNames(),
+                checkedReplicas,
                 config.getSeatCount(),
                 config.getRetryWindow(),
-                ownsCluster);
+                ownsCluster,
+                index -> workload instanceof GeneratedWorkload generated && !isOwnRegion(generated.getRegion(index)));
         List<RegionLoad> loads = new ArrayList<>();
         ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
                 .setNameFormat("load-%d")
@@ -102,13 +127,11 @@ final class BenchRun {
         try (clientNetwork;
                 var checker = new OnlineChecker(
                         checkedRun,
-                        config.replicas().stream()
+                        streamReplicas(checkedReplicas)
                                 .map(ReplicaConfig::getGrpcAddress)
                                 .toList(),
                         credentials,
-                        options.cluster() instanceof ClusterSource.Existing existing
-                                ? existing.historyCount()
-                                : Integer.MAX_VALUE)) {
+                        historyCount)) {
             var plan = new RegionLoad.Plan(
                     workload,
                     requestIds,
@@ -116,7 +139,9 @@ final class BenchRun {
                     options.warmup().toNanos() / 1_000,
                     breakdown.listWindows());
             for (int region = 0; region < config.replicas().size(); region++) {
-                loads.add(new RegionLoad(plan, region, createSenderFactory(region, credentials)));
+                if (isOwnRegion(region)) {
+                    loads.add(new RegionLoad(plan, region, createSenderFactory(region, credentials)));
+                }
             }
             if (options.load() instanceof LoadSource.Generated generated) {
                 HeapReservation.reserveHeap(checker, workload, generated.rate());
@@ -128,6 +153,15 @@ final class BenchRun {
             threads.close();
             loads.forEach(RegionLoad::close);
         }
+    }
+
+    private boolean isOwnRegion(int region) {
+        return share == null || config.replicas().get(region).name().equals(share.region());
+    }
+
+    private Stream<ReplicaConfig> streamReplicas(List<String> names) {
+        return names.stream()
+                .map(name -> config.replicas().get(config.getReplicaNames().indexOf(name)));
     }
 
     private static Workload createWorkload(BenchOptions options, ClusterConfig config, BenchListener listener)
@@ -182,7 +216,12 @@ final class BenchRun {
             var connector = new Connector(config, region);
             return handler -> new DirectSender(connector, clients.listInterfaces(region), connectionCount, handler);
         }
-        ClientOptions clientOptions = new ClientOptions(clientNetwork.createEndpoints(region))
+        List<Endpoint> endpoints = share == null
+                ? clientNetwork.createEndpoints(region)
+                : streamReplicas(share.orderReplicas(config.getReplicaNames()))
+                        .map(replica -> new Endpoint(replica.host(), replica.grpcPort()))
+                        .toList();
+        ClientOptions clientOptions = new ClientOptions(endpoints)
                 .withCredentials(credentials)
                 .withEagerRetries(clients.stress() == ClientSetup.Stress.EAGER_RETRIES);
         return handler -> new LibrarySender(clientOptions, handler);
@@ -193,7 +232,7 @@ final class BenchRun {
         for (RegionLoad load : loads) {
             isConnected = isConnected && load.awaitConnected(CONNECT_TIMEOUT);
         }
-        List<String> readyReplicas = config.getReplicaNames().stream()
+        List<String> readyReplicas = checkedReplicas.stream()
                 .filter(name -> cluster.fetchStatus(name)
                         .filter(ReplicaStatus::getReady)
                         .isPresent())
@@ -210,7 +249,7 @@ final class BenchRun {
             throws IOException, InterruptedException {
         listener.onPhase(
                 plan.warmupMicros() > 0 ? "Sending the warm-up load, then the measured load" : "Sending the load");
-        RunClock clock = RunClock.startAfter(START_DELAY);
+        RunClock clock = RunClock.startAfter(share == null ? START_DELAY : share.computeStartDelay());
         checker.setStartUnixMillis(clock.startUnixMillis());
         List<Future<?>> tasks = new ArrayList<>();
         for (RegionLoad load : loads) {
@@ -243,6 +282,9 @@ final class BenchRun {
             }
             listener.onPhase("Checking the final state and the replies");
             faultInjector.endFaults();
+            if (share != null) {
+                clock.sleepUntil(workload.getDurationMicros() + ANSWER_TIMEOUT.toNanos() / 1_000);
+            }
             String workloadName = switch (options.load()) {
                 case LoadSource.Generated generated -> generated.profile().getName();
                 case LoadSource.Trace trace -> trace.file().toString();
@@ -289,7 +331,7 @@ final class BenchRun {
     /** Returns the replicas whose final state can be checked, and tells {@code checker} about the others. */
     private List<String> listLiveReplicas(OnlineChecker checker) {
         List<String> liveReplicas = new ArrayList<>();
-        for (String name : config.getReplicaNames()) {
+        for (String name : checkedReplicas) {
             if (cluster.isRunning(name) || cluster.fetchStatus(name).isPresent()) {
                 liveReplicas.add(name);
             } else if (faultInjector.isRestarted(name) || (ownsCluster && !faultInjector.isStopped(name))) {

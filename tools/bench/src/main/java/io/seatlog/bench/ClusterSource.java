@@ -18,12 +18,18 @@ public sealed interface ClusterSource {
      *
      * @param historyCount how many replicas send their history during the load. The default is all. Fewer save the load
      *     machine 37 bytes per command each, but leave those replicas' order unchecked; see journal/separate-machines.md.
+     * @param share null if this generator sends the load of all regions
      */
-    record Existing(Path configFile, int historyCount) implements ClusterSource {
+    record Existing(
+            Path configFile, int historyCount, @Nullable RegionShare share) implements ClusterSource {
         public Existing {
             if (historyCount < 1) {
                 throw new IllegalArgumentException("--histories is " + historyCount + "; expected at least 1");
             }
+        }
+
+        public Existing(Path configFile, int historyCount) {
+            this(configFile, historyCount, null);
         }
 
         public Existing(Path configFile) {

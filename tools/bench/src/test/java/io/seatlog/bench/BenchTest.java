@@ -1,6 +1,7 @@
 package io.seatlog.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seatlog.bench.check.CheckReport.Verdict;
 import io.seatlog.bench.check.ViolationKind;
@@ -20,8 +21,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +74,49 @@ class BenchTest {
         assertThat(report.check().notes())
                 .filteredOn(note -> note.contains("not their order"))
                 .hasSize(2);
+    }
+
+    @Test
+    void generatorsOfAllRegionsSendTheLoadOfOneAndEachChecksAllCommands() throws Exception {
+        long startMillis = System.currentTimeMillis();
+        BenchReport whole = runBench(LOAD, Duration.ZERO, new BenchListener() {});
+        // The first run shows how long the preparation takes on this machine.
+        long nowMillis = System.currentTimeMillis();
+        long commonStartMillis = nowMillis + 2 * (nowMillis - startMillis);
+        try (var threads = Executors.newCachedThreadPool()) {
+            Map<String, Future<BenchReport>> runs = new LinkedHashMap<>();
+            whole.regions()
+                    .keySet()
+                    .forEach(name -> runs.put(
+                            name,
+                            threads.submit(() -> runRegion(new RegionShare(name, List.of(), commonStartMillis)))));
+            for (var run : runs.entrySet()) {
+                BenchReport report = run.getValue().get();
+                assertThat(report.check().verdict())
+                        .as(TextReport.formatReport(report))
+                        .isEqualTo(Verdict.CLEAN);
+                assertThat(report.regions()).containsOnlyKeys(run.getKey());
+                assertThat(report.executed())
+                        .isEqualTo(whole.regions().get(run.getKey()).executed());
+                assertThat(report.check().checkedCommands()).isEqualTo(whole.executed());
+                assertThat(report.check().verifiedReplicas()).containsExactly(run.getKey());
+                assertThat(report.check().notes()).noneMatch(note -> note.contains("other clients"));
+            }
+        }
+    }
+
+    @Test
+    void regionShareOrdersTheReplicasAndRejectsBadValues() {
+        var share = new RegionShare("c", List.of("b"), 5);
+        assertThat(share.orderReplicas(List.of("a", "b", "c", "d"))).containsExactly("c", "b", "d", "a");
+        assertThatThrownBy(() -> share.orderReplicas(List.of("a", "c"))).hasMessageContaining("--fallbacks has 'b'");
+        assertThatThrownBy(() -> runRegion(share)).hasMessageContaining("--region has 'c'");
+        assertThatThrownBy(share::computeStartDelay).hasMessageContaining("--start-at is 5");
+    }
+
+    private BenchReport runRegion(RegionShare share) throws Exception {
+        var source = new ClusterSource.Existing(directory.resolve("cluster.toml"), 1, share);
+        return Bench.runBenchmark(new BenchOptions(LOAD).withCluster(source), new BenchListener() {});
     }
 
     @Test
@@ -133,6 +181,10 @@ class BenchTest {
         assertThat(json.at("/afterHeal/otherRegions/executed").longValue()).isEqualTo(1);
         assertThat(json.at("/otherRegions/executed").longValue()).isEqualTo(2);
         assertThat(json.at("/firstFiveSeconds/allRegions/executed").longValue()).isEqualTo(3);
+        assertThat(json.at("/scheduledTimeline/0/slowestAnswerMs").doubleValue())
+                .isGreaterThanOrEqualTo(1_500);
+        assertThat(json.at("/scheduledTimeline/1/slowestAnswerMs").doubleValue())
+                .isZero();
         assertThat(text).contains("After heal", "all regions except sydney");
     }
 

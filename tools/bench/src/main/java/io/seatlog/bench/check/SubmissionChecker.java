@@ -37,7 +37,7 @@ final class SubmissionChecker {
                 index != Workload.NO_INDEX;
                 index = run.workload().getNextRepeat(index)) {
             long reply = ledger.getReply(index);
-            if (RequestLedger.isSubmitted(reply)) {
+            if (RequestLedger.isSubmitted(reply) || run.isSentElsewhere().test(index)) {
                 run.workload().loadRequest(index, submittedRequest);
                 isIdUsed = true;
                 if (submittedRequest.hasSameContent(executedRequest)) {

@@ -44,6 +44,7 @@ public final class RegionLoad implements AutoCloseable {
     private final TimeWindow[] windows;
 
     private final RegionCounters[] windowCounters;
+    private final ScheduledCounters scheduledCounters;
     private final Histogram submitDelays = RegionCounters.createHistogram();
     private volatile RunClock clock = RunClock.startAfter(Duration.ZERO);
     private long dueCount;
@@ -67,6 +68,7 @@ public final class RegionLoad implements AutoCloseable {
         windows = Stream.concat(Stream.of(TimeWindow.startAt(plan.warmupMicros)), plan.windows.stream())
                 .toArray(TimeWindow[]::new);
         windowCounters = Stream.of(windows).map(_ -> new RegionCounters()).toArray(RegionCounters[]::new);
+        scheduledCounters = new ScheduledCounters(plan.workload.getDurationMicros() - plan.warmupMicros);
         client = senderFactory.apply(new ResultRecorder());
     }
 
@@ -76,6 +78,14 @@ public final class RegionLoad implements AutoCloseable {
 
     public RegionCounters getCounters() {
         return windowCounters[0];
+    }
+
+    public ScheduledCounters getScheduledCounters() {
+        return scheduledCounters;
+    }
+
+    public int getRegion() {
+        return region;
     }
 
     /** @param window one of the plan's windows */
@@ -137,6 +147,9 @@ public final class RegionLoad implements AutoCloseable {
             boolean hasCapacity = client.hasCapacity();
             if (hasCapacity) {
                 submitRequest(arrivals, request, runClock.startUnixMillis());
+            } else if (offsetMicros >= plan.warmupMicros) {
+                scheduledCounters.countRefusal(offsetMicros - plan.warmupMicros);
+                scheduledCounters.recordLatency(offsetMicros - plan.warmupMicros, nowMicros - offsetMicros);
             }
             for (int index = 0; index < windows.length; index++) {
                 if (windows[index].containsOffset(offsetMicros)) {
@@ -186,8 +199,15 @@ public final class RegionLoad implements AutoCloseable {
             long index = tag >>> TAG_TIME_BITS;
             long latencyMicros = (nowMicros - tag) & TAG_TIME_MASK;
             plan.ledger.recordReply(index, status, detail, nowMicros);
-            if (nowMicros - latencyMicros < plan.warmupMicros) {
+            long measuredOffsetMicros = nowMicros - latencyMicros - plan.warmupMicros;
+            if (measuredOffsetMicros < 0) {
                 return;
+            }
+            scheduledCounters.recordLatency(measuredOffsetMicros, latencyMicros);
+            if (status == Status.OUTCOME_UNKNOWN) {
+                scheduledCounters.countUnknown(measuredOffsetMicros);
+            } else if (Statuses.isRefused(status)) {
+                scheduledCounters.countRefusal(measuredOffsetMicros);
             }
             for (int windowIndex = 0; windowIndex < windows.length; windowIndex++) {
                 if (windows[windowIndex].containsOffset(nowMicros - latencyMicros)) {

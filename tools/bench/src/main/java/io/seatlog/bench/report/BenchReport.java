@@ -2,6 +2,7 @@ package io.seatlog.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.seatlog.bench.check.CheckReport;
+import io.seatlog.bench.load.ScheduledCounters;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,8 @@ public record BenchReport(
         double generatorCpuSeconds,
         Map<String, Replica> replicas,
         CheckReport check,
-        List<TimelineSecond> timeline) {
+        List<TimelineSecond> timeline,
+        List<ScheduledCounters.Second> scheduledTimeline) {
 
     /** The requests of one region, or of several together. */
     public record Region(

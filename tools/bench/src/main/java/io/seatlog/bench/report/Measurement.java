@@ -5,6 +5,7 @@ import io.seatlog.bench.check.CheckReport;
 import io.seatlog.bench.load.RegionCounters;
 import io.seatlog.bench.load.RegionCounters.Counter;
 import io.seatlog.bench.load.RegionLoad;
+import io.seatlog.bench.load.ScheduledCounters;
 import io.seatlog.bench.load.TimeWindow;
 import io.seatlog.client.Statuses;
 import io.seatlog.cluster.LocalCluster;
@@ -38,13 +39,15 @@ public final class Measurement implements AutoCloseable {
     private long previousRefusedCount;
     private long previousUnknownCount;
 
-    /** @param loads one per replica, in the order of the cluster's configuration */
     public Measurement(LocalCluster cluster, List<RegionLoad> loads, Breakdown breakdown) {
         this.cluster = cluster;
         this.loads = loads;
         this.breakdown = breakdown;
-        names = cluster.getConfig().getReplicaNames();
-        monitors = names.stream().map(name -> new ReplicaMonitor(cluster, name)).toList();
+        List<String> replicaNames = cluster.getConfig().getReplicaNames();
+        names = loads.stream().map(load -> replicaNames.get(load.getRegion())).toList();
+        monitors = replicaNames.stream()
+                .map(name -> new ReplicaMonitor(cluster, name))
+                .toList();
         regionLatencies =
                 loads.stream().map(_ -> RegionCounters.createHistogram()).toList();
     }
@@ -144,7 +147,9 @@ public final class Measurement implements AutoCloseable {
                 cpuTime.toMillis() / 1e3,
                 replicas,
                 check,
-                List.copyOf(timeline));
+                List.copyOf(timeline),
+                ScheduledCounters.mergeRegions(
+                        loads.stream().map(RegionLoad::getScheduledCounters).toList()));
     }
 
     private Map<String, Long> countByStatus() {

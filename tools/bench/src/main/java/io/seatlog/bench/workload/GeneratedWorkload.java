@@ -153,10 +153,14 @@ public final class GeneratedWorkload implements Workload {
         return Math.min(1, REFERENCE_RATE / rate);
     }
 
+    public int getRegion(long index) {
+        return (int) (index >>> BLOCK_BITS) % regions.length;
+    }
+
     @Override
     public void loadRequest(long index, SeatRequest request) {
         int block = (int) (index >>> BLOCK_BITS);
-        int regionIndex = block % regions.length;
+        int regionIndex = getRegion(index);
         Region region = regions[regionIndex];
         long sequence = ((long) (block / regions.length) << BLOCK_BITS) | (index & BLOCK_MASK);
         long cart = sequence >>> 1;

@@ -80,7 +80,8 @@ class RequirementTest {
                 0,
                 Map.of("sydney", sydney, "tokyo", tokyo),
                 check,
-                timeline);
+                timeline,
+                List.of());
     }
 
     private static BenchReport createReport() {
