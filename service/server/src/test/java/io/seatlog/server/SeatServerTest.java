@@ -126,6 +126,24 @@ class SeatServerTest {
     }
 
     @Test
+    void unmarkedUnaryRetryJoinsItsFirstAttempt() throws Exception {
+        createCluster(
+                createConfig("sydney", "tokyo", "frankfurt").withEmulation(EmulationConfig.createWithoutDelay(3)));
+        Command hold = createCommand(Operation.HOLD, 42, 7);
+        Result result = executeCommand(0, hold);
+        setFaults(1, Faults.newBuilder().setDiskDelayMs(200));
+        setFaults(2, Faults.newBuilder().setDiskDelayMs(200));
+
+        // A stalled executor may see the retry's proposal and commit in one step, and then has nothing to join.
+        do {
+            assertThat(executeCommand(0, hold)).isEqualTo(result);
+        } while (getStub(0)
+                        .getStatus(GetStatusRequest.getDefaultInstance())
+                        .getMetricsOrDefault("joined_commands_total", 0)
+                == 0);
+    }
+
+    @Test
     void hasNoFaultInjectionWithoutEmulation() throws Exception {
         createCluster(createConfig("sydney"));
         assertThatThrownBy(() -> setFaults(0, Faults.newBuilder())).hasMessageStartingWith("UNIMPLEMENTED");
