@@ -116,7 +116,9 @@ public final class Warmup {
                 long deadline =
                         System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(realConfig.getSetting(Setting.WARMUP_MS));
                 // Stopping a cluster deoptimizes much of the code, unless the compiler has seen one stop before.
-                runClusterWithRetries(Math.min(deadline, System.nanoTime() + FIRST_CLUSTER_DURATION.toNanos()));
+                if (!hasRealLoad) {
+                    runClusterWithRetries(Math.min(deadline, System.nanoTime() + FIRST_CLUSTER_DURATION.toNanos()));
+                }
                 runClusterWithRetries(deadline);
                 HeapPreTouch.touchHeap(() -> {
                     openGateIfDue();
@@ -195,8 +197,10 @@ public final class Warmup {
                 long answeredBefore = cluster.getAnsweredCount();
                 cluster.startRound(hasRealLoad);
                 runRound(cluster::runStep);
+                // Beside real load the compiler stays busy, and each round keeps a region on a distant replica.
                 isCompiled = cluster.hasRunEveryFault()
-                        && compiler.getTotalCompilationTime() - compiledBefore < IDLE_COMPILATION_MILLIS
+                        && (hasRealLoad
+                                || compiler.getTotalCompilationTime() - compiledBefore < IDLE_COMPILATION_MILLIS)
                         && cluster.getAnsweredCount() - answeredBefore >= LOADED_COMMAND_COUNT;
             }
         }
