@@ -42,6 +42,7 @@ Lines of `-Xlog:deoptimization=debug` per replica, in the 2.8 s after each event
 |---|---|---|---|
 | Load only | 25 to 30 | 77, and 22 classes loaded | 12 to 24 |
 | With partitions, a slow disk and hedges | 7 to 14 | 28, and 1 class | 14 to 23 |
+| The same on the later protocol, client and transport | 10 to 15 | 45, and 3 classes | 19 to 25 |
 
 The effect on latency was not measured by itself. The warm-up took 22 s with and without faults.
 
