@@ -42,6 +42,9 @@ deadline, and the old admission rules. Each cell has p99 / slowest in ms.
 
 In 250 seeds of `link-chain` at `--rate 100`, the slowest request took 1,954 ms.
 
+On processes over UDP with TLS, on a busy 32-core machine, `bin/seatlog bench --scenario NAME --duration 20s` with seeds 11 to 13 executed every
+command. The slowest took 1,305 to 1,618 ms in `star`, 1,256 to 1,596 ms in `link-chain`, and 1,142 to 1,198 ms in `triangle-tail`.
+
 ## What each rule prevents
 
 Each test of `RoutingTest` below fails without its rule.
