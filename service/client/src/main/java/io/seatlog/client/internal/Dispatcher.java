@@ -26,7 +26,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private final InFlightLimit inFlightLimit;
     private final long attemptTimeoutNanos;
     private final ResultColumns results = new ResultColumns();
-    private final OverloadDetector overload;
+    private final ShortageDetector shortages;
     private final RetryPolicy policy;
     private final DeadlineQueue deadlines;
     private final SendQueue sendQueue;
@@ -53,10 +53,10 @@ final class Dispatcher implements ReplicaConnection.Listener {
         this.inFlightLimit = inFlightLimit;
         attemptTimeoutNanos = options.attemptTimeout().toNanos();
         deadlines = new DeadlineQueue(scheduler.getTimeNanos());
-        overload = new OverloadDetector(options.requestTimeout().toNanos(), scheduler.getTimeNanos());
+        shortages = new ShortageDetector(options.requestTimeout().toNanos(), scheduler.getTimeNanos());
         replicas = new ReplicaSet(options, order, scheduler, channels, this);
-        policy = new RetryPolicy(options, replicas, overload, random);
-        sendQueue = new SendQueue(options, replicas, overload, policy, this::refuseCommands);
+        policy = new RetryPolicy(options, replicas, shortages, random);
+        sendQueue = new SendQueue(options, replicas, shortages, this::refuseCommands);
     }
 
     /** Callable from any thread. */
@@ -116,10 +116,10 @@ final class Dispatcher implements ReplicaConnection.Listener {
         long nowNanos = scheduler.getTimeNanos();
         for (ReplicaConnection replica : replicas.connections) {
             replica.maintainStream(
-                    nowNanos, sendQueue.hasWaitingCommands(), overload.getSilenceExtensionNanos(nowNanos));
+                    nowNanos, sendQueue.hasWaitingCommands(), shortages.getSilenceExtensionNanos(nowNanos));
             hedgeIfFaulty(replica, nowNanos);
             // In an overload a late answer is no sign of a fault, and a second copy would add to the load.
-            if (!overload.isOverloaded(nowNanos)) {
+            if (!shortages.hasShortage(nowNanos)) {
                 supersedeAttempts(replica, attemptTimeoutNanos, nowNanos);
             }
         }
@@ -239,7 +239,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
             batch.recordRefusal(index, status, retryDelayMillis);
         }
         if (status == Status.OVERLOADED) {
-            overload.recordShortage(nowNanos);
+            shortages.recordShortage(nowNanos);
         }
         Transmission retry = openRetry;
         if (retry == null

@@ -11,21 +11,14 @@ final class RetryPolicy {
 
     private final ClientOptions options;
     private final ReplicaSet replicas;
-    private final OverloadDetector overload;
+    private final ShortageDetector shortages;
     private final RandomGenerator random;
-    private final long maxQuorumWaitNanos;
 
-    RetryPolicy(ClientOptions options, ReplicaSet replicas, OverloadDetector overload, RandomGenerator random) {
+    RetryPolicy(ClientOptions options, ReplicaSet replicas, ShortageDetector shortages, RandomGenerator random) {
         this.options = options;
         this.replicas = replicas;
-        this.overload = overload;
+        this.shortages = shortages;
         this.random = random;
-        maxQuorumWaitNanos = options.requestTimeout().toNanos() / 4;
-    }
-
-    /** Returns the time from its flush after which a command that cannot have executed ends as {@code refusal}. */
-    long getMaxWaitNanos(Status refusal, long nowNanos) {
-        return refusal == Status.OVERLOADED ? overload.getMaxWaitNanos(nowNanos) : maxQuorumWaitNanos;
     }
 
     boolean hasAttemptsLeft(PendingBatch batch, int index) {
@@ -50,6 +43,6 @@ final class RetryPolicy {
     boolean isTooLate(Transmission retry, Status status, long nowNanos) {
         return retry.mayHaveExecuted
                 ? retry.batch.isExpired(retry.dueNanos)
-                : retry.dueNanos - retry.batch.flushNanos >= getMaxWaitNanos(status, nowNanos);
+                : retry.dueNanos - retry.batch.flushNanos >= shortages.getMaxWaitNanos(status, nowNanos);
     }
 }

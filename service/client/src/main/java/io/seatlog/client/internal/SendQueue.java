@@ -20,8 +20,7 @@ final class SendQueue {
             (left, right) -> Long.signum(left.batch.flushNanos - right.batch.flushNanos);
 
     private final ReplicaSet replicas;
-    private final OverloadDetector overload;
-    private final RetryPolicy policy;
+    private final ShortageDetector shortages;
     private final boolean ignoresCredits;
     private final BiConsumer<Transmission, Status> refuseCommands;
     private final Queue<Transmission> delayed =
@@ -35,12 +34,10 @@ final class SendQueue {
     SendQueue(
             ClientOptions options,
             ReplicaSet replicas,
-            OverloadDetector overload,
-            RetryPolicy policy,
+            ShortageDetector shortages,
             BiConsumer<Transmission, Status> refuseCommands) {
         this.replicas = replicas;
-        this.overload = overload;
-        this.policy = policy;
+        this.shortages = shortages;
         this.refuseCommands = refuseCommands;
         ignoresCredits = options.eagerRetries();
     }
@@ -106,10 +103,8 @@ final class SendQueue {
             return true;
         }
         Status refusal = preferred.health.isReady() ? Status.OVERLOADED : Status.NO_QUORUM;
-        if (refusal == Status.OVERLOADED) {
-            overload.recordShortage(nowNanos);
-        }
-        if (nowNanos - transmission.batch.flushNanos >= policy.getMaxWaitNanos(refusal, nowNanos)) {
+        shortages.recordShortage(nowNanos);
+        if (nowNanos - transmission.batch.flushNanos >= shortages.getMaxWaitNanos(refusal, nowNanos)) {
             preferred.recordLocalRefusals(transmission.indexes.cardinality());
             refuseCommands.accept(transmission, refusal);
             return true;

@@ -108,6 +108,15 @@ class CreditsTest {
     }
 
     @Test
+    void longOutageLeavesOnlyAShortBacklog() {
+        client.replicas.forEach(replica -> replica.advisesHedging = true);
+        client.refreshStates();
+        client.runLoad(5_000);
+
+        assertThat(client.results).hasSizeBetween(4_745, 4_755).allMatch(result -> result.status() == Status.NO_QUORUM);
+    }
+
+    @Test
     void refusalsDespiteCreditsDoNotMultiplyASustainedOverload() {
         client.replicas.forEach(replica -> replica.status = Status.OVERLOADED);
         client.runLoad(3_000);
