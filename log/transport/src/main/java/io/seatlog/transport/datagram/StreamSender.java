@@ -51,7 +51,10 @@ final class StreamSender {
     /** For how long no acknowledgment has arrived while this process ran. */
     private long silentNanos;
 
-    /** New symbols and retransmissions alternate, so that the backlog of an outage does not delay fresh messages. */
+    /** When no new symbol was last waiting. */
+    private long drainedNanos;
+
+    /** New symbols precede the backlog of an outage. If they saturate the rate limit, the two alternate. */
     private boolean isRetransmissionNext;
 
     StreamSender(MessageSource source, Consumer<Datagram> output, StreamPolicy policy, long nowNanos) {
@@ -61,6 +64,7 @@ final class StreamSender {
         rate = new RateController(policy.rate(), nowNanos);
         input = new MessageSplitter(source);
         repairNanos = nowNanos;
+        drainedNanos = nowNanos;
         sourceNanos = nowNanos;
         transmitNanos = nowNanos;
     }
@@ -117,11 +121,11 @@ final class StreamSender {
     }
 
     private void abandonStaleSymbols() {
-        if (silentNanos > policy.stallTimeoutNanos()) {
+        if (silentNanos > policy.silenceTimeoutNanos()) {
             releaseSymbolsBefore(coveredSequence);
         } else if (nextSequence - firstSequence == WINDOW_SYMBOLS) {
             // On a flapping path, every retransmission can meet the next cut.
-            releaseSymbolsBefore(skipOlderSymbols(firstSequence, policy.stallTimeoutNanos()));
+            releaseSymbolsBefore(skipOlderSymbols(firstSequence, policy.fullWindowTimeoutNanos()));
         }
     }
 
@@ -141,6 +145,7 @@ final class StreamSender {
 
     private boolean sendNextDatagram() {
         boolean hasNewSource = nextSequence - firstSequence < WINDOW_SYMBOLS && input.hasSymbol();
+        drainedNanos = hasNewSource ? drainedNanos : nowNanos;
         if (!retransmissions.isEmpty() && (isRetransmissionNext || !hasNewSource)) {
             // Where nothing overtakes a gap, new symbols would only delay its repair.
             isRetransmissionNext = policy.isOrdered();
@@ -152,7 +157,7 @@ final class StreamSender {
             repairCredit--;
             sendRepair();
         } else if (hasNewSource) {
-            isRetransmissionNext = true;
+            isRetransmissionNext |= nowNanos - drainedNanos > RepairSchedule.COVERED_NANOS;
             sendNewSource();
         } else if (tailCount > 0 && nowNanos - repairNanos >= RepairSchedule.TAIL_INTERVAL_NANOS) {
             sendRepair();

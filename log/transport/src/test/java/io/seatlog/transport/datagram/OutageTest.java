@@ -35,15 +35,24 @@ class OutageTest {
     }
 
     @Test
+    void deliversFreshMessagesAfterCutThatFillsWindow() throws ProtocolException {
+        for (int count = 0; count < 4; count++) {
+            stream.writeConsensusTraffic(3);
+        }
+        cutPath(2_000);
+        assertFreshDelivery(3_000);
+    }
+
+    @Test
     void retransmitsShortCutButNotLongOne() throws ProtocolException {
         stream.writeConsensusTraffic(1);
         path.runMillis(300);
-        cutPath(600);
+        cutPath(2_500);
         path.runMillis(2_000);
         assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
         long deliveredBytes = stream.deliveredBytes;
         stream.writeConsensusTraffic(1);
-        cutPath(1_500);
+        cutPath(3_500);
         path.runMillis(2_000);
         assertThat(stream.deliveredBytes).isEqualTo(deliveredBytes);
     }

@@ -36,7 +36,7 @@ class StreamTest {
         path.duplicateRatio = 0.1;
         StreamPolicy policy = isUrgent ? StreamPolicy.URGENT : StreamPolicy.BACKGROUND;
         // At this traffic a burst can last seconds. OutageTest covers the timeout for such silence.
-        SimulatedPath.Stream stream = path.new Stream(removeStallTimeout(policy));
+        SimulatedPath.Stream stream = path.new Stream(createReliablePolicy(policy));
         SplittableRandom random = new SplittableRandom(seed);
         for (int count = 0; count < 50; count++) {
             stream.writeMessage(random.nextInt(4, random.nextBoolean() ? 200 : 30_000));
@@ -274,7 +274,7 @@ class StreamTest {
     @Test
     void repairsOutageBeyondReportedPartOfWindow() throws ProtocolException {
         SimulatedPath path = new SimulatedPath(12);
-        SimulatedPath.Stream stream = path.new Stream(removeStallTimeout(StreamPolicy.URGENT));
+        SimulatedPath.Stream stream = path.new Stream(createReliablePolicy(StreamPolicy.URGENT));
         path.lossRatio = 1;
         stream.writeMessage(25_000_000);
         path.runMillis(3_000);
@@ -286,7 +286,7 @@ class StreamTest {
     @Test
     void resumesAfterOutageThatFillsWindow() throws ProtocolException {
         SimulatedPath path = new SimulatedPath(5);
-        SimulatedPath.Stream stream = path.new Stream(removeStallTimeout(StreamPolicy.URGENT));
+        SimulatedPath.Stream stream = path.new Stream(createReliablePolicy(StreamPolicy.URGENT));
         path.lossRatio = 1;
         stream.writeMessage(13_000_000);
         path.runMillis(2_000);
@@ -295,8 +295,9 @@ class StreamTest {
         assertThat(stream.deliveredBytes).isEqualTo(stream.writtenBytes);
     }
 
-    private static StreamPolicy removeStallTimeout(StreamPolicy policy) {
-        return new StreamPolicy(policy.rate(), policy.maxCoveredCount(), policy.gapTimeoutNanos(), Long.MAX_VALUE);
+    private static StreamPolicy createReliablePolicy(StreamPolicy policy) {
+        return new StreamPolicy(
+                policy.rate(), policy.maxCoveredCount(), policy.gapTimeoutNanos(), Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
     private static SimulatedPath.Stream runConsensusTraffic(SimulatedPath path) throws ProtocolException {
