@@ -34,7 +34,7 @@ final class RateController {
     /** A background stream that does not use its limit keeps at most this multiple of the proven rate. */
     private static final double MAX_UNUSED_FACTOR = 1.25;
 
-    /** Congestion at or below the initial limit had another cause if the path then delivers this multiple of that limit. */
+    /** The capacity has changed if the path delivers this multiple of the limit that last congested it. */
     private static final double REPROBING_FACTOR = 1.2;
 
     private final RatePolicy policy;
@@ -203,9 +203,7 @@ final class RateController {
             bytesPerSecond = burstLimit;
             return false;
         }
-        isProbing |= policy.isBackground()
-                && congestedBytesPerSecond <= policy.initialBytesPerSecond()
-                && deliveryRate > REPROBING_FACTOR * congestedBytesPerSecond;
+        isProbing |= policy.isBackground() && deliveryRate > REPROBING_FACTOR * congestedBytesPerSecond;
         double ceiling = Math.clamp(3 * sendRate, policy.initialBytesPerSecond(), policy.maxBytesPerSecond());
         if (bytesPerSecond >= ceiling) {
             return false;
