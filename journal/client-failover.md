@@ -1,5 +1,7 @@
 # When the client retries
 
+The timeouts and the retry budget here were replaced by [hedging and credits](hedging.md).
+
 ##  Problem
 
 A command must execute within 5 s even if the two nearest replicas fail in turn. A healthy replica can take 800 ms, and
