@@ -38,10 +38,11 @@ Those marked "not built" were rejected by reasoning.
 | With joining, and peers that abstain after 40 ms (d319429) | 328 / 377 | 320 / 372 | 307 / 381 |
 
 Hedging makes a pause cost what a crash does. Without faults, none of 239,893 requests was hedged.
+Without the probation before traffic returns, the last row is 332 / 1,084 for `pause` and 307 / 380 for `stutter`.
 
 ## Processes
 
-One `bench` run each, on a 32-core machine with builds running at idle priority (load average 34 to 62). Peers used TCP, and the replicas
+One `bench` run each, on a 32-core machine with builds running at idle priority. Peers used TCP in the first five rows and UDP in the rest. The replicas
 had the admission window of 0.3.0. Every check was clean.
 
 | Run | Commit | Result |
@@ -51,6 +52,11 @@ had the admission window of 0.3.0. Every check was clean.
 | `--rate 8000000 --duration 16s`, virginia paused from second 5 to 15 | d319429 | Slowest answer 2.4 s, none unknown; 2,080,000/s executed; 0.42 attempts per command |
 | `--scenario overload`, which ignores credits, with that pause | d319429 | Slowest answer 3.0 s, none unknown |
 | `--scenario isolated-regions`, after the heal | 6f06fdf | None refused; slowest 1,073 ms, and 879 ms in the other regions |
+| The same, with the shorter backlog (not measured alone) | a4a6abd | None refused; slowest 597 ms, and 325 ms in the other regions. Before the heal, those took up to 790 ms |
+| `--scenario pause --duration 32s` | a4a6abd | Slowest 413 ms, and 362 ms in the other regions |
+| 8,000,000/s with the pause | a4a6abd | Slowest answer 2.4 s, none unknown |
+
+At 8,000,000/s, a third of the attempts that reached a replica still did not execute, so credits are overcommitted. The cause was not traced.
 
 ## Wrong guesses
 
