@@ -24,7 +24,8 @@ final class LinkMonitor {
     /** Returns the link's entry for this replica's report. */
     LinkReport.Link countTick() {
         boolean hasTraffic = idleTimer.countTick() < RelayTimeouts.SILENCE_TICKS;
-        staleTicks += hasTraffic ? 1 : 0;
+        // After a silence only a current report counts, since late packets can trickle out of a link that is cut.
+        staleTicks = hasTraffic ? staleTicks + 1 : RelayTimeouts.EXPIRY_TICKS;
         upTicks = hasTraffic && staleTicks < RelayTimeouts.EXPIRY_TICKS ? upTicks + 1 : 0;
         LinkState upState = upTicks < RelayTimeouts.SETTLING_TICKS ? LinkState.RECOVERING : LinkState.STABLE;
         return new LinkReport.Link(upTicks == 0 ? LinkState.DOWN : upState, skewedDelayMicros);

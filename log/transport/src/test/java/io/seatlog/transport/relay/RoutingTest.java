@@ -51,6 +51,17 @@ class RoutingTest {
     }
 
     @Test
+    void latePacketsDoNotReviveCutLink() {
+        mesh.isCut = (sender, receiver) -> sender == 0 && receiver == 1;
+        mesh.advanceTime(1_000);
+        for (int count = 0; count < 20; count++) {
+            mesh.relays.get(1).receiveBytes(0, new byte[] {1}, (_, _) -> {});
+            mesh.advanceTime(50);
+        }
+        assertThat(mesh.routeChanges).containsExactly(List.of(0, 3, 1));
+    }
+
+    @Test
     void flappingLinkChangesTheRouteOnce() {
         mesh.isCut = (sender, receiver) -> sender == 0 && receiver == 1 && mesh.nowMillis % 600 >= 200;
         mesh.advanceTime(400);
