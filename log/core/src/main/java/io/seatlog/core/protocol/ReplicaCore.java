@@ -446,7 +446,8 @@ public final class ReplicaCore {
         if (announcementDeadline.hasMissedOwnDeadline()) {
             allocator.skipAfterPause();
         }
-        int overdueMask = announcementDeadline.findOverdueMask(policy.isUnderLoad());
+        announcementDeadline.runChecks(policy.isUnderLoad());
+        int overdueMask = announcementDeadline.getOverdueMask();
         abstentions.abstainFromPeers(detector.getSuspectedMask() | (overdueMask & ~inbox.getDeferredMask()));
         allocator.skipAfterAbstention();
         dispatcher.finishStep();

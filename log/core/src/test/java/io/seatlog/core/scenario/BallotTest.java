@@ -11,6 +11,7 @@ import io.seatlog.core.message.Message.Promise;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import io.seatlog.core.testing.Request;
@@ -112,6 +113,22 @@ class BallotTest extends Scenario {
                         .map(Recover::ballot)
                         .distinct())
                 .hasSize(4);
+        settleCluster();
+    }
+
+    /** Seed 1012177: each round of rival ballots left such a range, which then waited until its prefix was stuck. */
+    @Test
+    void winnerAlsoDecidesRangeOfPreemptedBallot() {
+        startCluster();
+        crashReplicas(R0);
+        var farther = new InstanceId(R0, cluster.getTime() + 200 * MILLISECOND);
+        startBallot(R1, R0, farther.timestamp());
+        startBallot(R2, R0, cluster.getTime() + 100 * MILLISECOND);
+        deliverMessages(Recover.class, R2, R1, R3, R4);
+        cluster.heldPackets.forEach(cluster::transmitPacket);
+        runFor(30 * MILLISECOND);
+
+        assertThat(cluster.checker.isNop(farther)).isTrue();
         settleCluster();
     }
 

@@ -101,15 +101,17 @@ public final class Acceptor {
         }
     }
 
-    /** Promises to take no part in ballot 0 of the coordinator's timestamps up to {@code through}, and says so. */
-    public void abstain(int coordinator, long through) {
-        if (rejoin.canVote(through)) {
-            store.raisePromise(coordinator, Ballots.NOP_ONLY, through);
-            long after = Math.max(
-                    store.getLog(coordinator).lastVotedTimestamp,
-                    Math.max(store.getTruncatedThrough(), rejoin.getRejoinThrough()));
-            outbox.sendToAll(new Abstain(coordinator, new Interval(Math.min(after, through), through)));
+    /** Promises to take no part in ballot 0 of the coordinator's timestamps up to {@code through}. Returns false if it cannot vote. */
+    public boolean abstain(int coordinator, long through) {
+        if (!rejoin.canVote(through)) {
+            return false;
         }
+        store.raisePromise(coordinator, Ballots.NOP_ONLY, through);
+        long after = Math.max(
+                store.getLog(coordinator).lastVotedTimestamp,
+                Math.max(store.getTruncatedThrough(), rejoin.getRejoinThrough()));
+        outbox.sendToAll(new Abstain(coordinator, new Interval(Math.min(after, through), through)));
+        return true;
     }
 
     /** Returns the size in bytes of the proposals in the answer. */

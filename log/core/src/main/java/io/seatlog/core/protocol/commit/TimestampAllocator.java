@@ -91,7 +91,7 @@ public final class TimestampAllocator {
      * would become Nop, or split the votes.
      */
     public void skipAfterPause() {
-        long delayMicros = (detector.getRetransmissionTimeout() - Timeouts.RETRANSMISSION_MARGIN) / 2;
+        long delayMicros = detector.getRoundTripMicros() / 2;
         skipTimestamps(clock.getClusterMicros() + delayMicros + Timeouts.MIN_ABSTENTION_LEAD);
     }
 
@@ -100,7 +100,7 @@ public final class TimestampAllocator {
         long blockedThrough = findBlockedThrough();
         long leadMicros = blockedThrough - clock.getClusterMicros();
         if (leadMicros > 0) {
-            skipTimestamps(blockedThrough + Math.min(leadMicros, detector.getRetransmissionTimeout()));
+            skipTimestamps(blockedThrough + Math.min(leadMicros, detector.getRoundTripMicros()));
         }
     }
 

@@ -19,6 +19,11 @@ public final class AnnouncementDeadline {
     /** Per peer, the longest recent silence. */
     private final long[] gapMicros;
 
+    /** Per peer, its {@link Peer#announcedAt} at the last check. */
+    private final long[] announcedAt;
+
+    private int overdueMask;
+    private boolean isCutOff;
     private long checkedAt;
     private boolean wasUnderLoad;
 
@@ -30,40 +35,58 @@ public final class AnnouncementDeadline {
         this.detector = detector;
         this.clock = clock;
         gapMicros = new long[config.getReplicaCount()];
+        announcedAt = new long[config.getReplicaCount()];
     }
 
-    /** Whether this replica has been paused since the last {@link #findOverdueMask}, long enough for its peers to abstain. */
+    /** Whether this replica has been paused since the last {@link #runChecks}, long enough for its peers to abstain. */
     public boolean hasMissedOwnDeadline() {
         return wasUnderLoad && clock.getMonotonicMicros() - checkedAt > Timeouts.ANNOUNCEMENT_DEADLINE;
     }
 
-    /**
-     * Returns the mask of the one overdue peer, or 0. If several are silent, the cause is probably local.
-     *
-     * @param isUnderLoad whether commands wait for every replica's timestamps, so that all announce them frequently
-     */
-    public int findOverdueMask(boolean isUnderLoad) {
+    /** Returns the mask of the one overdue peer, or 0. If several are silent, the cause is probably local. */
+    public int getOverdueMask() {
+        return overdueMask;
+    }
+
+    /** Whether the peers that this replica hears, and that hear it, are no quorum. Contact ends only much later. */
+    public boolean isCutOff() {
+        return isCutOff;
+    }
+
+    /** @param isUnderLoad whether commands wait for every replica's timestamps, so that all announce them frequently */
+    public void runChecks(boolean isUnderLoad) {
         long now = clock.getMonotonicMicros();
         if (!isUnderLoad || !wasUnderLoad || hasMissedOwnDeadline()) {
             steadySince = now;
         }
-        long decayMicros = (now - checkedAt) / GAP_DECAY_DIVISOR;
+        boolean isSteady = now - steadySince >= Timeouts.CONTACT;
+        long timeout = Math.max(Timeouts.ANNOUNCEMENT_DEADLINE, updateSharedGap(isSteady) * 3 / 2);
         checkedAt = now;
         wasUnderLoad = isUnderLoad;
-        boolean isSteady = now - steadySince >= Timeouts.CONTACT;
+        boolean isOneSilent = Integer.bitCount(findSilentMask(timeout / 2)) == 1;
+        overdueMask = isSteady && isOneSilent && !canVotesSplit() ? findSilentMask(timeout) : 0;
+        int unreachableMask =
+                findSilentMask(2 * timeout) | detector.getPeerMask(peer -> now - peer.abstainedAt < 2 * timeout);
+        isCutOff = isSteady
+                && Integer.bitCount(unreachableMask) > config.thresholds().maxFailures();
+    }
+
+    private int findSilentMask(long timeoutMicros) {
+        long now = clock.getMonotonicMicros();
+        return detector.getPeerMask(peer -> now - peer.announcedAt > timeoutMicros);
+    }
+
+    /** Returns the gap between announcements that every link has had recently. */
+    private long updateSharedGap(boolean isSteady) {
+        long decayMicros = (clock.getMonotonicMicros() - checkedAt) / GAP_DECAY_DIVISOR;
         long sharedGap = Timeouts.MIN_SUSPICION;
         for (Peer peer : detector.getPeers()) {
-            long silence = isSteady ? Math.min(now - peer.announcedAt, Timeouts.MIN_SUSPICION) : 0;
-            gapMicros[peer.index] = Math.max(gapMicros[peer.index] - decayMicros, silence);
+            long gap = isSteady ? Math.min(peer.announcedAt - announcedAt[peer.index], Timeouts.MIN_SUSPICION) : 0;
+            announcedAt[peer.index] = peer.announcedAt;
+            gapMicros[peer.index] = Math.max(gapMicros[peer.index] - decayMicros, gap);
             sharedGap = Math.min(sharedGap, gapMicros[peer.index]);
         }
-        if (!isSteady || canVotesSplit()) {
-            return 0;
-        }
-        long timeout = Math.max(Timeouts.ANNOUNCEMENT_DEADLINE, sharedGap + sharedGap / 2);
-        int mask = detector.getPeerMask(peer -> now - peer.announcedAt > timeout);
-        int silentMask = detector.getPeerMask(peer -> now - peer.announcedAt > timeout / 2);
-        return Integer.bitCount(mask | silentMask) == 1 ? mask : 0;
+        return sharedGap;
     }
 
     /** With fewer voters, neither those that accept an instance nor those that abstain may be a quorum. */

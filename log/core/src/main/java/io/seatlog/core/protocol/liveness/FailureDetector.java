@@ -138,6 +138,16 @@ public final class FailureDetector {
         return mask;
     }
 
+    /** Returns the longest round trip to a peer in contact, except one far slower than a quorum. */
+    public long getRoundTripMicros() {
+        return getRetransmissionTimeout() - Timeouts.RETRANSMISSION_MARGIN;
+    }
+
+    /** Extends a timeout that stands for a number of round trips. */
+    public long scaleTimeout(long timeoutMicros) {
+        return Math.max(timeoutMicros, timeoutMicros * getRoundTripMicros() / Timeouts.REFERENCE_ROUND_TRIP);
+    }
+
     /** Returns the time after which every peer in contact should have answered, except one far slower than a quorum. */
     public long getRetransmissionTimeout() {
         long now = clock.getMonotonicMicros();

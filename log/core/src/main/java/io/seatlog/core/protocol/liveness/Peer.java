@@ -33,6 +33,9 @@ public final class Peer {
     /** The peer takes no part in ballot 0 of this replica's timestamps up to here. */
     public long closedThrough;
 
+    /** When the peer last abstained from this replica's timestamps. */
+    public long abstainedAt;
+
     public long truncatedThrough;
 
     /** When the peer was last suspected, lagging, or failed to deliver what it had reported. */

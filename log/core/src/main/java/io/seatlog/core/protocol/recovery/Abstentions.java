@@ -84,13 +84,18 @@ public final class Abstentions {
                     Timeouts.MAX_ABSTENTION_LEAD);
             if (now - lastSentAt[coordinator] >= Math.max(Timeouts.MIN_ABSTENTION_LEAD, lead / 16)) {
                 lastSentAt[coordinator] = now;
-                acceptor.abstain(coordinator, clock.getClusterMicros() + lead);
+                if (!acceptor.abstain(coordinator, clock.getClusterMicros() + lead)) {
+                    abstainingSince[coordinator] = now;
+                }
             }
         }
     }
 
     public void onAbstain(int sender, Abstain abstain) {
         int coordinator = abstain.coordinator();
+        if (coordinator == config.self() && sender != coordinator) {
+            detector.getPeer(sender).abstainedAt = clock.getMonotonicMicros();
+        }
         IntervalTally tally = tallies.get(coordinator);
         tally.removeThrough(store.getTruncatedThrough());
         tally.addSupport(abstain.interval(), Ballots.NOP_ONLY, sender);

@@ -46,6 +46,9 @@ public final class Recovery {
         /** The decided prefix when {@link #highestBallot} was first seen. */
         long decidedThrough;
 
+        /** The highest timestamp for which any ballot has requested promises. */
+        long requestedThrough;
+
         long backoffMicros;
         long progressAt;
         long sentAt;
@@ -106,6 +109,7 @@ public final class Recovery {
                 isUnanimous ? rejoin.getRecords().getIncarnations() : null);
         var ballot = new RecoveryBallot(request, config.thresholds(), store, outbox, counters);
         slot.ballot = ballot;
+        slot.requestedThrough = Math.max(slot.requestedThrough, InstanceStore.getEnd(request.intervals()));
         slot.progressAt = clock.getMonotonicMicros();
         slot.sentAt = slot.progressAt;
         counters.add(Metric.RECOVERIES_TOTAL, 1);
@@ -126,7 +130,8 @@ public final class Recovery {
                     && Ballots.getOwner(ballot, slots.size()) == Ballots.getOwner(slot.highestBallot, slots.size());
             slot.decidedThrough = decidedThrough;
             slot.highestBallot = ballot;
-            long backoffMicros = Timeouts.RECOVERY_BACKOFF + random.nextLong(Timeouts.RECOVERY_BACKOFF / 2);
+            long backoffMicros =
+                    detector.scaleTimeout(Timeouts.RECOVERY_BACKOFF + random.nextLong(Timeouts.RECOVERY_BACKOFF / 2));
             if (slot.ballot != null) {
                 // Two recoverers that each regard the other as failed would otherwise preempt each other forever.
                 slot.pausedUntil = clock.getMonotonicMicros() + backoffMicros / 2;
@@ -145,6 +150,9 @@ public final class Recovery {
      */
     public void onRejection(Promise promise) {
         Slot slot = slots.get(promise.coordinator());
+        if (promise.ballot() > Ballots.NOP_ONLY) {
+            slot.requestedThrough = Math.max(slot.requestedThrough, promise.through());
+        }
         if (slot.ballot != null && promise.ballot() == slot.ballot.getBallot()) {
             // An earlier incarnation has used the number.
             slot.ballot = null;
@@ -159,8 +167,9 @@ public final class Recovery {
 
     /** A repeated Recover shows that its ballot has stalled, unless a large answer may still be on its way. */
     public void onRecover(Recover recover, long answerBytes) {
-
-        boolean isNew = recover.ballot() > slots.get(recover.coordinator()).highestBallot;
+        Slot slot = slots.get(recover.coordinator());
+        slot.requestedThrough = Math.max(slot.requestedThrough, InstanceStore.getEnd(recover.intervals()));
+        boolean isNew = recover.ballot() > slot.highestBallot;
         if (InstanceStore.getEnd(recover.intervals()) > store.getDecidedThrough(recover.coordinator())
                 && (isNew || answerBytes > LARGE_ANSWER_BYTES)) {
             onBallotSeen(recover.coordinator(), recover.ballot());
@@ -203,14 +212,19 @@ public final class Recovery {
             if (slot.ballot != null && slot.ballot.getIncarnations() != null && !areAllPeersInContact()) {
                 slot.ballot = null;
             }
+            if (slot.ballot != null && slot.ballot.isFinished() && !isUnanimous) {
+                // A preempted ballot may have reached further, and its promises block ballots 0 and 1 (seed 1012177).
+                startBallot(coordinator, slot.requestedThrough, false);
+            }
             continueBallot(slot);
             long through =
                     isUnanimous ? trigger.findUnanimousRecoveryEnd(coordinator) : trigger.findRecoveryEnd(coordinator);
             if (through > 0
                     && slot.ballot == null
-                    && !isRivalActive(slot, trigger.getLaggingMask())
+                    && (store.getDecidedThrough(coordinator) >= slot.requestedThrough
+                            || !isRivalActive(slot, trigger.getLaggingMask()))
                     && clock.getMonotonicMicros() >= slot.pausedUntil) {
-                startBallot(coordinator, through, isUnanimous);
+                startBallot(coordinator, Math.max(through, slot.requestedThrough), isUnanimous);
             }
         }
     }

@@ -111,7 +111,8 @@ public final class RecoveryTrigger {
             neededSince[coordinator] = now;
         }
         int instanceCount = store.getLog(coordinator).instances.countEntries(decidedThrough[coordinator], through);
-        long stagger = Timeouts.RECOVERY_STAGGER + instanceCount * Timeouts.RECOVERY_PER_INSTANCE;
+        long stagger =
+                detector.scaleTimeout(Timeouts.RECOVERY_STAGGER) + instanceCount * Timeouts.RECOVERY_PER_INSTANCE;
         return now - neededSince[coordinator] >= getRank(coordinator) * stagger ? through : 0;
     }
 

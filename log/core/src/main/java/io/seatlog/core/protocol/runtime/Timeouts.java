@@ -34,6 +34,9 @@ public final class Timeouts {
     /** Two-way contact with a peer needs a message this recent. */
     public static final long CONTACT = 600_000;
 
+    /** The timeouts of recovery suit round trips up to this, and grow in proportion on a longer, relayed route. */
+    public static final long REFERENCE_ROUND_TRIP = 260_000;
+
     /** Added to a round trip before a request is sent again. */
     public static final long RETRANSMISSION_MARGIN = 150_000;
 
@@ -70,7 +73,7 @@ public final class Timeouts {
     /** How far ahead of the clock a replica abstains from a silent peer's timestamps, and how often. */
     public static final long MIN_ABSTENTION_LEAD = 20_000;
 
-    public static final long MAX_ABSTENTION_LEAD = Proposal.STALENESS_BOUND_MICROS + 700_000;
+    public static final long MAX_ABSTENTION_LEAD = Proposal.STALENESS_BOUND_MICROS + 500_000;
 
     /** How far ahead of the clock a lease ends. It outlasts a failure until abstentions replace it. */
     public static final long LEASE_LEAD = 2_000_000;
