@@ -33,7 +33,11 @@ class SweepTest {
 
     /** Seeds that have failed. A change to the core can give them another schedule, so the others have scripts. */
     @ParameterizedTest
-    @ValueSource(longs = {890, 71_569, 73_698, 84_090, 86_226, 95_509})
+    @ValueSource(
+            longs = {
+                890, 71_569, 73_698, 84_090, 86_226, 95_509, 675_184, 871_957, 899_128, 1_004_768, 1_007_395, 1_012_177,
+                1_012_582
+            })
     void formerlyFailingSeedPasses(long seed) {
         assertThat(Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures())
                 .map(Simulation.Result::describeOutcome)

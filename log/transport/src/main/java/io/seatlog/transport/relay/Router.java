@@ -56,6 +56,8 @@ final class Router {
     synchronized void runTick() {
         if (isTickOverdue()) {
             resumedTick = tickCount;
+            // Only a report ends the silence that the peers have seen.
+            peers.forEach(this::sendReports);
         }
         lastTickMicros = monotonicMicros.getAsLong();
         tickCount++;
