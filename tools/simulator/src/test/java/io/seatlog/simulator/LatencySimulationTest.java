@@ -24,8 +24,8 @@ class LatencySimulationTest {
     void clientLeavesAKilledReplicaWithoutWaitingForATimeout() {
         LatencyReport report = runSeeds(FaultSchedule.KILL, 2);
 
-        assertThat(report.getOverallPercentiles().maxMillis()).isBetween(290L, 700L);
-        assertThat(report.getOtherRegionPercentiles().maxMillis()).isLessThan(450);
+        assertThat(report.getOverallPercentiles().maxMillis()).isBetween(290L, 450L);
+        assertThat(report.getOtherRegionPercentiles().maxMillis()).isLessThan(380);
         assertThat(report.getRetriedCount()).isPositive();
     }
 
@@ -33,8 +33,8 @@ class LatencySimulationTest {
     void clientHedgesWhenAReplicaPauses() {
         LatencyReport report = runSeeds(FaultSchedule.PAUSE, 2);
 
-        assertThat(report.getOverallPercentiles().maxMillis()).isBetween(290L, 700L);
-        assertThat(report.getOtherRegionPercentiles().maxMillis()).isLessThan(450);
+        assertThat(report.getOverallPercentiles().maxMillis()).isBetween(290L, 450L);
+        assertThat(report.getOtherRegionPercentiles().maxMillis()).isLessThan(380);
         assertThat(report.getRetriedCount()).isPositive();
     }
 
@@ -42,9 +42,9 @@ class LatencySimulationTest {
     void stutterKeepsLatencyBounded() {
         LatencyReport report = runSeeds(FaultSchedule.STUTTER, 2);
 
-        assertThat(report.getOverallPercentiles().p99Millis()).isBetween(250L, 440L);
-        assertThat(report.getOverallPercentiles().maxMillis()).isLessThan(695);
-        assertThat(report.getOtherRegionPercentiles().maxMillis()).isLessThan(695);
+        assertThat(report.getOverallPercentiles().p99Millis()).isBetween(250L, 340L);
+        assertThat(report.getOverallPercentiles().maxMillis()).isLessThan(500);
+        assertThat(report.getOtherRegionPercentiles().maxMillis()).isLessThan(380);
     }
 
     @Test
