@@ -56,6 +56,23 @@ single runs at 400,000 commands/s on a shared 32-core machine, with the load ave
 
 The threads that send and receive datagrams use 35% and 38% of a core. In `overload` the receiving sockets dropped
 170,000 and 67,000 datagrams, in bursts that only retransmission repairs. The stream does not know the free space of the socket, and one thread reads all peers.
+[peer-link-outages.md](peer-link-outages.md) has the changes that followed.
+
+## Release 0.3.0 on this emulation
+
+Each row is one run of `bench --rate 400000 --duration 20s`, in the order of running, at load averages of 36 to 62 on 32 cores. The
+emulation was ported to 0.3.0 for this. The p99 follows the generator's own p99 delay, a measure of the machine's other load, so these
+runs cannot rank the two versions.
+
+| Version | Loss | p50, ms | p99, ms | Slowest, ms | Generator's delay, ms |
+| --- | --- | --- | --- | --- | --- |
+| Thread per peer | 1% | 224 | 300 | 422 | 5.7 |
+| Thread per peer | 0 | 206 | 224 | 264 | 1.9 |
+| 0.3.0 | 0 | 206 | 226 | 251 | 1.7 |
+| Thread per peer | 1% | 208 | 251 | 309 | 3.9 |
+| 0.3.0 | 1% | 205 | 217 | 269 | 0.9 |
+| Thread per peer | 1% | 206 | 225 | 264 | 2.0 |
+| Thread per peer | 0 | 211 | 266 | 348 | 4.4 |
 
 ## The consensus rate after congestion
 

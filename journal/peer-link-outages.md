@@ -40,8 +40,8 @@ Figures are delays above the path's own, in virtual time unless a scenario is na
 The short trials cost `BULK` 170 ms on a transfer of 27 MB. A trial without the two acknowledgment intervals cost 590 ms.
 
 A thread and a receive socket per peer were measured only together with overtaking and with client credits. `overload` then had a
-slowest answer of 4.2 s instead of 8.5 s, and executed 989,000 instead of 606,000 commands/s. The sockets dropped 15,000 datagrams
-instead of 67,000. The price is wake-ups: at 400,000 commands/s the four threads use 30% more CPU than the former two.
+slowest answer of 4.2 and 4.5 s in two runs instead of 8.5 s, and executed 989,000 and 950,000 instead of 606,000 commands/s. The machine's
+UDP sockets still dropped 15,000 and 63,000 datagrams. The price is wake-ups: at 400,000 commands/s the four threads use 30% more CPU than the former two.
 
 ## Wrong guesses
 
