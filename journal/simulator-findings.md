@@ -145,3 +145,26 @@ was up to date (2 of 40,000 seeds). It now releases them as the peer's prefixes 
 
 The 5 s check is stricter than the promise: it wants execution at one replica, and a refusal does not count. The slowest runs all add
 up a snapshot, a first proposal into a range that the peers are still giving up, and a stuck prefix.
+
+## Promises that no ballot used
+
+Any change gives a seed another schedule, so the measure was again the slowest probe of each of 15,000 seeds. Traces of the slowest showed
+one pattern (1012177, 1011615). Rivals each recover through their own "now". The highest ballot wins, but a preempted one
+reached further, and its promises close ballots 0 and 1 there. That range waited a second to count as stuck, and the next rivals left another.
+
+| Variant, with relayed seeds scaled to their longer timeout | Over 3 s | Over 3.5 s | Over 4 s | Failed |
+|---|---|---|---|---|
+| The winner continues with the preempted range; abstentions reach 1.5 s ahead, not 1.7 s | 49 | 18 | 6 | 1 |
+| **And a rival whose range is decided is not waited for** | 55 | 12 | 3 | 0 |
+| And all ballots end at a multiple of 250 ms | 54 | 17 | 5 | 0 |
+| Instead, a backoff of 400 ms | 46 | 15 | 6 | 1 |
+
+These four differ by little more than noise. The first change alone cut the seeds over 4 s from 173 to 137 in a sweep without that scaling.
+Starting the second ballot before the first was decided undid the gain. Both failures were on relayed routes:
+
+- Recoverers on a route of four hops preempted each other for 20 s (1007395). Their stagger and backoff now grow with the round trip.
+- A replica lost its quorum two seconds after the heal, while old packets still arrived (1012582). Any packet made a cut link count as
+  working again. Now only a current report does.
+
+In 871957, the reservation reached 400 ms beyond the limit, so a restart skipped timestamps that could never have been announced.
+The slowest seeds that remain restart with a cluster time that is up to 3 s behind their own timestamps.
