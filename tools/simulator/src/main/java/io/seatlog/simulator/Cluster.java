@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import org.jspecify.annotations.Nullable;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.core.execution.ExecutorInput;
@@ -25,6 +26,9 @@ final class Cluster {
     final DiskLosses diskLosses;
     final BugInjector bugInjector;
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
+
+    @Nullable Bottleneck bottleneck;
+
     private final List<RejoinChecker> rejoinCheckers = new ArrayList<>();
 
     Cluster(Context context, PlantedBug bug) {

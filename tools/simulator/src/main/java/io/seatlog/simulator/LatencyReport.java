@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import java.util.DoubleSummaryStatistics;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 
 import io.seatlog.api.Status;
@@ -32,6 +33,7 @@ final class LatencyReport {
     private long refusedCount;
     private long unknownCount;
     private long retriedCount;
+    private final DoubleSummaryStatistics utilizations = new DoubleSummaryStatistics();
     private @Nullable Sample slowest;
 
     synchronized void addSample(Sample sample) {
@@ -48,6 +50,15 @@ final class LatencyReport {
         if (slowest == null || SAMPLE_ORDER.compare(sample, slowest) > 0) {
             slowest = sample;
         }
+    }
+
+    /** @param utilization the executed requests of one seed, as a share of its bottleneck's capacity */
+    synchronized void addUtilization(double utilization) {
+        utilizations.accept(utilization);
+    }
+
+    synchronized double getMinUtilization() {
+        return utilizations.getMin();
     }
 
     synchronized long getRequestCount() {
@@ -85,6 +96,9 @@ final class LatencyReport {
                         "slowest")
                 + formatRow("all regions", getOverallPercentiles())
                 + formatRow("other regions", getOtherRegionPercentiles());
+        if (utilizations.getCount() > 0) {
+            text += String.format(Locale.ROOT, "executed per seed: %.0f to %.0f%% of the capacity%n", 100 * utilizations.getMin(), 100 * utilizations.getMax());
+        }
         return slowest == null
                 ? text
                 : text

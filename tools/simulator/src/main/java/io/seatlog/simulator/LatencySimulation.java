@@ -22,8 +22,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of the five reference regions, each with a replica and a library client, under open-loop load. */
 final class LatencySimulation {
-    /** @param rate commands per second, over all regions */
-    record Options(FaultSchedule faults, int rate, PlantedBug bug) {}
+    /**
+     * @param rate commands per second, over all regions
+     * @param bottleneck a disk becomes one in the first 5 s of the load, and another resource is one from the start
+     */
+    record Options(FaultSchedule faults, int rate, PlantedBug bug, @Nullable Bottleneck bottleneck) {
+        Options(FaultSchedule faults, int rate, PlantedBug bug) {
+            this(faults, rate, bug, null);
+        }
+    }
 
     /** The suspicion timeouts are longer for 5 s after the message gaps of a start. */
     private static final long LOAD_START_MICROS = 7 * SECOND;
@@ -68,6 +75,7 @@ final class LatencySimulation {
     private final List<SimulatedClient> clients;
     private final BitSet completedIndexes = new BitSet();
     private final List<Request> refusedRequests = new ArrayList<>();
+    private long executedCount;
 
     private LatencySimulation(long seed, Options options, LatencyReport report, Cluster cluster) {
         this.seed = seed;
@@ -78,6 +86,11 @@ final class LatencySimulation {
         // A separate generator keeps the faults and the load of a seed equal between two versions of the protocol.
         var inputRandom = new SeededRandom(~seed);
         outages = options.faults.drawOutages(inputRandom, LOAD_START_MICROS, LOAD_END_MICROS);
+        Bottleneck bottleneck = options.bottleneck;
+        if (bottleneck != null) {
+            long delayMicros = bottleneck.resource() == Bottleneck.Resource.DISK ? inputRandom.drawUniform(0, 5 * SECOND) : 0;
+            scheduler.schedule(LOAD_START_MICROS + delayMicros, () -> startBottleneck(bottleneck));
+        }
         workload = new SaleWorkload(cluster, inputRandom);
         servers = cluster.hosts.stream()
                 .map(host -> new SimulatedServer(cluster, host))
@@ -128,6 +141,17 @@ final class LatencySimulation {
                     Property.SINGLE_REPORT, "request %d has no final status", completedIndexes.nextClearBit(0));
         }
         refusedRequests.forEach(LatencySimulation::checkRefusal);
+        // A replica that has been down needs spare capacity to converge.
+        cluster.bottleneck = null;
+    }
+
+    private void startBottleneck(Bottleneck bottleneck) {
+        cluster.bottleneck = bottleneck;
+        long durationMicros = LOAD_END_MICROS - scheduler.getTime();
+        long earlierCount = executedCount;
+        scheduler.schedule(
+                durationMicros,
+                () -> report.addUtilization((double) bottleneck.computeMicros(executedCount - earlierCount) / durationMicros));
     }
 
     private void recordResult(int index, Status status, int attemptCount) {
@@ -155,6 +179,7 @@ final class LatencySimulation {
         if (Statuses.isRefused(status)) {
             refusedRequests.add(request);
         }
+        executedCount += Statuses.isExecuted(status) ? 1 : 0;
         completedIndexes.set(index);
         report.addSample(sample);
     }

@@ -30,6 +30,7 @@ final class ReplicaProcess implements Environment {
     private final Cluster cluster;
     private final Context context;
     private final Host host;
+    private final BottleneckCosts bottleneckCosts;
     private final ReplicaCore core;
     private final Pipeline pipeline;
     private final ExecutionChecker.ReplicaView executionView;
@@ -42,6 +43,7 @@ final class ReplicaProcess implements Environment {
         this.cluster = cluster;
         this.context = cluster.context;
         this.host = host;
+        bottleneckCosts = new BottleneckCosts(cluster);
         Scenario scenario = context.scenario();
         SeededRandom random = context.random();
         CoreConfig config = scenario.createConfig(host.index, random.chooseElement(scenario.lookaheads()));
@@ -128,7 +130,7 @@ final class ReplicaProcess implements Environment {
 
     @Override
     public <T> StageQueue<T> scheduleStage(Stage<T> stage) {
-        var thread = new SimulatedThread<>(context, host, stage);
+        var thread = new SimulatedThread<>(context, host, stage, bottleneckCosts);
         threads.add(thread);
         return thread;
     }
@@ -150,7 +152,17 @@ final class ReplicaProcess implements Environment {
 
     @Override
     public void sendMessage(Output.Transmission transmission, byte[] message) {
-        cluster.sendEnvelope(host.index, transmission.peer(), transmission.isBulk(), transmission.envelope());
+        Runnable send = () -> cluster.sendEnvelope(host.index, transmission.peer(), transmission.isBulk(), transmission.envelope());
+        long queueMicros = bottleneckCosts.computeLinkMicros(transmission);
+        if (queueMicros == 0) {
+            send.run();
+        } else {
+            context.scheduler().schedule(queueMicros, () -> {
+                if (!isStopped) {
+                    send.run();
+                }
+            });
+        }
     }
 
     @Override

@@ -55,6 +55,15 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "With --latency, the commands per second of all regions, at most " + MAX_RATE + ".")
     int rate = 1000;
 
+    @Option(
+            names = "--bottleneck",
+            paramLabel = "RESOURCE",
+            description = "With --latency, limits the executor, disk or link of every replica to --capacity.")
+    Bottleneck.@Nullable Resource bottleneck;
+
+    @Option(names = "--capacity", paramLabel = "RATE", description = "The commands per second of --bottleneck.")
+    int capacity = 1000;
+
     @Option(names = "--planted-bug", paramLabel = "BUG", description = "One of ${COMPLETION-CANDIDATES}.")
     PlantedBug bug = PlantedBug.NONE;
 
@@ -99,8 +108,17 @@ public final class SimulateCommand implements Callable<Integer> {
             throw new CommandLine.ParameterException(
                     commandLine, "--rate must be at most " + MAX_RATE + ", but is " + rate);
         }
-        if (faultSchedule == null && commandLine.getParseResult().hasMatchedOption("--rate")) {
-            throw new CommandLine.ParameterException(commandLine, "--rate " + rate + " requires --latency");
+        checkPositive("--capacity", capacity);
+        checkRequiredOption("--rate", "--latency");
+        checkRequiredOption("--bottleneck", "--latency");
+        checkRequiredOption("--capacity", "--bottleneck");
+    }
+
+    private void checkRequiredOption(String option, String requiredOption) {
+        CommandLine.ParseResult result = commandLine.getParseResult();
+        if (result.hasMatchedOption(option) && !result.hasMatchedOption(requiredOption)) {
+            String value = result.matchedOption(option).stringValues().getLast();
+            throw new CommandLine.ParameterException(commandLine, option + " " + value + " requires " + requiredOption);
         }
     }
 
@@ -112,7 +130,7 @@ public final class SimulateCommand implements Callable<Integer> {
         return faultSchedule == null
                 ? Simulation.runSeed(seed, bug, printer)
                 : LatencySimulation.runSeed(
-                        seed, new LatencySimulation.Options(faultSchedule, rate, bug), latencyReport, printer);
+                        seed, new LatencySimulation.Options(faultSchedule, rate, bug, bottleneck == null ? null : new Bottleneck(bottleneck, capacity)), latencyReport, printer);
     }
 
     private boolean runSweep(PrintWriter output) {

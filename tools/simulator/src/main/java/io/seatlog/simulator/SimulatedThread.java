@@ -11,6 +11,7 @@ final class SimulatedThread<T> implements StageQueue<T> {
     private final Context context;
     private final Host host;
     private final Stage<T> stage;
+    private final BottleneckCosts bottleneckCosts;
     private List<T> queue = new ArrayList<>();
     private boolean isBusy;
     private boolean isWakeupPending;
@@ -21,10 +22,11 @@ final class SimulatedThread<T> implements StageQueue<T> {
     /** The part of a step that a stall has postponed. */
     private @Nullable Runnable postponedWork;
 
-    SimulatedThread(Context context, Host host, Stage<T> stage) {
+    SimulatedThread(Context context, Host host, Stage<T> stage, BottleneckCosts bottleneckCosts) {
         this.context = context;
         this.host = host;
         this.stage = stage;
+        this.bottleneckCosts = bottleneckCosts;
     }
 
     @Override
@@ -78,7 +80,7 @@ final class SimulatedThread<T> implements StageQueue<T> {
             byteCount += stage.countBytes(item);
         }
         scheduleWork(
-                StageCosts.drawStepMicros(context, stage.getKind(), byteCount, host.extraSyncMicros),
+                StageCosts.drawStepMicros(context, stage.getKind(), byteCount, host.extraSyncMicros) + bottleneckCosts.computeStepMicros(stage.getKind(), items),
                 () -> finishStep(items));
     }
 

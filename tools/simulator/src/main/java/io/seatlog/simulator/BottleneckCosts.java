@@ -1,0 +1,89 @@
+package io.seatlog.simulator;
+
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.replica.pipeline.EncodedOutput;
+import io.seatlog.replica.pipeline.Stage;
+import io.seatlog.simulator.Bottleneck.Resource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The virtual time that the cluster's {@link Bottleneck} adds in one process. */
+final class BottleneckCosts {
+    private final Cluster cluster;
+    private final Map<InstanceId, Integer> undecidedCommandCounts = new HashMap<>();
+    private final long[] linkBusyUntil = new long[Regions.COUNT];
+
+    BottleneckCosts(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    long computeStepMicros(Stage.Kind kind, List<?> items) {
+        Bottleneck bottleneck = cluster.bottleneck;
+        if (bottleneck == null) {
+            return 0;
+        }
+        if (kind == Stage.Kind.EXECUTOR && bottleneck.resource() == Resource.EXECUTOR) {
+            return bottleneck.computeMicros(items.stream()
+                    .flatMap(inputs -> ((List<?>) inputs).stream())
+                    .mapToLong(this::countCommittedCommands)
+                    .sum());
+        }
+        if (kind != Stage.Kind.LOG || bottleneck.resource() != Resource.DISK) {
+            return 0;
+        }
+        var records = items.stream()
+                .flatMap(item -> ((EncodedOutput) item).output().records().stream())
+                .mapToLong(record -> countCommands(record.envelope()))
+                .summaryStatistics();
+        return records.getCount() == 0
+                ? 0
+                : Math.max(Bottleneck.MIN_SYNC_MICROS, bottleneck.computeMicros(records.getSum()));
+    }
+
+    /** Catch-up is not charged, because the transport gives it only what consensus leaves. */
+    long computeLinkMicros(Output.Transmission transmission) {
+        Bottleneck bottleneck = cluster.bottleneck;
+        if (bottleneck == null || bottleneck.resource() != Resource.LINK || transmission.isBulk()) {
+            return 0;
+        }
+        long now = cluster.context.getTime();
+        int peer = transmission.peer();
+        linkBusyUntil[peer] = Math.max(linkBusyUntil[peer], now)
+                + bottleneck.computeMicros(Regions.COUNT * countCommands(transmission.envelope()));
+        return linkBusyUntil[peer] - now;
+    }
+
+    private long countCommittedCommands(Object input) {
+        if (input instanceof ExecutorInput.Proposed(Proposal proposal)) {
+            undecidedCommandCounts.put(proposal.id(), proposal.batch().commandCount());
+        }
+        return input instanceof ExecutorInput.Committed committed
+                ? Objects.requireNonNullElse(undecidedCommandCounts.remove(committed.id()), 0)
+                : 0;
+    }
+
+    private static long countCommands(Envelope envelope) {
+        return envelope.messages().stream()
+                .map(BottleneckCosts::findProposal)
+                .filter(Objects::nonNull)
+                .mapToLong(proposal -> proposal.batch().commandCount())
+                .sum();
+    }
+
+    private static @Nullable Proposal findProposal(Message message) {
+        return switch (message) {
+            case Message.Payload payload -> payload.proposal();
+            case Message.PreAccept preAccept -> preAccept.proposal();
+            case Message.Accept accept -> accept.proposal();
+            default -> null;
+        };
+    }
+}
