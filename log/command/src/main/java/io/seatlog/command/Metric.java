@@ -19,6 +19,8 @@ public enum Metric {
     SNAPSHOTS_INSTALLED_TOTAL("Snapshots received from a peer and installed"),
     PEER_DATAGRAM_BYTES_TOTAL("Bytes sent to peers over UDP, with repair datagrams and retransmissions"),
     IN_FLIGHT_COMMANDS("Commands admitted here and not yet answered"),
+    ADMISSION_RATE_LIMIT("New commands per second that this replica would now propose at most"),
+    QUEUE_DELAY_MICROS("How long work waits for the slowest of the protocol, log and executor threads"),
     EXECUTION_LAG_MICROS("Cluster time minus the executed watermark"),
     EXECUTED_WATERMARK_MICROS("Timestamp through which every instance has executed here"),
     DECIDED_WATERMARK_MICROS("Timestamp through which every instance is known here to be decided"),

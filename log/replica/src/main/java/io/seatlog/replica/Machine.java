@@ -57,6 +57,11 @@ final class Machine implements Environment {
     }
 
     @Override
+    public long getLinkDelayMicros(int peer) {
+        return transport.getQueueDelayMicros(peer);
+    }
+
+    @Override
     public void sendMessage(Output.Transmission transmission, byte[] message) {
         transport.send(
                 transmission.peer(), transmission.isBulk() ? Transport.Lane.BULK : Transport.Lane.CONSENSUS, message);

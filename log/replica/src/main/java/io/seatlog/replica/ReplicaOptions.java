@@ -27,7 +27,7 @@ public record ReplicaOptions(
     private static final long SNAPSHOT_INTERVAL_MICROS = 10_000_000;
     private static final long RETENTION_BYTES = 256L << 20;
     private static final long MAX_STORE_BYTES = 3L << 30;
-    private static final int MIN_IN_FLIGHT_COMMANDS_PER_CORE = 8_192;
+    private static final int ADMISSION_HEADROOM_PER_CORE = 32_768;
     private static final int EARLY_EXECUTION_FILTER_BITS = 21;
 
     /** Uses the most tolerant thresholds, a retry window of 60 s and batches of up to 8,192 commands. */
@@ -83,7 +83,7 @@ public record ReplicaOptions(
                 Math.min(RETENTION_BYTES, heapBytes / 8),
                 Math.min(MAX_STORE_BYTES, heapBytes / 4),
                 // Tiny batches have a much lower capacity.
-                MIN_IN_FLIGHT_COMMANDS_PER_CORE * runtime.availableProcessors() / (1 + 3 / maxBatchCommands),
+                ADMISSION_HEADROOM_PER_CORE * runtime.availableProcessors() / (1 + 3 / maxBatchCommands),
                 heapBytes / 2,
                 EARLY_EXECUTION_FILTER_BITS);
     }

@@ -20,7 +20,7 @@ import io.seatlog.command.StateMachine;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.peer.Submissions.Submission;
 import io.seatlog.replica.DeduplicationThread;
-import io.seatlog.replica.pipeline.SyncMonitor;
+import io.seatlog.replica.pipeline.SnapshotPacer;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.transport.Transport;
@@ -86,7 +86,7 @@ final class RaftLog implements CommandLog {
                 .toList();
         rpc = new TransportRpc(transport, endpoints);
         submissions = new Submissions(self);
-        var syncMonitor = new SyncMonitor(Ticker.systemTicker());
+        var snapshotPacer = new SnapshotPacer(Ticker.systemTicker());
         stateMachine = new RaftStateMachine(
                 new CommandApplier(
                         application,
@@ -94,13 +94,13 @@ final class RaftLog implements CommandLog {
                         0,
                         DeduplicationThread.createExecutor()),
                 new SnapshotStore(new FileDisk(Files.createDirectories(dataDirectory.resolve("state")))),
-                syncMonitor,
+                snapshotPacer,
                 listener,
                 submissions::reportResults,
                 failure::complete);
 
         var options = new TransportRpcFactory.Options(rpc);
-        RaftTuning.configureNode(options, dataDirectory, syncMonitor);
+        RaftTuning.configureNode(options, dataDirectory, snapshotPacer);
         options.setInitialConf(new Configuration(peers));
         options.setElectionPriority(peers.get(self).getPriority());
         options.setFsm(stateMachine);

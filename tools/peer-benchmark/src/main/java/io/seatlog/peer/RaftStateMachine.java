@@ -17,7 +17,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
-import io.seatlog.replica.pipeline.SyncMonitor;
+import io.seatlog.replica.pipeline.SnapshotPacer;
 import io.seatlog.storage.SnapshotStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ final class RaftStateMachine extends StateMachineAdapter {
 
     private final CommandApplier applier;
     private final SnapshotStore snapshotStore;
-    private final SyncMonitor syncMonitor;
+    private final SnapshotPacer snapshotPacer;
     private final ExecutionListener listener;
     private final BiConsumer<Entry, Results> onResults;
     private final Consumer<Throwable> onFailure;
@@ -53,13 +53,13 @@ final class RaftStateMachine extends StateMachineAdapter {
     RaftStateMachine(
             CommandApplier applier,
             SnapshotStore snapshotStore,
-            SyncMonitor syncMonitor,
+            SnapshotPacer snapshotPacer,
             ExecutionListener listener,
             BiConsumer<Entry, Results> onResults,
             Consumer<Throwable> onFailure) {
         this.applier = applier;
         this.snapshotStore = snapshotStore;
-        this.syncMonitor = syncMonitor;
+        this.snapshotPacer = snapshotPacer;
         this.listener = listener;
         this.onResults = onResults;
         this.onFailure = onFailure;
@@ -149,7 +149,7 @@ final class RaftStateMachine extends StateMachineAdapter {
                 .name("raft-snapshot")
                 .uncaughtExceptionHandler((_, cause) -> onFailure.accept(cause))
                 .start(() -> {
-                    snapshotStore.save(parts, syncMonitor.createSnapshotThrottle(() -> true));
+                    snapshotStore.save(parts, snapshotPacer.createSnapshotThrottle(() -> true));
                     snapshotCount = newSnapshotCount;
                     done.run(Status.OK());
                 });

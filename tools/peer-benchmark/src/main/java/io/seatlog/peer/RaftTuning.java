@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
-import io.seatlog.replica.pipeline.SyncMonitor;
+import io.seatlog.replica.pipeline.SnapshotPacer;
 import io.seatlog.storage.FileDisk;
 import java.nio.file.Path;
 
@@ -15,7 +15,7 @@ final class RaftTuning {
 
     private RaftTuning() {}
 
-    static void configureNode(NodeOptions options, Path dataDirectory, SyncMonitor syncMonitor) {
+    static void configureNode(NodeOptions options, Path dataDirectory, SnapshotPacer snapshotPacer) {
         options.setLogUri(dataDirectory.resolve("log").toString());
         options.setRaftMetaUri(dataDirectory.resolve("meta").toString());
         options.setSnapshotUri(dataDirectory.resolve("snapshot").toString());
@@ -38,7 +38,7 @@ final class RaftTuning {
         options.setServiceFactory(new DefaultJRaftServiceFactory() {
             @Override
             public LogStorage createLogStorage(String directory, RaftOptions raftOptions) {
-                return new WalLogStorage(new FileDisk(Path.of(directory)), syncMonitor);
+                return new WalLogStorage(new FileDisk(Path.of(directory)), snapshotPacer);
             }
         });
     }

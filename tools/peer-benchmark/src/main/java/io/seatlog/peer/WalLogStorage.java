@@ -9,7 +9,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
-import io.seatlog.replica.pipeline.SyncMonitor;
+import io.seatlog.replica.pipeline.SnapshotPacer;
 import io.seatlog.storage.Disk;
 import io.seatlog.storage.WriteAheadLog;
 import java.nio.ByteBuffer;
@@ -30,13 +30,13 @@ final class WalLogStorage implements LogStorage {
     private static final byte TRUNCATION_TAG = 0;
 
     private final Disk disk;
-    private final SyncMonitor syncMonitor;
+    private final SnapshotPacer snapshotPacer;
     private final NavigableMap<Long, LogEntry> entriesByIndex = new ConcurrentSkipListMap<>();
     private LogEntryCodecFactory codec;
     private WriteAheadLog log;
 
-    WalLogStorage(Disk disk, SyncMonitor syncMonitor) {
-        this.syncMonitor = syncMonitor;
+    WalLogStorage(Disk disk, SnapshotPacer snapshotPacer) {
+        this.snapshotPacer = snapshotPacer;
         this.disk = disk;
     }
 
@@ -107,7 +107,7 @@ final class WalLogStorage implements LogStorage {
             log.append(codec.encoder().encode(entry), entry.getId().getIndex());
             entriesByIndex.put(entry.getId().getIndex(), entry);
         }
-        syncMonitor.measureSync(log::sync);
+        snapshotPacer.measureSync(log::sync);
         return entries.size();
     }
 

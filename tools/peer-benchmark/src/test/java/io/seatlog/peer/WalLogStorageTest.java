@@ -10,7 +10,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.google.common.base.Ticker;
-import io.seatlog.replica.pipeline.SyncMonitor;
+import io.seatlog.replica.pipeline.SnapshotPacer;
 import io.seatlog.storage.FileDisk;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -65,7 +65,7 @@ class WalLogStorageTest {
         var options = new LogStorageOptions();
         options.setConfigurationManager(configurations);
         options.setLogEntryCodecFactory(LogEntryV2CodecFactory.getInstance());
-        var storage = new WalLogStorage(disk, new SyncMonitor(Ticker.systemTicker()));
+        var storage = new WalLogStorage(disk, new SnapshotPacer(Ticker.systemTicker()));
         storage.init(options);
         return storage;
     }

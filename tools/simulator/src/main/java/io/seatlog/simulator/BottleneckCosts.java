@@ -1,5 +1,7 @@
 package io.seatlog.simulator;
 
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
@@ -20,6 +22,7 @@ final class BottleneckCosts {
     private final Cluster cluster;
     private final Map<InstanceId, Integer> undecidedCommandCounts = new HashMap<>();
     private final long[] linkBusyUntil = new long[Regions.COUNT];
+    private final ListMultimap<Integer, Long> queueingTimesByPeer = LinkedListMultimap.create();
 
     BottleneckCosts(Cluster cluster) {
         this.cluster = cluster;
@@ -49,16 +52,27 @@ final class BottleneckCosts {
     }
 
     /** Catch-up is not charged, because the transport gives it only what consensus leaves. */
-    long computeLinkMicros(Output.Transmission transmission) {
+    void queueTransmission(Output.Transmission transmission, Runnable send) {
         Bottleneck bottleneck = cluster.bottleneck;
         if (bottleneck == null || bottleneck.resource() != Resource.LINK || transmission.isBulk()) {
-            return 0;
+            send.run();
+            return;
         }
         long now = cluster.context.getTime();
         int peer = transmission.peer();
         linkBusyUntil[peer] = Math.max(linkBusyUntil[peer], now)
                 + bottleneck.computeMicros(Regions.COUNT * countCommands(transmission.envelope()));
-        return linkBusyUntil[peer] - now;
+        queueingTimesByPeer.put(peer, now);
+        cluster.context.scheduler().schedule(linkBusyUntil[peer] - now, () -> {
+            queueingTimesByPeer.get(peer).removeFirst();
+            send.run();
+        });
+    }
+
+    long getLinkDelayMicros(int peer) {
+        return queueingTimesByPeer.containsKey(peer)
+                ? cluster.context.getTime() - queueingTimesByPeer.get(peer).getFirst()
+                : 0;
     }
 
     private long countCommittedCommands(Object input) {

@@ -143,6 +143,7 @@ final class BugInjector {
                         : new Announcement(announcement.unused(), announcement.leaseFrom(), heartbeat.requestedLimit()),
                 heartbeat.hasQuorum(),
                 heartbeat.stuckMask(),
+                heartbeat.load(),
                 heartbeat.truncatedThrough(),
                 heartbeat.knownThrough(),
                 heartbeat.decidedThrough(),

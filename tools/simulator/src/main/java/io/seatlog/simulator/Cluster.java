@@ -1,6 +1,5 @@
 package io.seatlog.simulator;
 
-import org.jspecify.annotations.Nullable;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.core.execution.ExecutorInput;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The hosts and the network. It shows the checkers everything that a replica makes durable or reveals. */
 final class Cluster {
@@ -27,7 +27,8 @@ final class Cluster {
     final BugInjector bugInjector;
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
 
-    @Nullable Bottleneck bottleneck;
+    @Nullable
+    Bottleneck bottleneck;
 
     private final List<RejoinChecker> rejoinCheckers = new ArrayList<>();
 

@@ -27,14 +27,16 @@ enum FaultSchedule {
     /** For 10 s, only a chain of links works. */
     LINK_CHAIN,
     /** For 10 s, only a triangle of links works, with a chain of two more at one corner. */
-    TRIANGLE_TAIL;
+    TRIANGLE_TAIL,
+    /** See {@link Isolation}. */
+    ISOLATED_REGIONS;
 
     record Outage(int replica, long startMicros, long endMicros) {}
 
     /** Returns outages in order of time, which do not overlap. */
     List<Outage> drawOutages(SeededRandom random, long loadStartMicros, long loadEndMicros) {
         return switch (this) {
-            case NONE, CUT_LINK, ONE_WAY_CUTS, FLAPPING, STAR, LINK_CHAIN, TRIANGLE_TAIL -> List.of();
+            case NONE, CUT_LINK, ONE_WAY_CUTS, FLAPPING, STAR, LINK_CHAIN, TRIANGLE_TAIL, ISOLATED_REGIONS -> List.of();
             case KILL, PAUSE -> {
                 long start = loadStartMicros + random.drawUniform(2 * SECOND, 4 * SECOND);
                 yield List.of(new Outage(random.drawIndex(Regions.COUNT), start, start + 10 * SECOND));

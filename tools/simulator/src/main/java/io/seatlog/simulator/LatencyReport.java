@@ -1,11 +1,11 @@
 package io.seatlog.simulator;
 
-import java.util.DoubleSummaryStatistics;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 
 import io.seatlog.api.Status;
 import io.seatlog.client.Statuses;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.Locale;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +31,7 @@ final class LatencyReport {
     private final Histogram allMicros = new Histogram(4);
     private final Histogram otherRegionMicros = new Histogram(4);
     private long refusedCount;
+    private long otherRegionRefusedCount;
     private long unknownCount;
     private long retriedCount;
     private final DoubleSummaryStatistics utilizations = new DoubleSummaryStatistics();
@@ -40,6 +41,7 @@ final class LatencyReport {
         retriedCount += sample.attemptCount > 1 ? 1 : 0;
         if (Statuses.isRefused(sample.status)) {
             refusedCount++;
+            otherRegionRefusedCount += sample.isOtherRegion ? 1 : 0;
         } else if (!Statuses.isExecuted(sample.status)) {
             unknownCount++;
         }
@@ -67,6 +69,14 @@ final class LatencyReport {
 
     synchronized long getExecutedCount() {
         return getRequestCount() - refusedCount - unknownCount;
+    }
+
+    synchronized long getUnknownCount() {
+        return unknownCount;
+    }
+
+    synchronized long getOtherRegionRefusedCount() {
+        return otherRegionRefusedCount;
     }
 
     synchronized long getRetriedCount() {
@@ -97,7 +107,11 @@ final class LatencyReport {
                 + formatRow("all regions", getOverallPercentiles())
                 + formatRow("other regions", getOtherRegionPercentiles());
         if (utilizations.getCount() > 0) {
-            text += String.format(Locale.ROOT, "executed per seed: %.0f to %.0f%% of the capacity%n", 100 * utilizations.getMin(), 100 * utilizations.getMax());
+            text += String.format(
+                    Locale.ROOT,
+                    "executed per seed: %.0f to %.0f%% of the capacity%n",
+                    100 * utilizations.getMin(),
+                    100 * utilizations.getMax());
         }
         return slowest == null
                 ? text

@@ -26,7 +26,11 @@ final class LatencySimulation {
      * @param rate commands per second, over all regions
      * @param bottleneck a disk becomes one in the first 5 s of the load, and another resource is one from the start
      */
-    record Options(FaultSchedule faults, int rate, PlantedBug bug, @Nullable Bottleneck bottleneck) {
+    record Options(
+            FaultSchedule faults,
+            int rate,
+            PlantedBug bug,
+            @Nullable Bottleneck bottleneck) {
         Options(FaultSchedule faults, int rate, PlantedBug bug) {
             this(faults, rate, bug, null);
         }
@@ -71,6 +75,7 @@ final class LatencySimulation {
     private final Scheduler scheduler;
     private final SaleWorkload workload;
     private final List<Outage> outages;
+    private final Isolation isolation;
     private final List<SimulatedServer> servers;
     private final List<SimulatedClient> clients;
     private final BitSet completedIndexes = new BitSet();
@@ -86,9 +91,13 @@ final class LatencySimulation {
         // A separate generator keeps the faults and the load of a seed equal between two versions of the protocol.
         var inputRandom = new SeededRandom(~seed);
         outages = options.faults.drawOutages(inputRandom, LOAD_START_MICROS, LOAD_END_MICROS);
+        isolation = options.faults == FaultSchedule.ISOLATED_REGIONS
+                ? Isolation.drawIsolation(inputRandom, LOAD_START_MICROS)
+                : Isolation.NONE;
         Bottleneck bottleneck = options.bottleneck;
         if (bottleneck != null) {
-            long delayMicros = bottleneck.resource() == Bottleneck.Resource.DISK ? inputRandom.drawUniform(0, 5 * SECOND) : 0;
+            long delayMicros =
+                    bottleneck.resource() == Bottleneck.Resource.DISK ? inputRandom.drawUniform(0, 5 * SECOND) : 0;
             scheduler.schedule(LOAD_START_MICROS + delayMicros, () -> startBottleneck(bottleneck));
         }
         workload = new SaleWorkload(cluster, inputRandom);
@@ -99,7 +108,7 @@ final class LatencySimulation {
         ResultHandler handler = (tag, status, _, attemptCount) ->
                 scheduler.schedule(0, () -> recordResult((int) tag, status, attemptCount));
         clients = IntStream.range(0, Regions.COUNT)
-                .mapToObj(region -> new SimulatedClient(cluster.context, region, servers, handler))
+                .mapToObj(region -> new SimulatedClient(cluster.context, region, servers, isolation, handler))
                 .toList();
     }
 
@@ -122,6 +131,9 @@ final class LatencySimulation {
         StateBoundsChecker.startSampling(cluster);
         options.faults.scheduleCuts(
                 new LinkCuts(scheduler, cluster.network, new SeededRandom(~seed), LOAD_START_MICROS));
+        if (options.faults == FaultSchedule.ISOLATED_REGIONS) {
+            isolation.scheduleCuts(scheduler, cluster.network);
+        }
         for (Outage outage : outages) {
             SimulatedServer server = servers.get(outage.replica());
             scheduler.schedule(outage.startMicros(), () -> options.faults.setFailed(server, true));
@@ -141,8 +153,10 @@ final class LatencySimulation {
                     Property.SINGLE_REPORT, "request %d has no final status", completedIndexes.nextClearBit(0));
         }
         refusedRequests.forEach(LatencySimulation::checkRefusal);
-        // A replica that has been down needs spare capacity to converge.
+        // A replica that has been down needs spare capacity to converge, and may be in a long step.
         cluster.bottleneck = null;
+        scheduler.runUntil(
+                () -> options.bottleneck == null || cluster.getServingMask() == SCENARIO.getAllMask(), RESULT_TIMEOUT);
     }
 
     private void startBottleneck(Bottleneck bottleneck) {
@@ -151,14 +165,16 @@ final class LatencySimulation {
         long earlierCount = executedCount;
         scheduler.schedule(
                 durationMicros,
-                () -> report.addUtilization((double) bottleneck.computeMicros(executedCount - earlierCount) / durationMicros));
+                () -> report.addUtilization(
+                        (double) bottleneck.computeMicros(executedCount - earlierCount) / durationMicros));
     }
 
     private void recordResult(int index, Status status, int attemptCount) {
         Command command = workload.commands.get(index);
         Request request = command.request();
         boolean isOtherRegion = findFailedReplica(request.submittedAt) != command.region()
-                && findFailedReplica(scheduler.getTime()) != command.region();
+                && findFailedReplica(scheduler.getTime()) != command.region()
+                && !isolation.containsRegion(command.region());
         var sample = new LatencyReport.Sample(
                 seed,
                 index,
@@ -181,7 +197,10 @@ final class LatencySimulation {
         }
         executedCount += Statuses.isExecuted(status) ? 1 : 0;
         completedIndexes.set(index);
-        report.addSample(sample);
+        // No bound holds for a client that is cut off, so only the requests after the heal count.
+        if (request.submittedAt >= isolation.endMicros()) {
+            report.addSample(sample);
+        }
     }
 
     /** Returns the replica of the last outage that began by {@code timeMicros}, so that its recovery counts too, or -1. */

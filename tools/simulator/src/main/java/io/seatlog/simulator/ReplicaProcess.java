@@ -151,18 +151,17 @@ final class ReplicaProcess implements Environment {
     }
 
     @Override
+    public long getLinkDelayMicros(int peer) {
+        return bottleneckCosts.getLinkDelayMicros(peer);
+    }
+
+    @Override
     public void sendMessage(Output.Transmission transmission, byte[] message) {
-        Runnable send = () -> cluster.sendEnvelope(host.index, transmission.peer(), transmission.isBulk(), transmission.envelope());
-        long queueMicros = bottleneckCosts.computeLinkMicros(transmission);
-        if (queueMicros == 0) {
-            send.run();
-        } else {
-            context.scheduler().schedule(queueMicros, () -> {
-                if (!isStopped) {
-                    send.run();
-                }
-            });
-        }
+        bottleneckCosts.queueTransmission(transmission, () -> {
+            if (!isStopped) {
+                cluster.sendEnvelope(host.index, transmission.peer(), transmission.isBulk(), transmission.envelope());
+            }
+        });
     }
 
     @Override

@@ -54,7 +54,7 @@ record Scenario(
         WRONG_MAJORITY
     }
 
-    private static final int MIN_IN_FLIGHT_COMMANDS = 10_000;
+    private static final int ADMISSION_HEADROOM = 10_000;
     private static final int INSTANCE_BYTES = 500;
 
     /** With this value, the regression seeds that were found without relaying run without it. */
@@ -157,7 +157,7 @@ record Scenario(
                 snapshotIntervalMicros,
                 retentionBytes,
                 getMaxStoreBytes(),
-                MIN_IN_FLIGHT_COMMANDS,
+                ADMISSION_HEADROOM,
                 Long.MAX_VALUE,
                 filterBits);
     }

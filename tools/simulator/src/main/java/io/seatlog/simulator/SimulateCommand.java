@@ -130,7 +130,14 @@ public final class SimulateCommand implements Callable<Integer> {
         return faultSchedule == null
                 ? Simulation.runSeed(seed, bug, printer)
                 : LatencySimulation.runSeed(
-                        seed, new LatencySimulation.Options(faultSchedule, rate, bug, bottleneck == null ? null : new Bottleneck(bottleneck, capacity)), latencyReport, printer);
+                        seed,
+                        new LatencySimulation.Options(
+                                faultSchedule,
+                                rate,
+                                bug,
+                                bottleneck == null ? null : new Bottleneck(bottleneck, capacity)),
+                        latencyReport,
+                        printer);
     }
 
     private boolean runSweep(PrintWriter output) {

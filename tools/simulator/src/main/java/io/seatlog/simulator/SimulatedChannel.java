@@ -3,14 +3,15 @@ package io.seatlog.simulator;
 import com.google.protobuf.ByteString;
 import io.seatlog.client.internal.ReplicaChannel;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
-/** A client's connection to one server: ordered and lossless, with a constant delay and no bandwidth limit. */
+/** A client's connection to one server: ordered and lossless, with no bandwidth limit. */
 final class SimulatedChannel implements ReplicaChannel {
     private final Scheduler scheduler;
     private final SimulatedServer server;
-    private final long oneWayMicros;
+    private final LongSupplier oneWayMicros;
 
-    SimulatedChannel(Scheduler scheduler, SimulatedServer server, long oneWayMicros) {
+    SimulatedChannel(Scheduler scheduler, SimulatedServer server, LongSupplier oneWayMicros) {
         this.scheduler = scheduler;
         this.server = server;
         this.oneWayMicros = oneWayMicros;
@@ -27,7 +28,7 @@ final class SimulatedChannel implements ReplicaChannel {
 
     /** Carries one event in either direction. */
     private void transmitEvent(Runnable onArrival) {
-        scheduler.schedule(oneWayMicros, onArrival);
+        scheduler.schedule(oneWayMicros.getAsLong(), onArrival);
     }
 
     private final class Call implements Stream {

@@ -39,7 +39,8 @@ final class SimulatedClient {
     private final ClientCore core;
     private boolean isFlushScheduled;
 
-    SimulatedClient(Context context, int region, List<SimulatedServer> servers, ResultHandler handler) {
+    SimulatedClient(
+            Context context, int region, List<SimulatedServer> servers, Isolation isolation, ResultHandler handler) {
         scheduler = context.scheduler();
         List<Integer> replicas = Regions.listNearestFirst(region);
         // The endpoints only name the replicas in log messages.
@@ -47,8 +48,11 @@ final class SimulatedClient {
                 .map(replica -> new Endpoint(Regions.NAMES.get(replica), 1))
                 .toList();
         List<SimulatedChannel> channels = replicas.stream()
-                .map(replica ->
-                        new SimulatedChannel(scheduler, servers.get(replica), Regions.getOneWayMicros(region, replica)))
+                .map(replica -> new SimulatedChannel(
+                        scheduler,
+                        servers.get(replica),
+                        () -> Regions.getOneWayMicros(region, replica)
+                                + isolation.computeWaitMicros(region, replica, scheduler.getTime())))
                 .toList();
         core = new ClientCore(
                 new ClientOptions(endpoints),

@@ -80,7 +80,8 @@ final class SimulatedThread<T> implements StageQueue<T> {
             byteCount += stage.countBytes(item);
         }
         scheduleWork(
-                StageCosts.drawStepMicros(context, stage.getKind(), byteCount, host.extraSyncMicros) + bottleneckCosts.computeStepMicros(stage.getKind(), items),
+                StageCosts.drawStepMicros(context, stage.getKind(), byteCount, host.extraSyncMicros)
+                        + bottleneckCosts.computeStepMicros(stage.getKind(), items),
                 () -> finishStep(items));
     }
 

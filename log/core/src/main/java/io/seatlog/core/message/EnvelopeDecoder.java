@@ -44,6 +44,7 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +168,7 @@ public final class EnvelopeDecoder {
                 readFlag() ? new Announcement(readInterval(), readValue(), readValue()) : null,
                 readFlag(),
                 readInt((1 << replicaCount) - 1),
+                new Message.LoadReport(new StageDelay(readValue(), readValue()), readValue()),
                 readValue(),
                 readVector(clock.wallMicros()),
                 readVector(clock.wallMicros()),

@@ -37,6 +37,7 @@ import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
 import java.util.function.Consumer;
@@ -134,13 +135,15 @@ public final class EnvelopeEncoder {
 
     private void writeHeartbeat(Heartbeat heartbeat) {
         ClockSample clock = heartbeat.clock();
+        StageDelay delay = heartbeat.load().delay();
         writeValues(clock.wallMicros(), clock.clusterMicros())
                 .writeFlag(clock.isEstablished())
                 .writeValues(clock.storedMicros(), clock.provenMicros())
                 .writeValues(clock.monotonicMicros(), clock.echoedMicros(), clock.echoDelayMicros())
                 .writeOptional(heartbeat.announcement(), this::writeAnnouncement)
                 .writeFlag(heartbeat.hasQuorum())
-                .writeValues(heartbeat.stuckMask(), heartbeat.truncatedThrough())
+                .writeValues(heartbeat.stuckMask(), delay.totalMicros(), delay.queueingMicros())
+                .writeValues(heartbeat.load().commandRate(), heartbeat.truncatedThrough())
                 .writeVector(heartbeat.knownThrough(), clock.wallMicros())
                 .writeVector(heartbeat.decidedThrough(), clock.wallMicros())
                 .writeValues(heartbeat.requestedLimit(), heartbeat.storedLimit())

@@ -5,6 +5,7 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +141,7 @@ public sealed interface Message {
             @Nullable Announcement announcement,
             boolean hasQuorum,
             int stuckMask,
+            LoadReport load,
             long truncatedThrough,
             TimestampVector knownThrough,
             TimestampVector decidedThrough,
@@ -149,6 +151,11 @@ public sealed interface Message {
             DiskState diskState,
             boolean isWarm)
             implements Message {}
+
+    /** @param commandRate the commands per second that the sender has recently proposed */
+    record LoadReport(StageDelay delay, long commandRate) {
+        public static final LoadReport IDLE = new LoadReport(StageDelay.NONE, 0);
+    }
 
     /**
      * @param isEstablished whether other replicas may adopt {@code clusterMicros}

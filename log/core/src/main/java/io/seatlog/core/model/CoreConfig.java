@@ -10,7 +10,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param maxBatchCommands 1 gives one instance per command
  * @param retentionBytes memory for executed instances, from which a lagging peer catches up without a snapshot
  * @param maxStoreBytes memory for all instances while this replica or a peer catches up from a snapshot
- * @param minInFlightCommands commands admitted at once before any throughput has been measured
+ * @param admissionHeadroom the commands per second by which the load can rise at once without waiting for admission
  * @param maxDeduplicationBytes commands are refused while the deduplication table is larger
  * @param earlyExecutionFilterBits log2 of the slot count of the filter that finds independent commands
  */
@@ -24,7 +24,7 @@ public record CoreConfig(
         long snapshotIntervalMicros,
         long retentionBytes,
         long maxStoreBytes,
-        int minInFlightCommands,
+        int admissionHeadroom,
         long maxDeduplicationBytes,
         int earlyExecutionFilterBits) {
     public CoreConfig {

@@ -4,6 +4,7 @@ import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.admission.ClusterLoad;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.LookaheadPolicy;
 import io.seatlog.core.protocol.commit.TimestampAllocator;
@@ -25,6 +26,7 @@ final class Heartbeats {
     private final PeerRecords records;
     private final TimestampLead lead;
     private final FailureDetector detector;
+    private final ClusterLoad load;
     private final ClusterClock clock;
     private final Outbox outbox;
     private long sentAt;
@@ -35,6 +37,7 @@ final class Heartbeats {
             TimestampAllocator allocator,
             Rejoin rejoin,
             FailureDetector detector,
+            ClusterLoad load,
             ClusterClock clock,
             Outbox outbox) {
         this.config = config;
@@ -44,6 +47,7 @@ final class Heartbeats {
         this.records = rejoin.getRecords();
         this.lead = new TimestampLead(config, store, detector, clock);
         this.detector = detector;
+        this.load = load;
         this.clock = clock;
         this.outbox = outbox;
     }
@@ -80,6 +84,7 @@ final class Heartbeats {
                             announcement,
                             hasQuorum,
                             stuckMask,
+                            load.createReport(),
                             store.getTruncatedThrough(),
                             knownThrough,
                             decidedThrough,

@@ -18,7 +18,10 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
-import io.seatlog.core.protocol.admission.Admission;
+import io.seatlog.core.model.StageDelay;
+import io.seatlog.core.protocol.admission.AdmissionController;
+import io.seatlog.core.protocol.admission.ClusterLoad;
+import io.seatlog.core.protocol.admission.Readiness;
 import io.seatlog.core.protocol.admission.Submissions;
 import io.seatlog.core.protocol.catchup.BacklogLimit;
 import io.seatlog.core.protocol.catchup.CatchUp;
@@ -54,6 +57,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +100,9 @@ public final class ReplicaCore {
     private final ExecutorFeed feed;
     private final Compaction compaction;
     private final Submissions submissions;
-    private final Admission admission;
+    private final ClusterLoad load;
+    private final Readiness readiness;
+    private final AdmissionController admission;
     private final Heartbeats heartbeats;
     private final ResultComparison comparison;
     private final MessageDispatcher dispatcher;
@@ -106,7 +112,6 @@ public final class ReplicaCore {
 
     private boolean hasWarmedUp;
     private long requiredWatermark;
-    private long logStallMicros;
     private long proposedAt;
     private long nextProposalAt;
     private long checkedAt;
@@ -144,8 +149,10 @@ public final class ReplicaCore {
         feed = new ExecutorFeed(store, clock, outbox);
         compaction = new Compaction(config, store, feed, snapshotSender, clock, outbox);
         submissions = new Submissions(config.maxBatchCommands(), clock, counters);
-        admission = new Admission(config, rejoin, detector, allocator, feed, submissions, clock);
-        heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, clock, outbox);
+        load = new ClusterLoad(config, detector, clock);
+        readiness = new Readiness(config, rejoin, detector, allocator, feed, load, clock);
+        admission = new AdmissionController(config, readiness, load, submissions, clock);
+        heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, clock, outbox);
         comparison = new ResultComparison(config, feed, clock, outbox, this::onDiverged);
         dispatcher = new MessageDispatcher(
                 self,
@@ -231,9 +238,9 @@ public final class ReplicaCore {
         return clock.getClusterMicros() - clock.getMonotonicMicros();
     }
 
-    /** Reports how much longer than usual log syncs take. This delays suspicions, and can reduce admission. */
-    public void setLogStall(long stallMicros) {
-        logStallMicros = stallMicros;
+    /** @param linkDelayMicros returns how long messages wait to be sent to a peer */
+    public void setDelays(StageDelay stageDelay, IntToLongFunction linkDelayMicros) {
+        load.setOwnDelays(stageDelay, linkDelayMicros);
     }
 
     /** From now on, peers count this replica in {@link Metric#WARM_PEERS} while it serves. */
@@ -262,11 +269,7 @@ public final class ReplicaCore {
 
     /** @param isRetry whether the commands may have executed */
     public void submit(Batch commands, boolean isRetry, Consumer<Results> listener) {
-        if (!admission.canAdmit(commands, isRetry)) {
-            submissions.refuse(commands, listener, Admission.getRefusal(admission.getState()));
-        } else if (commands.commandCount() > 0) {
-            submissions.admit(commands, listener);
-        }
+        admission.submit(commands, isRetry, listener);
     }
 
     /** Whether this replica waits until a peer's snapshot is saved. */
@@ -277,6 +280,11 @@ public final class ReplicaCore {
     /** See {@link io.seatlog.command.CommandLog#getCredits}. */
     public long getCredits() {
         return admission.getCredits();
+    }
+
+    /** Returns the delay of the protocol or log stage from which clients should hedge; 0 if they should in any case. */
+    public long getHedgingDelayMicros() {
+        return admission.getHedgingDelayMicros();
     }
 
     /** Returns the earliest time in a request ID that {@link #submit} would now answer with OVERLOADED. */
@@ -364,7 +372,7 @@ public final class ReplicaCore {
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
             cleanedAt = now;
-            submissions.expireFlights(now - admission.computeDeadlineExtension(logStallMicros));
+            submissions.expireFlights(now);
             learner.removeDecided();
             comparison.expireReports();
         }
@@ -403,15 +411,17 @@ public final class ReplicaCore {
 
     /** Refuses all further commands. */
     public void stopAdmission() {
-        admission.stop(LogStatus.State.STOPPING);
+        readiness.stop(LogStatus.State.STOPPING);
     }
 
     public LogStatus getStatus() {
         ExecutorOutput.Progress progress = feed.getProgress();
         Map<Metric, Long> metrics = counters.copyMetrics();
         metrics.put(Metric.EXECUTED_COMMANDS_TOTAL, progress.executedCommandCount());
-        metrics.put(Metric.IN_FLIGHT_COMMANDS, submissions.getInFlightCommandCount());
-        metrics.put(Metric.EXECUTION_LAG_MICROS, progress.watermark() == 0 ? 0 : admission.getExecutionLagMicros());
+        metrics.put(Metric.IN_FLIGHT_COMMANDS, admission.getInFlightCommandCount());
+        metrics.put(Metric.ADMISSION_RATE_LIMIT, admission.getRateLimit());
+        metrics.put(Metric.QUEUE_DELAY_MICROS, load.getOwnDelayMicros());
+        metrics.put(Metric.EXECUTION_LAG_MICROS, progress.watermark() == 0 ? 0 : readiness.getExecutionLagMicros());
         metrics.put(Metric.EXECUTED_WATERMARK_MICROS, progress.watermark());
         metrics.put(Metric.DECIDED_WATERMARK_MICROS, store.getDecidedWatermark());
         metrics.put(Metric.CLOCK_OFFSET_MICROS, clock.getWallClockLeadMicros());
@@ -442,7 +452,8 @@ public final class ReplicaCore {
     private void runChecks() {
         rejoin.runChecks();
         clock.adjustOffset();
-        detector.updateSuspicions(inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * logStallMicros);
+        detector.updateSuspicions(
+                inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * load.getQuorumStallMicros());
         if (announcementDeadline.hasMissedOwnDeadline()) {
             allocator.skipAfterPause();
         }
@@ -466,9 +477,9 @@ public final class ReplicaCore {
         }
         snapshotFetcher.runChecks();
         compaction.runChecks();
-        admission.updateState(Math.min(store.getDecidedWatermark(), clock.getClusterMicros()), logStallMicros);
+        admission.runChecks();
         if (feed.getProgress().graphInstanceCount() > 0) {
-            policy.onExecutionLag(admission.getExecutionLagMicros());
+            policy.onExecutionLag(readiness.getExecutionLagMicros());
         }
         dispatcher.finishStep();
     }
@@ -481,7 +492,7 @@ public final class ReplicaCore {
                         && (isDue ? submissions.hasQueuedCommands() : submissions.hasFullBatch());
                 count++) {
             long timestamp = allocator.getNextTimestamp();
-            if (!admission.canPropose(timestamp)) {
+            if (!readiness.canPropose(timestamp)) {
                 submissions.refuseQueued(Outcome.NO_QUORUM);
                 return;
             }
@@ -509,8 +520,8 @@ public final class ReplicaCore {
 
     /** From here on, the replica takes no part in the protocol. It only saves its final state and reports its status. */
     private void onDiverged() {
-        admission.stop(LogStatus.State.DIVERGED);
-        submissions.refuseQueued(Outcome.NO_QUORUM);
+        readiness.stop(LogStatus.State.DIVERGED);
+        admission.refuseQueued();
         submissions.expireFlights(Long.MAX_VALUE);
     }
 

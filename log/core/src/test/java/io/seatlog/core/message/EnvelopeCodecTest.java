@@ -48,6 +48,7 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.Request;
 import java.io.IOException;
@@ -115,6 +116,7 @@ class EnvelopeCodecTest {
                     new Announcement(INTERVAL, 14, TIME),
                     true,
                     5,
+                    new Message.LoadReport(new StageDelay(21, 20), 22),
                     15,
                     DEPS,
                     OTHER_DEPS,
@@ -124,7 +126,19 @@ class EnvelopeCodecTest {
                     DiskState.CURRENT,
                     true),
             new Heartbeat(
-                    CLOCK, null, false, 0, 15, DEPS, OTHER_DEPS, 16, 17, createVector(1, 2, 3), DiskState.LOST, false),
+                    CLOCK,
+                    null,
+                    false,
+                    0,
+                    Message.LoadReport.IDLE,
+                    15,
+                    DEPS,
+                    OTHER_DEPS,
+                    16,
+                    17,
+                    createVector(1, 2, 3),
+                    DiskState.LOST,
+                    false),
             new ResultReport(new ResultSums(250_000, TIME, List.of(new ResultSums.Entry(500_000, -3)))),
             new Diverged(TIME, 6),
             new Unused(new Interval(5, 7)),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
+import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Refusals at the limits of the deduplication table and of the commands in flight. */
+/** Refusals at the limit of the deduplication table, and under overload. */
 class AdmissionTest extends Scenario {
     private static final int BATCH_COMMANDS = 50;
 
@@ -57,91 +58,88 @@ class AdmissionTest extends Scenario {
 
     @Test
     void refusesExcessBeforeProposingAndServesAgainWithoutRestart() {
-        int windowCommands = 4 * BATCH_COMMANDS;
-        startCluster(new Settings().setMinInFlightCommands(windowCommands));
+        startCluster(new Settings().setAdmissionHeadroom(80));
         cluster.enableLatency();
         runFor(SECOND);
 
         List<Attempt> attempts = new ArrayList<>();
-        while (attempts.size() < 4 * windowCommands) {
+        while (attempts.size() < 16 * BATCH_COMMANDS) {
             attempts.addAll(submitBatch(R0));
         }
-        List<Attempt> admitted = attempts.subList(0, windowCommands);
-        List<Attempt> refused = attempts.subList(windowCommands, attempts.size());
-        assertThat(refused).allMatch(attempt -> attempt.outcome == Outcome.OVERLOADED);
-        List<Request> refusedRequests =
-                refused.stream().map(attempt -> attempt.request).toList();
-        runUntil(() -> {
-            if (admitted.stream().anyMatch(attempt -> attempt.outcome != null)) {
-                return true;
-            }
-            assertThat(cluster.submitRequests(R0, refusedRequests))
-                    .allMatch(retry -> retry.outcome == Outcome.OVERLOADED);
-            return false;
-        });
+        // The queue takes what the rate limit passes within the request deadline.
+        assertThat(attempts.subList(8 * BATCH_COMMANDS, attempts.size()))
+                .allMatch(attempt -> attempt.outcome == Outcome.OVERLOADED);
+        assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.OVERLOADED);
+        runFor(2 * SECOND);
 
+        assertThat(attempts.subList(0, 3 * BATCH_COMMANDS)).allMatch(attempt -> attempt.outcome == Outcome.EXECUTED);
+        assertThat(attempts)
+                .allMatch(attempt ->
+                        attempt.outcome == (hasExecuted(R0, attempt.request) ? Outcome.EXECUTED : Outcome.OVERLOADED));
         requireProgress(R0, R1, R2, R3, R4);
-        assertThat(admitted).allMatch(attempt -> attempt.outcome == Outcome.EXECUTED);
-        assertThat(refusedRequests).noneMatch(request -> hasExecuted(R0, request));
     }
 
     @Test
-    void admitsOldRequestsUpToHalfAWindowBeyondTheLimit() {
-        startCluster(new Settings().setMinInFlightCommands(2 * BATCH_COMMANDS));
-        List<Request> oldRequests = IntStream.rangeClosed(0, BATCH_COMMANDS)
-                .mapToObj(index -> createRequest("old" + index, KEY))
-                .toList();
+    void oldRequestPassesTheQueueOfNewCommands() {
+        startCluster(new Settings().setAdmissionHeadroom(10));
+        Request oldRequest = createRequest("old", KEY);
         runFor(SECOND);
         Request recentRequest = createRequest("recent", KEY);
         runFor(SECOND);
         submitBatch(R0);
         submitBatch(R0);
+        submitBatch(R0);
+        Attempt queued = submitBatch(R0).getFirst();
 
         assertThat(submitRequest(R0, recentRequest).outcome).isEqualTo(Outcome.OVERLOADED);
-        List<Attempt> attempts =
-                oldRequests.stream().map(request -> submitRequest(R0, request)).toList();
-        requireProgress(R0);
+        Attempt retry = submitRequest(R0, oldRequest);
+        runFor(500 * MILLISECOND);
 
-        assertThat(attempts.subList(0, BATCH_COMMANDS)).allMatch(attempt -> attempt.outcome == Outcome.EXECUTED);
-        assertThat(attempts.getLast().outcome).isEqualTo(Outcome.OVERLOADED);
+        assertThat(retry.outcome).isEqualTo(Outcome.EXECUTED);
+        assertThat(queued.outcome).isNull();
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1200, false", "200, 500, false", "200, 1200, true"})
-    void shrinksTheWindowOnlyIfSlowSyncsAndExecutionLagCoincide(long stallMillis, long lagMillis, boolean isRefused) {
+    @CsvSource({"2, 400, EXECUTED", "3, 400, OVERLOADED", "4, 0, EXECUTED"})
+    void refusesOnlyForQueuesAtAQuorum(int slowPeerCount, long queueingMillis, Outcome expectedOutcome) {
         startCluster();
-        runFor(SECOND);
-        getReplica(R0).runStep(core -> core.setLogStall(stallMillis * MILLISECOND));
-        submitBatch(R0);
-        // Heartbeats pass, so the quorum remains while nothing commits.
-        runFor(lagMillis * MILLISECOND, ALL_BUT_LIVENESS);
-
-        List<Attempt> attempts = new ArrayList<>();
-        while (attempts.size() < 3_000) {
-            attempts.addAll(submitBatch(R0));
+        var delay = new StageDelay(400 * MILLISECOND, queueingMillis * MILLISECOND);
+        for (int peer = 1; peer <= slowPeerCount; peer++) {
+            getReplica(peer).runStep(core -> core.setDelays(delay, _ -> 0));
         }
-        assertThat(attempts.getFirst().outcome).isNull();
-        assertThat(attempts.getLast().outcome).isEqualTo(isRefused ? Outcome.OVERLOADED : null);
+
+        assertThat(submitBurst()).isEqualTo(expectedOutcome);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 2500", "500, 3500", "60000, 5000"})
-    void extendsTheRequestDeadlineByTwiceTheLogStallUpToALimit(long stallMillis, long expectedDeadlineMillis) {
+    @CsvSource({"2, EXECUTED", "3, OVERLOADED"})
+    void refusesOnlyIfEveryQuorumHasASaturatedLink(int slowLinkCount, Outcome expectedOutcome) {
         startCluster();
-        getReplica(R0).runStep(core -> core.setLogStall(stallMillis * MILLISECOND));
-        Attempt attempt = submitBatch(R0).getFirst();
+        getReplica(R0).runStep(core -> core.setDelays(StageDelay.NONE, peer -> peer <= slowLinkCount ? SECOND : 0));
 
-        runFor((expectedDeadlineMillis - 100) * MILLISECOND, ALL_BUT_LIVENESS);
-        assertThat(attempt.outcome).isNull();
-        runFor(300 * MILLISECOND, ALL_BUT_LIVENESS);
-        assertThat(attempt.outcome).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+        assertThat(submitBurst()).isEqualTo(expectedOutcome);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "5, false"})
+    void advisesHedgingOnlyIfThePeersAreFaster(int slowCount, boolean isAdvised) {
+        startCluster();
+        var delay = new StageDelay(300 * MILLISECOND, 300 * MILLISECOND);
+        for (int replica = 0; replica < slowCount; replica++) {
+            getReplica(replica).runStep(core -> core.setDelays(delay, _ -> 0));
+        }
+        runFor(SECOND);
+
+        getReplica(R0)
+                .runStep(core -> assertThat(core.getHedgingDelayMicros() <= delay.totalMicros())
+                        .isEqualTo(isAdvised));
     }
 
     @Test
-    void keepsTheRequestDeadlineWhileThePeersMakeProgress() {
+    void keepsTheRequestDeadlineWhileTheLogHangs() {
         startCluster();
-        getReplica(R0).runStep(core -> core.setLogStall(60 * SECOND));
         Attempt attempt = submitBatch(R0).getFirst();
+        getReplica(R0).runStep(core -> core.setDelays(new StageDelay(60 * SECOND, 60 * SECOND), _ -> 0));
 
         // R0 sends nothing before its sync. It must not learn the Nop, after which it would refuse the command.
         runFor(
@@ -149,6 +147,17 @@ class AdmissionTest extends Scenario {
                 packet -> packet.sender() == R0 || (packet.receiver() == R0 && !packet.isLivenessTraffic()));
 
         assertThat(attempt.outcome).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+    }
+
+    /** Returns the outcome of the last command of a burst at R0. */
+    private Outcome submitBurst() {
+        runFor(SECOND);
+        List<Attempt> attempts = new ArrayList<>();
+        while (attempts.size() < 20 * BATCH_COMMANDS) {
+            attempts.addAll(submitBatch(R0));
+        }
+        runUntil(() -> attempts.getLast().outcome != null);
+        return attempts.getLast().outcome;
     }
 
     /** Each command has a new request ID and a key of its own. */

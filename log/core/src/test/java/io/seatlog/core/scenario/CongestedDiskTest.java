@@ -2,15 +2,16 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.core.model.StageDelay;
 import org.junit.jupiter.api.Test;
 
 class CongestedDiskTest extends Scenario {
     @Test
-    void slowLogSyncsExtendTheSuspicionTimeoutUpToALimit() {
+    void lateQuorumExtendsTheSuspicionTimeoutUpToALimit() {
         startCluster();
+        getReplica(R1).runStep(core -> core.setDelays(StageDelay.NONE, _ -> 125 * MILLISECOND));
+        getReplica(R2).runStep(core -> core.setDelays(StageDelay.NONE, _ -> 60 * SECOND));
         runFor(SECOND);
-        getReplica(R1).runStep(core -> core.setLogStall(100 * MILLISECOND));
-        getReplica(R2).runStep(core -> core.setLogStall(60 * SECOND));
         crashReplicas(R4);
 
         runFor(200 * MILLISECOND);

@@ -14,7 +14,7 @@ public final class Settings {
     private long snapshotIntervalMicros = 3_600_000_000L;
     private long retentionBytes = 1L << 30;
     private long maxStoreBytes = 1L << 30;
-    private int minInFlightCommands = 100_000;
+    private int admissionHeadroom = 100_000;
     private long maxDeduplicationBytes = 1L << 30;
     private int filterBits = 10;
 
@@ -39,8 +39,8 @@ public final class Settings {
         return this;
     }
 
-    public Settings setMinInFlightCommands(int count) {
-        minInFlightCommands = count;
+    public Settings setAdmissionHeadroom(int count) {
+        admissionHeadroom = count;
         return this;
     }
 
@@ -86,7 +86,7 @@ public final class Settings {
                 snapshotIntervalMicros,
                 retentionBytes,
                 maxStoreBytes,
-                minInFlightCommands,
+                admissionHeadroom,
                 maxDeduplicationBytes,
                 filterBits);
     }

@@ -19,6 +19,11 @@ public interface Environment {
     /** @param message the encoded envelope of {@code transmission} */
     void sendMessage(Output.Transmission transmission, byte[] message);
 
+    /** See {@link io.seatlog.transport.Transport#getQueueDelayMicros}. */
+    default long getLinkDelayMicros(int peer) {
+        return 0;
+    }
+
     /** Sees each output in the step that creates it. */
     default void observeOutput(Output output) {}
 

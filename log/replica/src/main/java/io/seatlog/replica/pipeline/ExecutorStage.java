@@ -3,6 +3,7 @@ package io.seatlog.replica.pipeline;
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.model.StageDelay;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -11,13 +12,13 @@ final class ExecutorStage implements Stage<List<ExecutorInput>> {
     private final Executor executor;
     private final BackupCapture backupCapture;
     private final AtomicLong backlogBytes;
-    private final StageQueue<List<ExecutorInput>> queue;
+    private final MonitoredStage<List<ExecutorInput>> queue;
 
     ExecutorStage(Environment environment, Executor executor, BackupCapture backupCapture, AtomicLong backlogBytes) {
         this.executor = executor;
         this.backupCapture = backupCapture;
         this.backlogBytes = backlogBytes;
-        queue = environment.scheduleStage(this);
+        queue = new MonitoredStage<>(environment, this);
     }
 
     void addInputs(List<ExecutorInput> inputs) {
@@ -30,6 +31,10 @@ final class ExecutorStage implements Stage<List<ExecutorInput>> {
     /** Causes a step without any input. */
     void requestStep() {
         queue.add(List.of());
+    }
+
+    StageDelay getDelay(long monotonicMicros) {
+        return queue.getDelay(monotonicMicros);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.seatlog.replica.pipeline;
 
 import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.runtime.Output;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,12 +12,12 @@ import java.util.function.Consumer;
 final class LogStage implements Stage<EncodedOutput> {
     private final Environment environment;
     private final DurableStore store;
-    private final SyncMonitor syncMonitor;
+    private final SnapshotPacer snapshotPacer;
     private final AtomicLong backlogBytes;
     private final Consumer<Output> onDurable;
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
     private final AtomicInteger unreleasedCount = new AtomicInteger();
-    private final StageQueue<EncodedOutput> queue;
+    private final MonitoredStage<EncodedOutput> queue;
 
     /** The outputs of the current step that wait for its sync. */
     private List<EncodedOutput> unsynced = List.of();
@@ -25,15 +26,15 @@ final class LogStage implements Stage<EncodedOutput> {
     LogStage(
             Environment environment,
             DurableStore store,
-            SyncMonitor syncMonitor,
+            SnapshotPacer snapshotPacer,
             AtomicLong backlogBytes,
             Consumer<Output> onDurable) {
         this.environment = environment;
         this.store = store;
-        this.syncMonitor = syncMonitor;
+        this.snapshotPacer = snapshotPacer;
         this.backlogBytes = backlogBytes;
         this.onDurable = onDurable;
-        queue = environment.scheduleStage(this);
+        queue = new MonitoredStage<>(environment, this);
     }
 
     /** Encodes in the calling stage, which overlaps with the sync in progress. Only one stage may call this. */
@@ -49,6 +50,10 @@ final class LogStage implements Stage<EncodedOutput> {
         } else {
             queue.add(encoded);
         }
+    }
+
+    StageDelay getDelay(long monotonicMicros) {
+        return queue.getDelay(monotonicMicros);
     }
 
     @Override
@@ -71,7 +76,7 @@ final class LogStage implements Stage<EncodedOutput> {
         unsynced = group.subList(releasedCount, group.size());
         if (!unsynced.isEmpty()) {
             unsynced.forEach(this::appendRecords);
-            syncMonitor.startSync();
+            snapshotPacer.startSync();
         }
     }
 
@@ -79,7 +84,7 @@ final class LogStage implements Stage<EncodedOutput> {
     public long step(List<EncodedOutput> group) {
         if (!unsynced.isEmpty()) {
             store.syncLog();
-            syncMonitor.finishSync();
+            snapshotPacer.finishSync();
             unsynced.forEach(this::releaseOutput);
         }
         return NO_TIMEOUT;

@@ -13,6 +13,7 @@ import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
 import java.util.concurrent.CompletableFuture;
@@ -39,14 +40,14 @@ public final class Pipeline implements CommandLog {
             ExecutionListener listener) {
         this.environment = environment;
         var backlogBytes = new AtomicLong();
-        var syncMonitor = new SyncMonitor(new Ticker() {
+        var snapshotPacer = new SnapshotPacer(new Ticker() {
             @Override
             public long read() {
                 return environment.readMonotonicMicros() * 1000;
             }
         });
-        protocol = new ProtocolStage(environment, core, syncMonitor, backlogBytes, this::onOutput);
-        log = new LogStage(environment, store, syncMonitor, backlogBytes, this::onOutputDurable);
+        protocol = new ProtocolStage(environment, core, this::measureStageDelay, backlogBytes, this::onOutput);
+        log = new LogStage(environment, store, snapshotPacer, backlogBytes, this::onOutputDurable);
         backupCapture = new BackupCapture(() -> getStatus().hasDiverged());
         executor = new ExecutorStage(
                 environment,
@@ -61,7 +62,7 @@ public final class Pipeline implements CommandLog {
         // Only a peer's snapshot is urgent. A congested disk also ends SERVING, and large steps would prolong that.
         snapshots = environment.scheduleStage(new SnapshotStage(
                 store,
-                syncMonitor,
+                snapshotPacer,
                 () -> isStopping || protocol.isInstallingSnapshot(),
                 snapshot -> protocol.addAction(_ -> core.onSnapshotSaved(snapshot))));
     }
@@ -88,7 +89,10 @@ public final class Pipeline implements CommandLog {
 
     @Override
     public boolean isHedgingAdvised() {
-        return protocol.isHedgingAdvised();
+        long now = environment.readMonotonicMicros();
+        return isStopping
+                || protocol.getDelay(now).takeMaximum(log.getDelay(now)).totalMicros()
+                        >= protocol.getHedgingDelayMicros();
     }
 
     @Override
@@ -146,6 +150,11 @@ public final class Pipeline implements CommandLog {
         LogStatus status = protocol.getStatus();
         return status.state() == LogStatus.State.STOPPING
                 && status.metrics().getOrDefault(Metric.IN_FLIGHT_COMMANDS, 0L) == 0;
+    }
+
+    private StageDelay measureStageDelay() {
+        long now = environment.readMonotonicMicros();
+        return protocol.getDelay(now).takeMaximum(log.getDelay(now)).takeMaximum(executor.getDelay(now));
     }
 
     private void onOutput(Output output) {

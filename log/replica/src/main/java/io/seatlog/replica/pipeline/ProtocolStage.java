@@ -6,11 +6,13 @@ import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.message.Envelope;
+import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Owns the {@link ReplicaCore}, and limits what enters the pipeline. Only {@link #step} is bound to the stage's thread. */
@@ -22,36 +24,38 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     private final Environment environment;
     private final ReplicaCore core;
-    private final SyncMonitor syncMonitor;
+    private final Supplier<StageDelay> stageDelay;
     private final AtomicLong backlogBytes;
     private final Consumer<Output> onOutput;
     private final StatusPublisher publisher;
     private final IdleHeartbeats idleHeartbeats = new IdleHeartbeats();
     private final AtomicLong uncountedRefusals = new AtomicLong();
-    private final StageQueue<Input> queue;
+    private final MonitoredStage<Input> queue;
     private volatile long overloadCutoffMillis = Long.MAX_VALUE;
     private volatile long credits;
+    private volatile long hedgingDelayMicros;
     private volatile boolean isInstallingSnapshot;
     private volatile long clusterOffsetMicros;
     private volatile long syncedPosition;
     private long coreMonotonicMicros;
 
+    /** @param stageDelay returns the delay of the slowest stage */
     ProtocolStage(
             Environment environment,
             ReplicaCore core,
-            SyncMonitor syncMonitor,
+            Supplier<StageDelay> stageDelay,
             AtomicLong backlogBytes,
             Consumer<Output> onOutput) {
         this.environment = environment;
         this.core = core;
-        this.syncMonitor = syncMonitor;
+        this.stageDelay = stageDelay;
         this.backlogBytes = backlogBytes;
         this.onOutput = onOutput;
         advanceTime(ClockReading.readClocks(environment));
         core.start();
         clusterOffsetMicros = core.getClusterOffsetMicros();
         publisher = new StatusPublisher(core);
-        queue = environment.scheduleStage(this);
+        queue = new MonitoredStage<>(environment, this);
     }
 
     void submitCommands(Batch commands, boolean isRetry, Consumer<Results> listener) {
@@ -69,11 +73,8 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         return credits;
     }
 
-    boolean isHedgingAdvised() {
-        return switch (getStatus().state()) {
-            case SERVING, OVERLOADED, STOPPING -> false;
-            case STARTING, REJOINING, CATCHING_UP, NO_QUORUM, DIVERGED -> true;
-        };
+    long getHedgingDelayMicros() {
+        return hedgingDelayMicros;
     }
 
     boolean refuseIfOverloaded(int commandCount, long requestMillis) {
@@ -126,6 +127,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         return isInstallingSnapshot;
     }
 
+    StageDelay getDelay(long monotonicMicros) {
+        return queue.getDelay(monotonicMicros);
+    }
+
     @Override
     public Kind getKind() {
         return Kind.PROTOCOL;
@@ -148,7 +153,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
             input.action.accept(core);
         }
         core.countRefusedCommands(uncountedRefusals.getAndSet(0));
-        core.setLogStall(syncMonitor.sampleStallMicros());
+        core.setDelays(stageDelay.get(), environment::getLinkDelayMicros);
         core.setSyncedPosition(syncedPosition);
         core.runTimers();
         isInstallingSnapshot = core.isInstallingSnapshot();
@@ -159,6 +164,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         long now = environment.readMonotonicMicros();
         overloadCutoffMillis = core.getOverloadCutoffMillis();
         credits = core.getCredits();
+        hedgingDelayMicros = core.getHedgingDelayMicros();
         clusterOffsetMicros = core.getClusterOffsetMicros();
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);

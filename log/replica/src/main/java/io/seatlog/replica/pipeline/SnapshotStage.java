@@ -8,13 +8,14 @@ import java.util.function.Consumer;
 /** Writes snapshots, which yield the disk to the log unless they are urgent. */
 final class SnapshotStage implements Stage<Snapshot> {
     private final DurableStore store;
-    private final SyncMonitor syncMonitor;
+    private final SnapshotPacer snapshotPacer;
     private final BooleanSupplier isUrgent;
     private final Consumer<Snapshot> onSaved;
 
-    SnapshotStage(DurableStore store, SyncMonitor syncMonitor, BooleanSupplier isUrgent, Consumer<Snapshot> onSaved) {
+    SnapshotStage(
+            DurableStore store, SnapshotPacer snapshotPacer, BooleanSupplier isUrgent, Consumer<Snapshot> onSaved) {
         this.store = store;
-        this.syncMonitor = syncMonitor;
+        this.snapshotPacer = snapshotPacer;
         this.isUrgent = isUrgent;
         this.onSaved = onSaved;
     }
@@ -35,7 +36,7 @@ final class SnapshotStage implements Stage<Snapshot> {
             if (isUrgent.getAsBoolean()) {
                 store.saveSnapshotUrgently(snapshot);
             } else {
-                store.saveSnapshot(snapshot, syncMonitor.createSnapshotThrottle(() -> !isUrgent.getAsBoolean()));
+                store.saveSnapshot(snapshot, snapshotPacer.createSnapshotThrottle(() -> !isUrgent.getAsBoolean()));
             }
             onSaved.accept(snapshot);
         }

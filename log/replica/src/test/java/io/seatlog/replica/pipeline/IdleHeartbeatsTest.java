@@ -6,6 +6,7 @@ import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.LoadReport;
 import io.seatlog.core.message.Message.Probe;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.TimestampVector;
@@ -19,6 +20,7 @@ class IdleHeartbeatsTest {
             null,
             true,
             0,
+            LoadReport.IDLE,
             0,
             ZERO,
             ZERO,

@@ -28,7 +28,7 @@ class LogStageTest implements Environment, PositionMarker {
     private final LogStage stage = new LogStage(
             this,
             new ReplicaStorage(null, WriteAheadLog.open(disk, 1 << 16, _ -> {}), null, this),
-            new SyncMonitor(Ticker.systemTicker()),
+            new SnapshotPacer(Ticker.systemTicker()),
             new AtomicLong(),
             releasedEffects::add);
 
@@ -92,7 +92,7 @@ class LogStageTest implements Environment, PositionMarker {
 
     @Override
     public long readMonotonicMicros() {
-        throw new UnsupportedOperationException();
+        return 1;
     }
 
     @Override

@@ -89,25 +89,23 @@ public final class Timeouts {
     /** Commands are refused while the next timestamp is further ahead of the clock. */
     public static final long MAX_TIMESTAMP_LEAD = 1_000_000;
 
-    /** Commands are refused while execution lags further behind the clock. */
-    public static final long MAX_EXECUTION_LAG = 2_500_000;
+    /**
+     * Clients should hedge if their replica adds this delay. It is about the cost of a hedge, and long enough for peers to
+     * show that they have the same delay.
+     */
+    public static final long HEDGING_DELAY = 190_000;
 
-    /** Commands are refused while decided instances wait longer for the executor. */
-    public static final long MAX_EXECUTOR_DELAY = 700_000;
+    /** Admission holds the wait at the cluster's slowest stage at this. See journal/admission-controller.md. */
+    public static final long TARGET_QUEUE_DELAY = 50_000;
 
-    /** Admission shrinks while both the log's stall and the execution lag exceed these. See journal/congested-disk.md. */
-    public static final long SATURATED_DISK_STALL = 80_000;
+    /** A new command is refused instead of waiting longer for admission and the slowest stage. */
+    public static final long MAX_QUEUE_DELAY = 1_000_000;
 
-    public static final long SATURATED_DISK_LAG = 1_000_000;
-
-    /** A request with an older ID is admitted in preference to new ones. */
+    /** A request with an older ID counts as a retry. */
     public static final long PRIORITY_REQUEST_AGE = 1_500_000;
 
     /** An admitted command is answered after this time, with OUTCOME_UNKNOWN if necessary. */
     public static final long REQUEST_DEADLINE = 2_500_000;
-
-    /** While every peer lags too, a stalled log extends that deadline by twice the stall, up to this. */
-    public static final long MAX_DEADLINE_EXTENSION = 2_500_000;
 
     /** Executed instances stay in memory at most this long, for peers that lag. */
     public static final long RETENTION = 30_000_000;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.LoadReport;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.Settings;
@@ -45,6 +46,7 @@ class PeerRecordsTest {
                 null,
                 true,
                 0,
+                LoadReport.IDLE,
                 0,
                 ZERO,
                 ZERO,

@@ -5,13 +5,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
-/** Detects a congested disk by the duration of log syncs. Thread-safe. See journal/congested-disk.md. */
-public final class SyncMonitor {
+/** Delays snapshot writes while log syncs are slow. Thread-safe. See journal/congested-disk.md. */
+public final class SnapshotPacer {
     /** A sync on a disk with spare bandwidth takes less. */
     private static final long NORMAL_SYNC_NANOS = Duration.ofMillis(20).toNanos();
 
-    private static final long STALL_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final long MAX_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
     private static final long QUIET_NANOS = Duration.ofMillis(200).toNanos();
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -21,15 +19,11 @@ public final class SyncMonitor {
     private final Ticker ticker;
     private boolean isSyncing;
     private long syncStartedAt;
-    private long sampledAt;
     private long stallEndedAt;
-    private long longestStallEndedAt;
-    private long longestStallNanos;
 
-    public SyncMonitor(Ticker ticker) {
+    public SnapshotPacer(Ticker ticker) {
         this.ticker = ticker;
-        sampledAt = ticker.read();
-        stallEndedAt = sampledAt - QUIET_NANOS;
+        stallEndedAt = ticker.read() - QUIET_NANOS;
     }
 
     /** Runs {@code sync} and records its duration. Only one thread may call this. */
@@ -37,23 +31,6 @@ public final class SyncMonitor {
         startSync();
         sync.run();
         finishSync();
-    }
-
-    /**
-     * Returns by how much the slowest recent sync has exceeded the normal duration. It counts only what its calls observe,
-     * so that a pause of this process is no stall.
-     */
-    synchronized long sampleStallMicros() {
-        long now = ticker.read();
-        if (now - sampledAt > MAX_SAMPLE_INTERVAL_NANOS) {
-            syncStartedAt = now;
-        }
-        sampledAt = now;
-        if (getRunningStallNanos(now) > getRecentStallNanos(now)) {
-            longestStallNanos = getRunningStallNanos(now);
-            longestStallEndedAt = now;
-        }
-        return getRecentStallNanos(now) / 1000;
     }
 
     /**
@@ -96,10 +73,5 @@ public final class SyncMonitor {
 
     private long getRunningStallNanos(long now) {
         return isSyncing ? Math.max(0, now - syncStartedAt - NORMAL_SYNC_NANOS) : 0;
-    }
-
-    /** Falls linearly to 0, so that a shorter stall soon replaces it. */
-    private long getRecentStallNanos(long now) {
-        return (long) (longestStallNanos * Math.max(0, 1 - (double) (now - longestStallEndedAt) / STALL_MEMORY_NANOS));
     }
 }

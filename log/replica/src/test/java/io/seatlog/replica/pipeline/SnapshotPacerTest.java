@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-class SyncMonitorTest {
+class SnapshotPacerTest {
     private long nanos = -12_345;
-    private final SyncMonitor monitor = new SyncMonitor(new Ticker() {
+    private final SnapshotPacer pacer = new SnapshotPacer(new Ticker() {
         @Override
         public long read() {
             return nanos;
@@ -19,45 +19,21 @@ class SyncMonitorTest {
 
     @Test
     void fastSyncsDelayNothing() {
-        monitor.measureSync(() -> advanceTime(20));
+        pacer.measureSync(() -> advanceTime(20));
         createThrottle(50).run();
-        assertThat(monitor.sampleStallMicros()).isZero();
         assertThat(pollCount).hasValue(0);
     }
 
     @Test
-    void stallCountsWhileItLastsAndDecaysAfterwards() {
-        monitor.measureSync(() -> {
-            advanceTime(220);
-            assertThat(monitor.sampleStallMicros()).isEqualTo(200_000);
-        });
-        monitor.measureSync(() -> {});
-        advanceTime(1000);
-        assertThat(monitor.sampleStallMicros()).isEqualTo(100_000);
-        advanceTime(1000);
-        assertThat(monitor.sampleStallMicros()).isZero();
-    }
-
-    @Test
-    void pauseOfTheProcessIsNoStall() {
-        monitor.measureSync(() -> {
-            advanceTime(1000);
-            assertThat(monitor.sampleStallMicros()).isZero();
-        });
-        monitor.measureSync(() -> advanceTime(1000));
-        assertThat(monitor.sampleStallMicros()).isZero();
-    }
-
-    @Test
     void snapshotWaitsUntilSyncsHaveBeenFastFor200Millis() {
-        monitor.measureSync(() -> advanceTime(21));
+        pacer.measureSync(() -> advanceTime(21));
         createThrottle(50).run();
         assertThat(pollCount).hasValue(4);
     }
 
     @Test
     void delayOfOneSnapshotIsBoundedOverAllItsWrites() {
-        monitor.measureSync(() -> {
+        pacer.measureSync(() -> {
             advanceTime(21);
             Runnable throttle = createThrottle(5000);
             throttle.run();
@@ -70,13 +46,13 @@ class SyncMonitorTest {
 
     @Test
     void urgentSnapshotStopsWaiting() {
-        monitor.measureSync(() -> advanceTime(21));
-        monitor.createSnapshotThrottle(() -> pollCount.incrementAndGet() < 3).run();
+        pacer.measureSync(() -> advanceTime(21));
+        pacer.createSnapshotThrottle(() -> pollCount.incrementAndGet() < 3).run();
         assertThat(pollCount).hasValue(3);
     }
 
     private Runnable createThrottle(long millisPerPoll) {
-        return monitor.createSnapshotThrottle(() -> {
+        return pacer.createSnapshotThrottle(() -> {
             pollCount.incrementAndGet();
             advanceTime(millisPerPoll);
             return true;

@@ -1,0 +1,169 @@
+package io.seatlog.core.protocol.admission;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.Command;
+import io.seatlog.command.LogStatus.State;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.protocol.admission.PacedQueue.Entry;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import java.util.function.Consumer;
+
+/**
+ * Passes commands on to be proposed at the rate that keeps the cluster's queues short. The excess waits here, and is refused
+ * if it would wait too long. See docs/overload.md.
+ */
+public final class AdmissionController {
+    private static final double SECOND = 1e6;
+
+    /** Once commands are refused anyway, a longer queue would only add latency. */
+    private static final long SHEDDING_QUEUE_MICROS = 250_000;
+
+    private final Readiness readiness;
+    private final ClusterLoad load;
+    private final Submissions submissions;
+    private final ClusterClock clock;
+    private final RateLimit limit;
+    private final PacedQueue newCommands = new PacedQueue();
+
+    /** Commands that may have executed. With their own queue and rate, they neither wait for new ones nor displace them. */
+    private final PacedQueue retries = new PacedQueue();
+
+    /** When a command last waited, or would have been refused. */
+    private long limitedAt;
+
+    private long updatedAt;
+    private boolean isShedding;
+
+    public AdmissionController(
+            CoreConfig config, Readiness readiness, ClusterLoad load, Submissions submissions, ClusterClock clock) {
+        this.readiness = readiness;
+        this.load = load;
+        this.submissions = submissions;
+        this.clock = clock;
+        limit = new RateLimit(config.admissionHeadroom());
+    }
+
+    public State getState() {
+        State state = readiness.getState();
+        return state == State.SERVING && getCredits() == 0 ? State.OVERLOADED : state;
+    }
+
+    /** Returns the number of admitted commands that have not been reported. */
+    public long getInFlightCommandCount() {
+        return newCommands.getCommandCount() + retries.getCommandCount() + submissions.getInFlightCommandCount();
+    }
+
+    public long getCredits() {
+        return computeCredits(newCommands, isShedding ? SHEDDING_QUEUE_MICROS : Timeouts.REQUEST_DEADLINE);
+    }
+
+    /** Returns the new commands per second that can be proposed now. */
+    public long getRateLimit() {
+        return Math.round(limit.computeRate(getRecentRate(newCommands)));
+    }
+
+    /** Returns the delay of the protocol or log stage from which clients should hedge; 0 if they should in any case. */
+    public long getHedgingDelayMicros() {
+        return readiness.isImpaired()
+                ? 0
+                : Math.max(isShedding ? Timeouts.MAX_QUEUE_DELAY : Timeouts.HEDGING_DELAY, load.getOutlierMicros());
+    }
+
+    /** Returns the earliest time in a request ID that {@link #submit} would now answer with OVERLOADED. */
+    public long getOverloadCutoffMillis() {
+        if (getState() != State.OVERLOADED) {
+            return Long.MAX_VALUE;
+        }
+        return getRetryCredits(false) > 0 ? getRetryCutoffMillis() : 0;
+    }
+
+    /** @param isRetry whether the commands may have executed */
+    public void submit(Batch commands, boolean isRetry, Consumer<Results> listener) {
+        if (commands.commandCount() == 0) {
+            return;
+        }
+        var entry = new Entry(commands, listener, clock.getMonotonicMicros());
+        boolean hasPriority = isRetry || startsWithOldRequest(commands);
+        if ((hasPriority ? getRetryCredits(isRetry) : getCredits()) == 0) {
+            refuseEntry(entry);
+            return;
+        }
+        PacedQueue queue = hasPriority ? retries : newCommands;
+        queue.addEntry(entry);
+        queue.releaseEntries(this::proposeEntry);
+    }
+
+    public void runChecks() {
+        long now = clock.getMonotonicMicros();
+        // A longer gap is a pause of this process, which says nothing about the load.
+        long elapsedMicros = Math.min(now - updatedAt, Timeouts.IDLE_HEARTBEAT_INTERVAL);
+        load.updateEstimates(Math.round(newCommands.getAverageRate() + retries.getAverageRate()), elapsedMicros);
+        updatedAt = now;
+        readiness.updateState();
+        limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
+
+        retries.expireEntries(now - Timeouts.REQUEST_DEADLINE, this::refuseEntry);
+        limitedAt = newCommands.getCommandCount() + retries.getCommandCount() > 0 || getState() != State.SERVING
+                ? now
+                : limitedAt;
+        long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - load.getQueueingMicros();
+        isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
+                || (isShedding && now - limitedAt < Timeouts.MAX_QUEUE_DELAY);
+        releaseEntries(retries, elapsedMicros);
+        releaseEntries(newCommands, elapsedMicros);
+    }
+
+    /** Refuses every command that has not been proposed. */
+    public void refuseQueued() {
+        retries.expireEntries(Long.MAX_VALUE, this::refuseEntry);
+        newCommands.expireEntries(Long.MAX_VALUE, this::refuseEntry);
+        submissions.refuseQueued(Outcome.NO_QUORUM);
+    }
+
+    private void releaseEntries(PacedQueue queue, long elapsedMicros) {
+        queue.addTokens(limit.computeRate(getRecentRate(queue)), elapsedMicros);
+        queue.releaseEntries(this::proposeEntry);
+    }
+
+    /** Each replica is entitled to an equal share for new commands, and to half of the cluster's rate for retries. */
+    private double getRecentRate(PacedQueue queue) {
+        return Math.max(queue.getAverageRate(), (double)
+                (queue.equals(retries) ? load.getTotalRate() / 2 : load.getMeanRate()));
+    }
+
+    /** Most old requests were only refused or held back, so they leave the queue to those that may have executed. */
+    private long getRetryCredits(boolean mayHaveExecuted) {
+        return computeCredits(retries, mayHaveExecuted ? Timeouts.REQUEST_DEADLINE : SHEDDING_QUEUE_MICROS);
+    }
+
+    private long computeCredits(PacedQueue queue, long queueMicros) {
+        if (readiness.getState() != State.SERVING) {
+            return 0;
+        }
+        long capacity = (long) Math.ceil(limit.computeNominalRate(getRecentRate(queue)) * queueMicros / SECOND);
+        return Math.max(0, capacity - queue.getCommandCount());
+    }
+
+    /** Not every caller marks its retries, but an old request ID shows one too. */
+    private boolean startsWithOldRequest(Batch commands) {
+        return Command.decodeRequestMillis(ByteReader.wrap(commands.data()).readLong()) < getRetryCutoffMillis();
+    }
+
+    private long getRetryCutoffMillis() {
+        return (clock.getClusterMicros() - Timeouts.PRIORITY_REQUEST_AGE) / 1000;
+    }
+
+    private void proposeEntry(Entry entry) {
+        submissions.admit(entry.commands(), entry.listener());
+    }
+
+    private void refuseEntry(Entry entry) {
+        State state = readiness.getState();
+        boolean isOverload = state == State.SERVING || state == State.OVERLOADED;
+        submissions.refuse(entry.commands(), entry.listener(), isOverload ? Outcome.OVERLOADED : Outcome.NO_QUORUM);
+    }
+}

@@ -1,0 +1,112 @@
+package io.seatlog.core.protocol.admission;
+
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.LoadReport;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.StageDelay;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Combines the load reports of all replicas. Each of them handles every command, so overload delays a quorum, and a delay of
+ * only a minority is a fault.
+ */
+public final class ClusterLoad {
+    /** A replica whose delay is this many times a quorum's is faulty, and the others do not slow down for it. */
+    private static final int OUTLIER_FACTOR = 4;
+
+    private final int quorumSize;
+    private final FailureDetector detector;
+    private final ClusterClock clock;
+    private final List<StageDelay> delays = new ArrayList<>();
+    private StageDelay ownDelay = StageDelay.NONE;
+    private IntToLongFunction linkDelayMicros = _ -> 0;
+    private long ownRate;
+    private long totalRate;
+    private long quorumDelayMicros;
+    private long queueingMicros;
+
+    public ClusterLoad(CoreConfig config, FailureDetector detector, ClusterClock clock) {
+        quorumSize = config.thresholds().getQuorumSize();
+        this.detector = detector;
+        this.clock = clock;
+    }
+
+    public void setOwnDelays(StageDelay stageDelay, IntToLongFunction newLinkDelayMicros) {
+        ownDelay = stageDelay;
+        linkDelayMicros = newLinkDelayMicros;
+    }
+
+    public long getOwnDelayMicros() {
+        return ownDelay.totalMicros();
+    }
+
+    public LoadReport createReport() {
+        return new LoadReport(ownDelay, ownRate);
+    }
+
+    /** Returns by how much a quorum is later than it is in normal operation. */
+    public long getQuorumStallMicros() {
+        return Math.max(0, quorumDelayMicros - Timeouts.HEARTBEAT_INTERVAL);
+    }
+
+    /** Returns the longest queueing delay among the replicas that are not faulty. */
+    long getQueueingMicros() {
+        return queueingMicros;
+    }
+
+    /** Returns the commands per second that all replicas together have recently proposed. */
+    long getTotalRate() {
+        return totalRate;
+    }
+
+    long getMeanRate() {
+        return totalRate / Math.max(1, delays.size());
+    }
+
+    /** Returns the delay from which a replica counts as faulty. */
+    long getOutlierMicros() {
+        return Timeouts.TARGET_QUEUE_DELAY + OUTLIER_FACTOR * quorumDelayMicros;
+    }
+
+    /** @param elapsedMicros limits each rise: no wait grows faster than time passes, but a pause of this process looks so */
+    void updateEstimates(long newOwnRate, long elapsedMicros) {
+        ownRate = newOwnRate;
+        totalRate = ownRate;
+        delays.clear();
+        delays.add(ownDelay);
+        for (Peer peer : detector.getPeers()) {
+            Heartbeat heartbeat = peer.heartbeat;
+            if (heartbeat != null && peer.isHeard(clock.getMonotonicMicros())) {
+                totalRate += heartbeat.load().commandRate();
+                delays.add(estimatePeerDelay(peer, heartbeat));
+            }
+        }
+        delays.sort(Comparator.comparingLong(StageDelay::totalMicros));
+        quorumDelayMicros = Math.min(
+                delays.get(Math.min(quorumSize, delays.size()) - 1).totalMicros(), quorumDelayMicros + elapsedMicros);
+        long longestMicros = 0;
+        for (int index = 0; index < delays.size(); index++) {
+            if (index < quorumSize || delays.get(index).totalMicros() < getOutlierMicros()) {
+                longestMicros = Math.max(longestMicros, delays.get(index).queueingMicros());
+            }
+        }
+        queueingMicros = Math.min(longestMicros, queueingMicros + elapsedMicros);
+    }
+
+    private StageDelay estimatePeerDelay(Peer peer, Heartbeat heartbeat) {
+        // A heartbeat waits behind the sync that it would report, so a silent peer is assumed to be as slow as this
+        // replica.
+        long silence = clock.getMonotonicMicros() - peer.heartbeatReceivedAt - Timeouts.HEARTBEAT_INTERVAL;
+        var unreported =
+                new StageDelay(Math.min(silence, ownDelay.totalMicros()), Math.min(silence, ownDelay.queueingMicros()));
+        long linkMicros = linkDelayMicros.applyAsLong(peer.index);
+        return heartbeat.load().delay().takeMaximum(unreported).takeMaximum(new StageDelay(linkMicros, linkMicros));
+    }
+}

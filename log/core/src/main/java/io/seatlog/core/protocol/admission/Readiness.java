@@ -1,0 +1,104 @@
+package io.seatlog.core.protocol.admission;
+
+import io.seatlog.command.LogStatus.State;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.commit.TimestampAllocator;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.core.protocol.results.ExecutorFeed;
+import io.seatlog.core.protocol.runtime.Timeouts;
+
+/** Decides whether this replica can execute a command in time, however few it is offered. */
+public final class Readiness {
+    private final CoreConfig config;
+    private final Rejoin rejoin;
+    private final FailureDetector detector;
+    private final TimestampAllocator allocator;
+    private final ExecutorFeed feed;
+    private final ClusterLoad load;
+    private final ClusterClock clock;
+
+    private State state = State.STARTING;
+    private boolean isStopping;
+
+    /** After a long stall of a quorum, suspicions and recoveries impair all replicas alike until this time. */
+    private long stalledUntil;
+
+    public Readiness(
+            CoreConfig config,
+            Rejoin rejoin,
+            FailureDetector detector,
+            TimestampAllocator allocator,
+            ExecutorFeed feed,
+            ClusterLoad load,
+            ClusterClock clock) {
+        this.config = config;
+        this.rejoin = rejoin;
+        this.detector = detector;
+        this.allocator = allocator;
+        this.feed = feed;
+        this.load = load;
+        this.clock = clock;
+    }
+
+    public void stop(State finalState) {
+        isStopping = true;
+        state = finalState;
+    }
+
+    /** Returns the state as of the last {@link #updateState}. */
+    public State getState() {
+        return state;
+    }
+
+    public long getExecutionLagMicros() {
+        return Math.max(0, clock.getClusterMicros() - feed.getProgress().watermark());
+    }
+
+    /** Whether commands that were already admitted can be proposed at {@code timestamp}. */
+    public boolean canPropose(long timestamp) {
+        return rejoin.canVote(timestamp)
+                && detector.hasQuorum()
+                && timestamp - clock.getClusterMicros() <= Timeouts.MAX_TIMESTAMP_LEAD;
+    }
+
+    /** Whether another replica would answer sooner, even if this one's stages had no delay. */
+    boolean isImpaired() {
+        // Congestion everywhere also ends the quorum and moves timestamps ahead, and hedges would only add to it.
+        return switch (state) {
+            case STARTING, REJOINING, CATCHING_UP, STOPPING, DIVERGED -> true;
+            case NO_QUORUM -> !isClusterStalled();
+            case SERVING, OVERLOADED ->
+                !isClusterStalled() && allocator.getNextTimestamp() - clock.getClusterMicros() > Timeouts.HEDGING_DELAY;
+        };
+    }
+
+    private boolean isClusterStalled() {
+        return clock.getMonotonicMicros() < stalledUntil
+                || (load.getQuorumStallMicros() > Timeouts.TARGET_QUEUE_DELAY
+                        && load.getOwnDelayMicros() < load.getOutlierMicros());
+    }
+
+    public void updateState() {
+        if (isStopping) {
+            return;
+        }
+        if (load.getQuorumStallMicros() > Timeouts.MAX_SUSPICION && !isImpaired()) {
+            stalledUntil = clock.getMonotonicMicros() + Timeouts.REQUEST_DEADLINE;
+        }
+        if (!rejoin.isVoting()) {
+            state = rejoin.isRejoining() ? State.REJOINING : State.STARTING;
+        } else if (!detector.hasQuorum()) {
+            state = State.NO_QUORUM;
+        } else if (!canPropose(allocator.getNextTimestamp())) {
+            state = State.CATCHING_UP;
+        } else if (load.getOwnDelayMicros() > Timeouts.MAX_QUEUE_DELAY
+                || getExecutionLagMicros() > Timeouts.REQUEST_DEADLINE) {
+            state = isClusterStalled() ? State.OVERLOADED : State.CATCHING_UP;
+        } else {
+            boolean isTableFull = feed.getProgress().deduplicationBytes() > config.maxDeduplicationBytes();
+            state = isTableFull ? State.OVERLOADED : State.SERVING;
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package io.seatlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.simulator.Bottleneck.Resource;
+import io.seatlog.simulator.LatencySimulation.Options;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rates are a hundredth of the real ones. */
+class OverloadSimulationTest {
+    private static final int RATE = 4_000;
+
+    @ParameterizedTest
+    @CsvSource({"EXECUTOR, KILL", "DISK, PAUSE"})
+    void answersWithinFiveSecondsAtFourTimesTheCapacity(Resource resource, FaultSchedule faults) {
+        LatencyReport report = runSeed(faults, new Bottleneck(resource, RATE / 4));
+
+        assertThat(report.getMinUtilization()).isBetween(0.8, 1.05);
+    }
+
+    @Test
+    void healthyRegionsGetNoRefusalAfterAHeal() {
+        LatencyReport report = runSeed(FaultSchedule.ISOLATED_REGIONS, new Bottleneck(Resource.EXECUTOR, 30_000));
+
+        assertThat(report.getOtherRegionRefusedCount()).isZero();
+    }
+
+    private static LatencyReport runSeed(FaultSchedule faults, Bottleneck bottleneck) {
+        var report = new LatencyReport();
+        var options = new Options(faults, RATE, PlantedBug.NONE, bottleneck);
+
+        assertThat(LatencySimulation.runSeed(1, options, report, null).violation())
+                .isNull();
+
+        assertThat(report.getExecutedCount()).isPositive();
+        assertThat(report.getUnknownCount()).isZero();
+        assertThat(report.getOverallPercentiles().maxMillis()).isLessThan(5_000);
+        return report;
+    }
+}
