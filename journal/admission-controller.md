@@ -1,0 +1,58 @@
+# One admission controller
+
+## Problem
+
+A window of commands in flight, with [special rules](congested-disk.md) for the executor and the disk, missed the 5 s bound under
+overload with a fault. The rules reacted after 0.7 to 1 s of lag, when a fourfold overload had admitted 3 to 4 s of work. Heartbeats
+and recovery then queued behind that work.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A window that follows the delay | Not built: after a stall it would release all its commands at once |
+| **A rate limit, with a queue before the proposal** | Chosen; see [the manual](../docs/overload.md). A false alarm only delays commands, and a queued command can still be refused |
+| Link delay from heartbeat round trips | Built and dropped: the sample waits in the queue that it measures, and a relayed route would look like a queue |
+| **Link delay from the sender's queue** | Chosen |
+
+## In the simulator
+
+`bin/simulate --latency pause --rate 4000 --bottleneck R --capacity 1000 --seeds 8`. A cell has the slowest answer in seconds, the
+unknown outcomes, and the executed share of the capacity.
+
+| Variant | `executor` | `disk` |
+|---|---|---|
+| The old window, scaled to this rate, and the client without hedging | 10; 57,242; 18 to 51% | With `kill`: 10; 125,465; 4 to 20% |
+| Target 100 ms, gain 0 from 300 ms | 3.6; 0; 90 to 93% | 10; 1,497; 52 to 76% |
+| 100 and 200 ms | 2.2; 0; 79 to 82% | 10; 85; 65 to 83% |
+| **50 and 150 ms** | 1.7; 0; 85 to 88% | 9.0; 0; 67 to 81% |
+| 50 and 100 ms | 2.1; 0; 72 to 75% | 9.1; 0; 64 to 77% |
+| 30 and 130 ms | 1.7; 0; 87 to 89% | 10; 27; 64 to 81% |
+| 50 and 150 ms, with [early messages](early-messages.md); 4 seeds | | 7.3; 0; 84 to 93% |
+| Also no advice to hedge below 190 ms | | 4.1; 0; 82 to 95% |
+
+With `link`, the last row gives 10; 97; 61 to 77%. In the one traced seed, a replica's links stayed seconds behind although it proposed
+nothing. The cause is not known. Unlike the transport, the simulated link never drops an old message.
+
+## On processes
+
+One run each, on 32 cores at a load average of about 50. The disk runs offer 400,000 commands/s. From second 4 to 26, every disk has
+`disk_bandwidth` 3,250,000 and `disk_delay` 50, and sydney pauses for 10 s meanwhile.
+
+| Run | Slowest answer, s | Unknown | Executed/s |
+|---|---|---|---|
+| 8,000,000/s with a pause of 6 s | 3.1 | 0 | 1,440,000 |
+| Disk | 10 | 486 | 11,000 to 113,000 |
+| Disk, with the three changes below | 3.0 | 0 | About 100,000 |
+
+The slow commands all dated from the start of the limit, and 650,000 were retried. Three changes were made together, so their separate
+gains are not known: the queueing delay counts against a command's wait of 1 s; a request that is merely old can fill only 250 ms of the
+retry queue; and for 2.5 s after a quorum's stall, a lost quorum or a timestamp lead causes no advice to hedge.
+
+## Wrong guesses
+
+- **That a sync of 50 ms, with punctual peers, shows a local fault.** Their heartbeats are up to 125 ms old, so a stall of all disks
+  first looks local everywhere. The hedges then doubled the load at the worst moment.
+- **That the headroom can always return quickly.** Under lasting overload the delay swung between 0 and 1 s every 2.5 s.
+
+`SyncMonitor` kept only its delay of snapshot writes, as `SnapshotPacer`.
