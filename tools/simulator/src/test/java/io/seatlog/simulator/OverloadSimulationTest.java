@@ -21,10 +21,11 @@ class OverloadSimulationTest {
     }
 
     @Test
-    void healthyRegionsGetNoRefusalAfterAHeal() {
+    void healthyRegionsStayFastAfterAHeal() {
         LatencyReport report = runSeed(FaultSchedule.ISOLATED_REGIONS, new Bottleneck(Resource.EXECUTOR, 30_000));
 
         assertThat(report.getOtherRegionRefusedCount()).isZero();
+        assertThat(report.getOtherRegionPercentiles().maxMillis()).isLessThan(550);
     }
 
     private static LatencyReport runSeed(FaultSchedule faults, Bottleneck bottleneck) {
