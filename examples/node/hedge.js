@@ -10,18 +10,30 @@ const REFUSALS = ["OVERLOADED", "NO_QUORUM"];
 export function submitHedged(replicas, sendAttempt) {
   const timers = [];
   const failures = [];
+  let startedCount = 0;
+  let rejection;
   return new Promise((resolve, reject) => {
+    function handleFailure(failure) {
+      if (failures.push(failure) < (rejection ? startedCount : MAX_ATTEMPTS)) return;
+      // A refusal or a rejection covers only its own attempt.
+      const unknown = failures.find(({ status }) => status === "OUTCOME_UNKNOWN");
+      if (unknown || !rejection) resolve(unknown ?? failure);
+      else reject(rejection);
+    }
     function handleResult(result) {
-      if (result.status !== "OUTCOME_UNKNOWN" && !REFUSALS.includes(result.status)) {
-        resolve(result);
-      } else if (failures.push(result) === MAX_ATTEMPTS) {
-        // A refusal covers only its own attempt.
-        resolve(failures.find(({ status }) => status === "OUTCOME_UNKNOWN") ?? result);
-      }
+      if (result.status === "OUTCOME_UNKNOWN" || REFUSALS.includes(result.status)) handleFailure(result);
+      else resolve(result);
+    }
+    function handleRejection(error) {
+      rejection ??= error;
+      timers.forEach(clearTimeout);
+      handleFailure({ status: "INVALID" });
+    }
+    function startAttempt() {
+      sendAttempt(replicas[startedCount++ % replicas.length]).then(handleResult, handleRejection);
     }
     for (let index = 0; index < MAX_ATTEMPTS; index++) {
-      const replica = replicas[index % replicas.length];
-      timers.push(setTimeout(() => sendAttempt(replica).then(handleResult, reject), index * HEDGE_DELAY_MS));
+      timers.push(setTimeout(startAttempt, index * HEDGE_DELAY_MS));
     }
   }).finally(() => timers.forEach(clearTimeout));
 }
