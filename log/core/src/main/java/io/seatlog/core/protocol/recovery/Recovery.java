@@ -109,7 +109,7 @@ public final class Recovery {
                 isUnanimous ? rejoin.getRecords().getIncarnations() : null);
         var ballot = new RecoveryBallot(request, config.thresholds(), store, outbox, counters);
         slot.ballot = ballot;
-        slot.requestedThrough = Math.max(slot.requestedThrough, InstanceStore.getEnd(request.intervals()));
+        recordRequestedRange(slot, InstanceStore.getEnd(request.intervals()));
         slot.progressAt = clock.getMonotonicMicros();
         slot.sentAt = slot.progressAt;
         counters.add(Metric.RECOVERIES_TOTAL, 1);
@@ -151,7 +151,7 @@ public final class Recovery {
     public void onRejection(Promise promise) {
         Slot slot = slots.get(promise.coordinator());
         if (promise.ballot() > Ballots.NOP_ONLY) {
-            slot.requestedThrough = Math.max(slot.requestedThrough, promise.through());
+            recordRequestedRange(slot, promise.through());
         }
         if (slot.ballot != null && promise.ballot() == slot.ballot.getBallot()) {
             // An earlier incarnation has used the number.
@@ -168,7 +168,7 @@ public final class Recovery {
     /** A repeated Recover shows that its ballot has stalled, unless a large answer may still be on its way. */
     public void onRecover(Recover recover, long answerBytes) {
         Slot slot = slots.get(recover.coordinator());
-        slot.requestedThrough = Math.max(slot.requestedThrough, InstanceStore.getEnd(recover.intervals()));
+        recordRequestedRange(slot, InstanceStore.getEnd(recover.intervals()));
         boolean isNew = recover.ballot() > slot.highestBallot;
         if (InstanceStore.getEnd(recover.intervals()) > store.getDecidedThrough(recover.coordinator())
                 && (isNew || answerBytes > LARGE_ANSWER_BYTES)) {
@@ -261,6 +261,11 @@ public final class Recovery {
             }
         }
         return false;
+    }
+
+    /** A peer with a wrong time can request any range, which would otherwise extend every later ballot. */
+    private void recordRequestedRange(Slot slot, long through) {
+        slot.requestedThrough = Math.max(slot.requestedThrough, Math.min(through, rejoin.getLimit()));
     }
 
     /** Whether more than f replicas rejoin, and all are in contact. */
