@@ -53,7 +53,7 @@ final class AmbiguityChecker {
         }
         List<Proposal> open = checker.votes.keySet().stream()
                 .filter(id -> !checker.accepted.contains(id))
-                .map(cluster.consensus::getProposal)
+                .map(cluster.checkers.consensus::getProposal)
                 .toList();
         return open.stream()
                 .anyMatch(first -> open.stream()

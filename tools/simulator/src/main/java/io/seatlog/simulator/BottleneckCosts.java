@@ -17,19 +17,19 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The virtual time that the cluster's {@link Bottleneck} adds in one process. */
+/** The virtual time that the machine's {@link Bottleneck} adds in one process. */
 final class BottleneckCosts {
-    private final Cluster cluster;
+    private final Machine machine;
     private final Map<InstanceId, Integer> undecidedCommandCounts = new HashMap<>();
     private final long[] linkBusyUntil = new long[Regions.COUNT];
     private final ListMultimap<Integer, Long> queueingTimesByPeer = LinkedListMultimap.create();
 
-    BottleneckCosts(Cluster cluster) {
-        this.cluster = cluster;
+    BottleneckCosts(Machine machine) {
+        this.machine = machine;
     }
 
     long computeStepMicros(Stage.Kind kind, List<?> items) {
-        Bottleneck bottleneck = cluster.bottleneck;
+        Bottleneck bottleneck = machine.bottleneck;
         if (bottleneck == null) {
             return 0;
         }
@@ -53,17 +53,17 @@ final class BottleneckCosts {
 
     /** Catch-up is not charged, because the transport gives it only what consensus leaves. */
     void queueTransmission(Output.Transmission transmission, Runnable send) {
-        Bottleneck bottleneck = cluster.bottleneck;
+        Bottleneck bottleneck = machine.bottleneck;
         if (bottleneck == null || bottleneck.resource() != Resource.LINK || transmission.isBulk()) {
             send.run();
             return;
         }
-        long now = cluster.context.getTime();
+        long now = machine.context.getTime();
         int peer = transmission.peer();
         linkBusyUntil[peer] = Math.max(linkBusyUntil[peer], now)
                 + bottleneck.computeMicros(Regions.COUNT * countCommands(transmission.envelope()));
         queueingTimesByPeer.put(peer, now);
-        cluster.context.scheduler().schedule(linkBusyUntil[peer] - now, () -> {
+        machine.context.scheduler().schedule(linkBusyUntil[peer] - now, () -> {
             queueingTimesByPeer.get(peer).removeFirst();
             send.run();
         });
@@ -71,7 +71,7 @@ final class BottleneckCosts {
 
     long getLinkDelayMicros(int peer) {
         return queueingTimesByPeer.containsKey(peer)
-                ? cluster.context.getTime() - queueingTimesByPeer.get(peer).getFirst()
+                ? machine.context.getTime() - queueingTimesByPeer.get(peer).getFirst()
                 : 0;
     }
 

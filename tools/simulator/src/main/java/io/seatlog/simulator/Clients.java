@@ -22,7 +22,6 @@ final class Clients {
     static final long PROGRESS_TIMEOUT = 5 * SECOND;
 
     private static final int MAX_OPEN_REQUESTS = 200;
-    static final long PROBE_GAP = 100 * MILLISECOND;
     private static final long PROBE_RETRY_DELAY = 50 * MILLISECOND;
 
     private final Cluster cluster;
@@ -91,7 +90,7 @@ final class Clients {
         var isAnswered = new AtomicBoolean();
         submitProbe(host, request, () -> {
             isAnswered.set(true);
-            context.scheduler().schedule(PROBE_GAP, () -> startProbe(host));
+            context.scheduler().schedule(Scenario.PROBE_GAP, () -> startProbe(host));
         });
         context.scheduler().schedule(probeTimeoutMicros, () -> {
             if (!isAnswered.get()) {
@@ -140,8 +139,8 @@ final class Clients {
     private void submitRequests(Host host, List<Request> requests, BiConsumer<Request, Reply> listener) {
         ReplicaProcess process = host.getProcess();
         if (process != null) {
-            cluster.history.submitRequests(host.index, process, requests, (request, reply) -> {
-                cluster.coverage.addCount(reply.outcome(), 1);
+            cluster.checkers.history.submitRequests(host.index, process, requests, (request, reply) -> {
+                cluster.checkers.coverage.addCount(reply.outcome(), 1);
                 listener.accept(request, reply);
             });
         }
@@ -160,6 +159,6 @@ final class Clients {
                 .toArray();
         SeatCommands.writePayload(payload, operation, 1 + random.drawIndex(3), random.drawLogUniform(10, 3000));
         builder.addCommand(id.getMostSignificantBits(), id.getLeastSignificantBits(), seats, seats.length, payload);
-        return cluster.history.addRequest(new Request(id, builder.build(), seats, context.getTime()));
+        return cluster.checkers.history.addRequest(new Request(id, builder.build(), seats, context.getTime()));
     }
 }

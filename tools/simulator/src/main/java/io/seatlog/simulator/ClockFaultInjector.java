@@ -1,6 +1,5 @@
 package io.seatlog.simulator;
 
-import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.simulator.Scenario.ClockFaults;
@@ -8,9 +7,8 @@ import io.seatlog.simulator.Scenario.ClockFaults;
 /** Steps wall clocks and monotonic clocks, and suspends machines. */
 final class ClockFaultInjector {
     /** The largest error of a correct clock. */
-    static final long MAX_SKEW = 100 * MILLISECOND;
-
     private static final long HOUR = 3600 * SECOND;
+
     private static final long YEAR = 365 * 24 * HOUR;
 
     private final Cluster cluster;
@@ -50,7 +48,7 @@ final class ClockFaultInjector {
             long jumpMicros = Math.abs(drawError());
             host.printEvent("has its monotonic clock advanced by " + Trace.formatSeconds(jumpMicros));
             process.advanceMonotonicClock(jumpMicros);
-            cluster.times.onMonotonicJump(host.index);
+            cluster.checkers.times.onMonotonicJump(host.index);
         } else {
             long errorMicros = drawError();
             int sharedMask = random.chooseBits(faultyMask & targetMask, random.drawIndex(cluster.hosts.size() + 1));
@@ -66,7 +64,7 @@ final class ClockFaultInjector {
         }
         host.printEvent("is suspended for " + Trace.formatSeconds(durationMicros));
         process.suspendMachine();
-        cluster.times.onSuspension(durationMicros);
+        cluster.checkers.times.onSuspension(durationMicros);
         if (isFaulty(host) && random.drawBoolean(0.5)) {
             setWallOffset(host, host.clockOffsetMicros - durationMicros);
         }
@@ -86,19 +84,19 @@ final class ClockFaultInjector {
     }
 
     private long drawSkew() {
-        return random.drawUniform(-MAX_SKEW, MAX_SKEW);
+        return random.drawUniform(-Scenario.MAX_SKEW, Scenario.MAX_SKEW);
     }
 
     private long drawError() {
-        long maxError = random.chooseValue(MAX_SKEW, SECOND, 5 * SECOND, HOUR, YEAR);
+        long maxError = random.chooseValue(Scenario.MAX_SKEW, SECOND, 5 * SECOND, HOUR, YEAR);
         return random.drawUniform(-maxError, maxError);
     }
 
     private void setWallOffset(Host host, long offsetMicros) {
         host.clockOffsetMicros = offsetMicros;
         host.printEvent("has the clock offset " + Trace.formatSeconds(offsetMicros));
-        if (Math.abs(offsetMicros) > MAX_SKEW) {
-            cluster.times.onWrongClock(host.index);
+        if (Math.abs(offsetMicros) > Scenario.MAX_SKEW) {
+            cluster.checkers.times.onWrongClock(host.index);
         }
     }
 }

@@ -50,7 +50,7 @@ final class ClusterTimeChecker {
                 ? 2 * scenario.getMaxRouteMicros() + 4 * scenario.maxSyncMicros() + MILLISECOND
                 : MAX_SAMPLE_ROUND_TRIP;
         // A sample cannot tell a clock error from a message delay, and clocks within 20 ms count as equal.
-        maxLeadMicros = ClockFaultInjector.MAX_SKEW + maxRoundTripMicros + 20 * MILLISECOND;
+        maxLeadMicros = Scenario.MAX_SKEW + maxRoundTripMicros + 20 * MILLISECOND;
         maxLagMicros = maxLeadMicros;
     }
 

@@ -50,36 +50,36 @@ final class DiskLosses {
         return (lostMask >> index & 1) != 0;
     }
 
-    boolean wipeDisk(Host host) {
-        if (!beginLoss(host, "has its disk wiped")) {
+    boolean wipeDisk(Machine machine) {
+        if (!beginLoss(machine, "has its disk wiped")) {
             return false;
         }
-        host.disk = new SimulatedDisk(context.random().drawLong());
-        replicas.get(host.index).hasForgotten = true;
-        replicas.get(host.index).rejoinThrough = 0;
+        machine.disk = new SimulatedDisk(context.random().drawLong());
+        replicas.get(machine.index).hasForgotten = true;
+        replicas.get(machine.index).rejoinThrough = 0;
         return true;
     }
 
-    boolean flipBit(Host host) {
-        if (!beginLoss(host, "has a bit flipped")) {
+    boolean flipBit(Machine machine) {
+        if (!beginLoss(machine, "has a bit flipped")) {
             return false;
         }
-        host.disk.flipRandomBit();
+        machine.disk.flipRandomBit();
         return true;
     }
 
-    Image captureImage(Host host) {
-        Replica replica = replicas.get(host.index);
-        return new Image(host.disk.copy(), replica.synced, replica.hasForgotten, replica.rejoinThrough);
+    Image captureImage(Machine machine) {
+        Replica replica = replicas.get(machine.index);
+        return new Image(machine.disk.copy(), replica.synced, replica.hasForgotten, replica.rejoinThrough);
     }
 
-    boolean rollBackDisk(Host host, Image image) {
-        if (!beginLoss(host, "is rolled back to " + image.synced)) {
+    boolean rollBackDisk(Machine machine, Image image) {
+        if (!beginLoss(machine, "is rolled back to " + image.synced)) {
             return false;
         }
-        host.disk = image.disk.copy();
-        host.disk.crash();
-        Replica replica = replicas.get(host.index);
+        machine.disk = image.disk.copy();
+        machine.disk.crash();
+        Replica replica = replicas.get(machine.index);
         replica.hasForgotten = image.hasForgotten || image.synced.isBefore(replica.revealed);
         replica.synced = image.synced;
         replica.rejoinThrough = image.rejoinThrough;
@@ -113,14 +113,14 @@ final class DiskLosses {
         }
     }
 
-    private boolean beginLoss(Host host, String description) {
-        int newMask = lostMask | 1 << host.index;
+    private boolean beginLoss(Machine machine, String description) {
+        int newMask = lostMask | 1 << machine.index;
         if (Integer.bitCount(newMask) > context.scenario().thresholds().maxFailures()) {
             return false;
         }
         lostMask = newMask;
-        host.stopProcess();
-        host.printEvent(description);
+        machine.stopProcess();
+        machine.printEvent(description);
         return true;
     }
 

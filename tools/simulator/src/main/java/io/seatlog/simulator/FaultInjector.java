@@ -109,7 +109,7 @@ final class FaultInjector {
             if (targetMask != 0 && !isSuspended) {
                 FaultKind kind = random.chooseElement(kinds);
                 if (injectFault(kind, random.chooseElement(cluster.listHosts(targetMask)))) {
-                    cluster.coverage.addCount(kind, 1);
+                    cluster.checkers.coverage.addCount(kind, 1);
                 }
                 repeatFaults();
             }
@@ -191,10 +191,10 @@ final class FaultInjector {
                         .forEach(other -> machines.crashHost(
                                 other, kind == FaultKind.CLUSTER_POWER_LOSS, random.drawUniform(0, duration / 4)));
             case WIPED_DISK -> {
-                return machines.restartAfterLoss(host, cluster.diskLosses.wipeDisk(host), duration);
+                return machines.restartAfterLoss(host, cluster.checkers.diskLosses.wipeDisk(host), duration);
             }
             case BIT_FLIP -> {
-                return machines.restartAfterLoss(host, cluster.diskLosses.flipBit(host), duration);
+                return machines.restartAfterLoss(host, cluster.checkers.diskLosses.flipBit(host), duration);
             }
             case ROLLBACK -> machines.scheduleRollback(host, duration);
         }

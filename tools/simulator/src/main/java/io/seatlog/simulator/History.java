@@ -2,6 +2,7 @@ package io.seatlog.simulator;
 
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
+import io.seatlog.command.CommandLog;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.simulator.Violation.Property;
@@ -15,7 +16,16 @@ import java.util.function.Consumer;
 
 /** Checks what clients submitted and were told against what the log executed. */
 final class History {
-    private record Submission(int replica, ReplicaProcess process, List<Request> requests, BitSet reported) {}
+    /** The process that receives a submission. */
+    interface Target {
+        CommandLog getLog();
+
+        void submitCommands(Batch commands, Consumer<Results> listener);
+
+        boolean isStopped();
+    }
+
+    private record Submission(int replica, Target process, List<Request> requests, BitSet reported) {}
 
     private final Context context;
     private final Map<Batch, Request> requestsByCommand = new HashMap<>();
@@ -41,8 +51,7 @@ final class History {
     }
 
     /** Submits one attempt of each request, and passes each checked reply to {@code listener}. */
-    void submitRequests(
-            int replica, ReplicaProcess process, List<Request> requests, BiConsumer<Request, Reply> listener) {
+    void submitRequests(int replica, Target process, List<Request> requests, BiConsumer<Request, Reply> listener) {
         submitBatch(
                 replica,
                 process,
@@ -56,8 +65,7 @@ final class History {
     }
 
     /** Like {@link #submitRequests}, but passes on the checked replies in the groups in which the replica reports them. */
-    void submitBatch(
-            int replica, ReplicaProcess process, List<Request> requests, boolean isRetry, Consumer<Results> listener) {
+    void submitBatch(int replica, Target process, List<Request> requests, boolean isRetry, Consumer<Results> listener) {
         var submission = new Submission(replica, process, requests, new BitSet());
         submissions.add(submission);
         context.trace().printEvent(() -> "R" + replica + " gets " + requests);

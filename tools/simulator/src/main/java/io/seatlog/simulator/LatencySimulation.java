@@ -154,13 +154,13 @@ final class LatencySimulation {
         }
         refusedRequests.forEach(LatencySimulation::checkRefusal);
         // A replica that has been down needs spare capacity to converge, and may be in a long step.
-        cluster.bottleneck = null;
+        cluster.hosts.forEach(host -> host.bottleneck = null);
         scheduler.runUntil(
                 () -> options.bottleneck == null || cluster.getServingMask() == SCENARIO.getAllMask(), RESULT_TIMEOUT);
     }
 
     private void startBottleneck(Bottleneck bottleneck) {
-        cluster.bottleneck = bottleneck;
+        cluster.hosts.forEach(host -> host.bottleneck = bottleneck);
         long durationMicros = LOAD_END_MICROS - scheduler.getTime();
         long earlierCount = executedCount;
         scheduler.schedule(

@@ -54,7 +54,7 @@ final class MachineFaults {
         int otherCount = random.drawIndex(Math.max(1, scenario.thresholds().maxFailures()));
         List<Host> hosts = cluster.listHosts(1 << first.index | random.chooseBits(scenario.getAllMask(), otherCount));
         List<DiskLosses.Image> images =
-                hosts.stream().map(cluster.diskLosses::captureImage).toList();
+                hosts.stream().map(cluster.checkers.diskLosses::captureImage).toList();
         // A second restore of one image can also move a disk forward, into a history that was abandoned.
         for (int count = random.chooseValue(1, 1, 2); count > 0; count--) {
             cluster.context
@@ -71,7 +71,8 @@ final class MachineFaults {
         for (int index = 0; index < hosts.size(); index++) {
             Host host = hosts.get(index);
             isRolledBack |= targets.contains(host)
-                    && restartAfterLoss(host, cluster.diskLosses.rollBackDisk(host, images.get(index)), durationMicros);
+                    && restartAfterLoss(
+                            host, cluster.checkers.diskLosses.rollBackDisk(host, images.get(index)), durationMicros);
         }
         if (isRolledBack && random.drawBoolean(0.5)) {
             targets.forEach(host -> crashHost(host, true, random.drawUniform(0, durationMicros / 4)));

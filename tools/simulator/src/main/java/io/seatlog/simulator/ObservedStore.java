@@ -10,29 +10,30 @@ import java.util.List;
 
 /** Shows the checkers what a replica syncs, and applies the planted bugs that concern storage. */
 final class ObservedStore implements DurableStore {
-    private final Cluster cluster;
-    private final int replica;
+    private final Checkers checkers;
+    private final Machine machine;
     private final DurableStore store;
     private final List<Envelope> unsyncedRecords = new ArrayList<>();
 
-    ObservedStore(Cluster cluster, int replica, DurableStore store) {
-        this.cluster = cluster;
-        this.replica = replica;
+    ObservedStore(Checkers checkers, Machine machine, DurableStore store) {
+        this.checkers = checkers;
+        this.machine = machine;
         this.store = store;
     }
 
     @Override
     public void appendRecord(Output.LogRecord record, byte[] bytes) {
-        cluster.context.trace().hashBytes(bytes);
+        machine.context.trace().hashBytes(bytes);
         store.appendRecord(record, bytes);
         unsyncedRecords.add(record.envelope());
     }
 
     @Override
     public void syncLog() {
-        if (!cluster.bugInjector.skipsSync(replica, unsyncedRecords)) {
+        if (!checkers.bugInjector.skipsSync(machine.index, unsyncedRecords)) {
             store.syncLog();
-            unsyncedRecords.forEach(record -> cluster.onRecordSynced(replica, record));
+            unsyncedRecords.forEach(record -> checkers.onRecordSynced(machine.index, record));
+            unsyncedRecords.forEach(machine::onRecordSynced);
             unsyncedRecords.clear();
         }
     }
@@ -62,6 +63,6 @@ final class ObservedStore implements DurableStore {
     }
 
     private Snapshot rewriteSnapshot(Snapshot snapshot) {
-        return ResultComparisonChecker.removeSumsSometimes(cluster.bugInjector.rewriteSnapshot(snapshot));
+        return ResultComparisonChecker.removeSumsSometimes(checkers.bugInjector.rewriteSnapshot(snapshot));
     }
 }

@@ -8,6 +8,8 @@ import io.seatlog.command.Results;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
@@ -17,19 +19,21 @@ import io.seatlog.replica.pipeline.Pipeline;
 import io.seatlog.replica.pipeline.Stage;
 import io.seatlog.replica.pipeline.StageQueue;
 import io.seatlog.seats.SeatInventory;
+import io.seatlog.transport.Transport.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** One run of a replica, from its start to its crash: the production pipeline on simulated threads, clocks and links. */
-final class ReplicaProcess implements Environment {
+final class ReplicaProcess implements Environment, History.Target {
     final SeatInventory inventory;
     final SimulatedTransport transport;
 
-    private final Cluster cluster;
+    private final Checkers checkers;
+    private final EnvelopeEncoder encoder = new EnvelopeEncoder();
     private final Context context;
-    private final Host host;
+    private final Machine machine;
     private final BottleneckCosts bottleneckCosts;
     private final ReplicaCore core;
     private final Pipeline pipeline;
@@ -39,29 +43,30 @@ final class ReplicaProcess implements Environment {
     private long suspendedAt = Long.MAX_VALUE;
     private boolean isStopped;
 
-    ReplicaProcess(Cluster cluster, Host host) {
-        this.cluster = cluster;
-        this.context = cluster.context;
-        this.host = host;
-        bottleneckCosts = new BottleneckCosts(cluster);
+    ReplicaProcess(Machine machine, Checkers checkers, Network network) {
+        this.checkers = checkers;
+        this.context = machine.context;
+        this.machine = machine;
+        bottleneckCosts = new BottleneckCosts(machine);
         Scenario scenario = context.scenario();
         SeededRandom random = context.random();
-        CoreConfig config = scenario.createConfig(host.index, random.chooseElement(scenario.lookaheads()));
-        host.printEvent("starts with lookahead " + config.lookahead());
+        CoreConfig config = scenario.createConfig(machine.index, random.chooseElement(scenario.lookaheads()));
+        machine.printEvent("starts with lookahead " + config.lookahead());
         ReplicaStorage storage =
-                ReplicaStorage.open(host.disk, host, config, scenario.segmentBytes(), random.drawLong());
+                ReplicaStorage.open(machine.disk, machine, config, scenario.segmentBytes(), random.drawLong());
         core = storage.core();
         inventory = new SeatInventory(scenario.seatCount());
-        executionView = cluster.executions.createView(host.index);
-        monotonicOriginMicros = host.getWallMicros() - context.getTime();
-        transport = cluster.createTransport(host.index, this);
+        executionView = checkers.executions.createView(machine.index);
+        monotonicOriginMicros = machine.getWallMicros() - context.getTime();
+        transport = createTransport(network);
         pipeline = new Pipeline(
-                this, config, core, new ObservedStore(cluster, host.index, storage), inventory, executionView);
+                this, config, core, new ObservedStore(checkers, machine, storage), inventory, executionView);
         threads.forEach(SimulatedThread::wakeUp);
-        cluster.onStarted(host.index);
+        checkers.onStarted(machine.index);
     }
 
-    boolean isStopped() {
+    @Override
+    public boolean isStopped() {
         return isStopped;
     }
 
@@ -104,16 +109,18 @@ final class ReplicaProcess implements Environment {
         return pipeline.readClusterMicros();
     }
 
-    CommandLog getLog() {
+    @Override
+    public CommandLog getLog() {
         return pipeline;
     }
 
-    void submitCommands(Batch commands, Consumer<Results> listener) {
-        pipeline.submit(commands, results -> listener.accept(cluster.bugInjector.rewriteResults(commands, results)));
+    @Override
+    public void submitCommands(Batch commands, Consumer<Results> listener) {
+        pipeline.submit(commands, results -> listener.accept(checkers.bugInjector.rewriteResults(commands, results)));
     }
 
-    void receiveEnvelope(int sender, Envelope envelope, int byteCount) {
-        context.trace().printMessages(() -> "R" + sender + "->R" + host.index, envelope.messages());
+    private void receiveEnvelope(int sender, Envelope envelope, int byteCount) {
+        context.trace().printMessages(() -> "R" + sender + "->R" + machine.index, envelope.messages());
         pipeline.receiveEnvelope(sender, envelope, byteCount);
     }
 
@@ -125,12 +132,12 @@ final class ReplicaProcess implements Environment {
         isStopped = true;
         transport.stop();
         listThreads().forEach(SimulatedThread::stop);
-        cluster.coverage.addCounts(core);
+        checkers.coverage.addCounts(core);
     }
 
     @Override
     public <T> StageQueue<T> scheduleStage(Stage<T> stage) {
-        var thread = new SimulatedThread<>(context, host, stage, bottleneckCosts);
+        var thread = new SimulatedThread<>(context, machine, stage, bottleneckCosts);
         threads.add(thread);
         return thread;
     }
@@ -147,7 +154,7 @@ final class ReplicaProcess implements Environment {
 
     @Override
     public long readWallMicros() {
-        return host.getWallMicros();
+        return machine.getWallMicros();
     }
 
     @Override
@@ -159,24 +166,42 @@ final class ReplicaProcess implements Environment {
     public void sendMessage(Output.Transmission transmission, byte[] message) {
         bottleneckCosts.queueTransmission(transmission, () -> {
             if (!isStopped) {
-                cluster.sendEnvelope(host.index, transmission.peer(), transmission.isBulk(), transmission.envelope());
+                checkers.onEnvelopeSent(machine.index, transmission.envelope());
+                transport.sendMessage(
+                        transmission.peer(),
+                        transmission.isBulk() ? Lane.BULK : Lane.CONSENSUS,
+                        encoder.encode(checkers.bugInjector.rewriteEnvelope(machine.index, transmission.envelope())));
             }
         });
     }
 
     @Override
     public void observeOutput(Output output) {
-        cluster.times.checkOutput(host.index, output);
-        ResultComparisonChecker.checkNoAlarm(host.index, pipeline.getStatus());
+        checkers.times.checkOutput(machine.index, output);
+        ResultComparisonChecker.checkNoAlarm(machine.index, pipeline.getStatus());
     }
 
     @Override
     public void observeDurableOutput(Output output) {
         for (ExecutorInput input : output.executorInputs()) {
-            cluster.onExecutorInput(host.index, input);
+            checkers.onExecutorInput(machine.index, input);
             if (input instanceof ExecutorInput.RestoreSnapshot(Snapshot snapshot)) {
                 executionView.expectSnapshot(snapshot);
             }
         }
+    }
+
+    private SimulatedTransport createTransport(Network network) {
+        var decoder = new EnvelopeDecoder(context.scenario().getReplicaCount());
+        return new SimulatedTransport(
+                context,
+                machine.index,
+                (peer, lane, packet) -> network.sendPacket(machine.index, peer, lane == Lane.BULK, packet),
+                this::readMonotonicMicros,
+                (peer, message) -> receiveEnvelope(peer, decoder.decode(message), message.length),
+                route -> {
+                    machine.printEvent("selects the route " + route.replicas());
+                    checkers.coverage.addCount(Coverage.Event.RELAYED_ROUTE, route.isDirect() ? 0 : 1);
+                });
     }
 }

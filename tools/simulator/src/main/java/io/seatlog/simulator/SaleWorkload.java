@@ -53,7 +53,7 @@ final class SaleWorkload {
         long ttlMillis = operation == SeatOperation.HOLD ? TTL_MILLIS : 0;
         SeatCommands.writePayload(payload, operation, owner, ttlMillis);
         builder.addCommand(id.getMostSignificantBits(), id.getLeastSignificantBits(), seats, seatCount, payload);
-        Request request = cluster.history.addRequest(new Request(id, builder.build(), seats, time));
+        Request request = cluster.checkers.history.addRequest(new Request(id, builder.build(), seats, time));
         commands.add(new Command(request, random.drawIndex(Regions.COUNT), operation, owner, ttlMillis));
         return commands.size() - 1;
     }

@@ -54,6 +54,9 @@ record Scenario(
         WRONG_MAJORITY
     }
 
+    static final long PROBE_GAP = 100 * MILLISECOND;
+    static final long MAX_SKEW = 100 * MILLISECOND;
+
     private static final int ADMISSION_HEADROOM = 10_000;
     private static final int INSTANCE_BYTES = 500;
 
@@ -142,7 +145,7 @@ record Scenario(
     long getMaxStoreBytes() {
         double instancesPerSubmission = Math.ceil((1 + maxSubmissionCommands) / 2.0 / maxBatchCommands);
         double instancesPerMicro = instancesPerSubmission / meanSubmissionGapMicros
-                + getReplicaCount() / (Clients.PROBE_GAP + 2.0 * maxLatencyMicros);
+                + getReplicaCount() / (PROBE_GAP + 2.0 * maxLatencyMicros);
         return retentionBytes + Math.round(INSTANCE_BYTES * instancesPerMicro * (2 * SECOND + 20 * maxLatencyMicros));
     }
 

@@ -116,9 +116,9 @@ final class SimulatedServer implements BatchSubmitter {
     @Override
     public void submitBatch(Batch batch, boolean isRetry, Consumer<Results> onResults) {
         List<Request> requests = IntStream.range(0, batch.commandCount())
-                .mapToObj(index -> cluster.history.findRequest(batch, index))
+                .mapToObj(index -> cluster.checkers.history.findRequest(batch, index))
                 .toList();
-        cluster.history.submitBatch(
+        cluster.checkers.history.submitBatch(
                 host.index,
                 getProcess(),
                 requests,

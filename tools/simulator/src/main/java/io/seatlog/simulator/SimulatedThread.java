@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a stage in virtual time. It takes all queued items, is busy for a while, and then finishes the step. */
 final class SimulatedThread<T> implements StageQueue<T> {
     private final Context context;
-    private final Host host;
+    private final Machine machine;
     private final Stage<T> stage;
     private final BottleneckCosts bottleneckCosts;
     private List<T> queue = new ArrayList<>();
@@ -22,9 +22,9 @@ final class SimulatedThread<T> implements StageQueue<T> {
     /** The part of a step that a stall has postponed. */
     private @Nullable Runnable postponedWork;
 
-    SimulatedThread(Context context, Host host, Stage<T> stage, BottleneckCosts bottleneckCosts) {
+    SimulatedThread(Context context, Machine machine, Stage<T> stage, BottleneckCosts bottleneckCosts) {
         this.context = context;
-        this.host = host;
+        this.machine = machine;
         this.stage = stage;
         this.bottleneckCosts = bottleneckCosts;
     }
@@ -65,7 +65,7 @@ final class SimulatedThread<T> implements StageQueue<T> {
             if (isStalled) {
                 postponedWork = work;
             } else if (!isStopped) {
-                host.runDiskOperation(work);
+                machine.runDiskOperation(work);
             }
         });
     }
@@ -80,7 +80,7 @@ final class SimulatedThread<T> implements StageQueue<T> {
             byteCount += stage.countBytes(item);
         }
         scheduleWork(
-                StageCosts.drawStepMicros(context, stage.getKind(), byteCount, host.extraSyncMicros)
+                StageCosts.drawStepMicros(context, stage.getKind(), byteCount, machine.extraSyncMicros)
                         + bottleneckCosts.computeStepMicros(stage.getKind(), items),
                 () -> finishStep(items));
     }

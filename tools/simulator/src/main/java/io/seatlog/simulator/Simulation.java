@@ -88,7 +88,12 @@ final class Simulation {
         }
         cluster.hosts.forEach(Host::stopProcess);
         return new Result(
-                seed, context.scenario(), context.trace().getHash(), scheduler.getTime(), cluster.coverage, violation);
+                seed,
+                context.scenario(),
+                context.trace().getHash(),
+                scheduler.getTime(),
+                cluster.checkers.coverage,
+                violation);
     }
 
     private void runPhases() {
@@ -100,11 +105,11 @@ final class Simulation {
         int currentMask = cluster.hosts.stream()
                         .mapToInt(host -> host.isUnverified() ? 0 : 1 << host.index)
                         .sum()
-                & ~cluster.diskLosses.getLostMask();
+                & ~cluster.checkers.diskLosses.getLostMask();
         if (context.scenario().thresholds().isQuorum(currentMask)) {
             checkQuorumProgress(currentMask, false, this::drawTopology);
         } else if (context.random().drawBoolean(0.3)) {
-            checkQuorumProgress(allMask & ~cluster.diskLosses.getLostMask(), true, this::drawTopology);
+            checkQuorumProgress(allMask & ~cluster.checkers.diskLosses.getLostMask(), true, this::drawTopology);
         } else {
             checkUnaidedRestart();
         }
@@ -123,7 +128,7 @@ final class Simulation {
 
     /** After more than f reboots and disk losses, all replicas together serve, unless two histories fit their disks. */
     private void checkUnaidedRestart() {
-        cluster.coverage.addCount(Coverage.Event.UNAIDED_RESTART, 1);
+        cluster.checkers.coverage.addCount(Coverage.Event.UNAIDED_RESTART, 1);
         Topology topology = drawTopology(allMask);
         faults.healReplicas(topology, false);
         BooleanSupplier isQuorumServing = () -> context.scenario().thresholds().isQuorum(cluster.getServingMask());
@@ -135,7 +140,7 @@ final class Simulation {
             throw new Violation(
                     Property.PROGRESS, "no quorum serves, although one history fits%s", cluster.describeReplicas());
         }
-        cluster.coverage.addCount(Coverage.Event.AMBIGUOUS_HISTORY, 1);
+        cluster.checkers.coverage.addCount(Coverage.Event.AMBIGUOUS_HISTORY, 1);
         cluster.hosts.forEach(Host::trustDiskIfCurrent);
         cluster.hosts.forEach(Host::startProcess);
     }
@@ -154,7 +159,7 @@ final class Simulation {
             faults.stopUnhealedReplicas();
         }
         clients.startProbes(cluster.listHosts(quorumMask), timeoutMicros);
-        long timestamp = cluster.consensus.getLastCommittedTimestamp();
+        long timestamp = cluster.checkers.consensus.getLastCommittedTimestamp();
         waitUntil(
                 () -> cluster.allProcessesMatch(
                         quorumMask, process -> process.getMetric(Metric.EXECUTED_WATERMARK_MICROS) >= timestamp),
@@ -171,7 +176,7 @@ final class Simulation {
             return new Topology(replicaMask);
         }
         Topology topology = Topology.drawPartialPartition(context.random(), replicaMask);
-        cluster.coverage.addCount(Coverage.Event.PARTIAL_PARTITION, topology.computeDiameter() > 1 ? 1 : 0);
+        cluster.checkers.coverage.addCount(Coverage.Event.PARTIAL_PARTITION, topology.computeDiameter() > 1 ? 1 : 0);
         return topology;
     }
 
@@ -184,7 +189,7 @@ final class Simulation {
     private void checkConvergence() {
         clients.stopLoad();
         waitUntil(
-                cluster.history::isEveryCommandReported,
+                cluster.checkers.history::isEveryCommandReported,
                 Clients.PROGRESS_TIMEOUT,
                 Property.SINGLE_REPORT,
                 "a command has no reply");
@@ -195,7 +200,7 @@ final class Simulation {
                 Clients.PROGRESS_TIMEOUT,
                 Property.CONVERGENCE,
                 "not every replica has executed every proposal, and through " + answeredAt);
-        int committedCount = cluster.consensus.countCommittedCommands();
+        int committedCount = cluster.checkers.consensus.countCommittedCommands();
         for (Host host : cluster.hosts) {
             ReplicaProcess process = Objects.requireNonNull(host.getProcess());
             int executedCount = process.getExecutionView().getExecutedCount();
@@ -210,12 +215,12 @@ final class Simulation {
             if (process.getMetric(Metric.GRAPH_INSTANCES) != 0 || process.getMetric(Metric.IN_FLIGHT_COMMANDS) != 0) {
                 throw new Violation(Property.BOUNDED_STATE, "R%d is idle, but has %s", host.index, process.getStatus());
             }
-            cluster.executions.checkFinalState(host.index, process.inventory);
+            cluster.checkers.executions.checkFinalState(host.index, process.inventory);
         }
     }
 
     private long findLastProposalTimestamp() {
-        return cluster.consensus.getProposals().stream()
+        return cluster.checkers.consensus.getProposals().stream()
                 .mapToLong(proposal -> proposal.id().timestamp())
                 .max()
                 .orElse(0);

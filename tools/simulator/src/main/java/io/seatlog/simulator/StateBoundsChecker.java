@@ -52,7 +52,7 @@ final class StateBoundsChecker {
         if (process != null && getRetainedBytes(host) > maxBytes && !cluster.network.hasHadHeartbeatFault(host.index)) {
             // A new process holds its whole log, whose size follows the snapshot interval.
             if (process.equals(previous.process)) {
-                cluster.coverage.addCount(Coverage.Event.FULL_STORE, 1);
+                cluster.checkers.coverage.addCount(Coverage.Event.FULL_STORE, 1);
                 peakExcessBytes.accumulate(countExemptBytes(cluster, process, previous));
                 requireAtMost(host, getRetainedBytes(host), maxBytes + peakExcessBytes.get());
             }
@@ -133,7 +133,7 @@ final class StateBoundsChecker {
     }
 
     private static long countBytes(Cluster cluster, LongPredicate isTimestampCounted) {
-        return cluster.consensus.getProposals().stream()
+        return cluster.checkers.consensus.getProposals().stream()
                 .filter(proposal -> isTimestampCounted.test(proposal.id().timestamp()))
                 .mapToLong(proposal ->
                         MAX_INSTANCE_OVERHEAD_BYTES + proposal.batch().getByteCount())

@@ -46,7 +46,7 @@ class RegressionTest {
         script.cluster.network.addBandwidthLimit(new BandwidthLimit(0b01111, 0b10000, true, 200), 20 * SECOND);
         script.scheduler.advanceTime(20 * SECOND);
 
-        assertThat(script.cluster.coverage.getCounts().get(Coverage.Event.FULL_STORE))
+        assertThat(script.cluster.checkers.coverage.getCounts().get(Coverage.Event.FULL_STORE))
                 .isPositive();
         script.assertProgress(0b11111);
     }
@@ -92,10 +92,10 @@ class RegressionTest {
     void rollbackIsDetectedAfterASecondRestart() {
         var script = new ScriptedCluster(3);
         Host host = script.getHost(0);
-        DiskLosses.Image image = script.cluster.diskLosses.captureImage(host);
+        DiskLosses.Image image = script.cluster.checkers.diskLosses.captureImage(host);
         LogPosition marker = host.readPosition();
         script.scheduler.advanceTime(600 * MILLISECOND);
-        assertThat(script.cluster.diskLosses.rollBackDisk(host, image)).isTrue();
+        assertThat(script.cluster.checkers.diskLosses.rollBackDisk(host, image)).isTrue();
         // The machine is restored with its memory, so only a peer can expose the rollback.
         host.writePosition(marker);
 

@@ -1,0 +1,79 @@
+package io.seatlog.simulator;
+
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.LogPosition;
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.replica.PositionMarker;
+import io.seatlog.replica.ReplicaStorage;
+import io.seatlog.storage.SimulatedDisk;
+import org.jspecify.annotations.Nullable;
+
+/** The disk, position marker and clock of one replica, which outlive the processes that use them. */
+abstract class Machine implements PositionMarker {
+    final Context context;
+    final int index;
+    SimulatedDisk disk;
+    long clockOffsetMicros;
+    long extraSyncMicros;
+
+    @Nullable
+    Bottleneck bottleneck;
+
+    private @Nullable LogPosition marker;
+
+    /** Whether the machine has rebooted since the log last said that the disk is current. */
+    private boolean isUnverified;
+
+    Machine(Context context, int index) {
+        this.context = context;
+        this.index = index;
+        disk = new SimulatedDisk(context.random().drawLong());
+        Scenario scenario = context.scenario();
+        ReplicaStorage.initializeDisk(
+                disk, this, scenario.createConfig(index, Lookahead.AUTO), scenario.segmentBytes());
+    }
+
+    /** Ends the process. The unsynced writes are dropped or torn, as after an I/O error, but the marker stays. */
+    abstract void stopProcess();
+
+    /** Stops and later restarts the replica if an injected disk fault interrupts {@code operation}. */
+    abstract void runDiskOperation(Runnable operation);
+
+    void cutPower() {
+        printEvent("loses power");
+        stopProcess();
+        marker = null;
+        isUnverified = true;
+    }
+
+    long getWallMicros() {
+        return Trace.EPOCH_MICROS + context.getTime() + clockOffsetMicros;
+    }
+
+    @Override
+    public @Nullable LogPosition readPosition() {
+        return marker;
+    }
+
+    @Override
+    public void writePosition(LogPosition position) {
+        marker = position;
+    }
+
+    boolean isUnverified() {
+        return isUnverified;
+    }
+
+    void onRecordSynced(Envelope record) {
+        isUnverified = isUnverified
+                && record.messages().stream()
+                        .noneMatch(message ->
+                                message instanceof MembershipState state && state.diskState() == DiskState.CURRENT);
+    }
+
+    void printEvent(String description) {
+        context.trace().printEvent(() -> "R" + index + " HOST " + description);
+    }
+}
