@@ -150,7 +150,7 @@ public final class ReplicaCore {
         compaction = new Compaction(config, store, feed, snapshotSender, clock, outbox);
         submissions = new Submissions(config.maxBatchCommands(), clock, counters);
         load = new ClusterLoad(config, detector, clock);
-        readiness = new Readiness(config, rejoin, detector, allocator, feed, load, clock);
+        readiness = new Readiness(config, rejoin, detector, announcementDeadline, allocator, feed, load, clock);
         admission = new AdmissionController(config, readiness, load, submissions, clock);
         heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, clock, outbox);
         comparison = new ResultComparison(config, feed, clock, outbox, this::onDiverged);

@@ -38,7 +38,9 @@ class EarlyMessagesFaultTest extends Scenario {
         runLoad(SECOND);
         var oldDisk = getReplica(R0).captureDisk();
         runLoad(3 * SECOND);
-        assertThat(getReplica(R0).log.getFirst().envelope().position()).as("truncated log").isGreaterThan(1);
+        assertThat(getReplica(R0).log.getFirst().envelope().position())
+                .as("truncated log")
+                .isGreaterThan(1);
         getReplica(R0).isDiskStalled = true;
         runLoad(100 * MILLISECOND);
         Request request = createRequest("x", KEY);

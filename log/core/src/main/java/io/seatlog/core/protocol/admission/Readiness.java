@@ -4,6 +4,7 @@ import io.seatlog.command.LogStatus.State;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.TimestampAllocator;
+import io.seatlog.core.protocol.liveness.AnnouncementDeadline;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.results.ExecutorFeed;
@@ -14,6 +15,7 @@ public final class Readiness {
     private final CoreConfig config;
     private final Rejoin rejoin;
     private final FailureDetector detector;
+    private final AnnouncementDeadline deadline;
     private final TimestampAllocator allocator;
     private final ExecutorFeed feed;
     private final ClusterLoad load;
@@ -29,6 +31,7 @@ public final class Readiness {
             CoreConfig config,
             Rejoin rejoin,
             FailureDetector detector,
+            AnnouncementDeadline deadline,
             TimestampAllocator allocator,
             ExecutorFeed feed,
             ClusterLoad load,
@@ -36,6 +39,7 @@ public final class Readiness {
         this.config = config;
         this.rejoin = rejoin;
         this.detector = detector;
+        this.deadline = deadline;
         this.allocator = allocator;
         this.feed = feed;
         this.load = load;
@@ -70,7 +74,9 @@ public final class Readiness {
             case STARTING, REJOINING, CATCHING_UP, STOPPING, DIVERGED -> true;
             case NO_QUORUM -> !isClusterStalled();
             case SERVING, OVERLOADED ->
-                !isClusterStalled() && allocator.getNextTimestamp() - clock.getClusterMicros() > Timeouts.HEDGING_DELAY;
+                !isClusterStalled()
+                        && (deadline.isCutOff()
+                                || allocator.getNextTimestamp() - clock.getClusterMicros() > Timeouts.HEDGING_DELAY);
         };
     }
 
