@@ -180,6 +180,22 @@ class DocumentedExamplesTest {
     }
 
     @Test
+    void nodeHedgeWaitsForEarlierAttemptAfterRejection() throws Exception {
+        requirePrograms("node");
+        Files.writeString(plaintext.directory.resolve("rejection.mjs"), """
+                import { setTimeout } from "node:timers/promises";
+                import { submitHedged } from "%s";
+                for (const status of ["OK", "OVERLOADED"]) {
+                  const sendAttempt = (replica) => replica ? Promise.reject({ status: "REJECTED" }) : setTimeout(300, { status });
+                  console.log((await submitHedged([0, 1], sendAttempt).catch((error) => error)).status);
+                }
+                """.formatted(
+                        ROOT.resolve("examples/node/hedge.js").toUri()));
+
+        assertThat(runScript(plaintext, "node rejection.mjs")).isEqualTo("OK\nREJECTED\n");
+    }
+
+    @Test
     void metricsAndAlertRulesPassPromtool() throws Exception {
         requirePrograms("curl", "promtool");
         String scrape =

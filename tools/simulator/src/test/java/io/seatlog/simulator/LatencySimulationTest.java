@@ -48,6 +48,16 @@ class LatencySimulationTest {
     }
 
     @Test
+    void clientLeavesAReplicaThatIsCutOffFromItsPeers() {
+        assertThat(runSeeds(FaultSchedule.ONE_WAY_CUTS, 1)
+                        .getOverallPercentiles()
+                        .maxMillis())
+                .isBetween(290L, 800L);
+        assertThat(runSeeds(FaultSchedule.FLAPPING, 1).getOverallPercentiles().maxMillis())
+                .isBetween(290L, 800L);
+    }
+
+    @Test
     void sameSeedGivesTheSameTraceAndFigures() {
         String first = describeRun(1);
 
