@@ -9,16 +9,22 @@ final class LinkMonitor {
     private long staleTicks;
 
     private long skewedDelayMicros;
+    private long lastSequence = -1;
+    private long lastSentMicros;
 
     /** Thread-safe, unlike the other methods. */
     void recordTraffic() {
         idleTimer.recordTraffic();
     }
 
-    /** @param isCurrent false if a later report of the sender has arrived first */
-    void recordReport(long newSkewedDelayMicros, boolean isCurrent) {
-        skewedDelayMicros = newSkewedDelayMicros;
-        staleTicks = isCurrent ? 0 : staleTicks;
+    /** Takes a report that no later one has overtaken on any route. Late copies of a dead sender's last report do not count. */
+    void recordReport(long sequence, long sentMicros, long receivedMicros) {
+        if (sequence > lastSequence || sentMicros > lastSentMicros) {
+            lastSequence = sequence;
+            lastSentMicros = sentMicros;
+            skewedDelayMicros = receivedMicros - sentMicros;
+            staleTicks = 0;
+        }
     }
 
     /** Returns the link's entry for this replica's report. */

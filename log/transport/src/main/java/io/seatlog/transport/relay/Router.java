@@ -82,9 +82,10 @@ final class Router {
     }
 
     synchronized void onReports(int sender, RelayFrame.Reports frame) {
-        boolean isCurrent = frame.reports().get(sender).sequence()
-                >= table.getReport(sender).sequence();
-        replicas.get(sender).inbound.recordReport(monotonicMicros.getAsLong() - frame.sentMicros(), isCurrent);
+        long sequence = frame.reports().get(sender).sequence();
+        if (sequence >= table.getReport(sender).sequence()) {
+            replicas.get(sender).inbound.recordReport(sequence, frame.sentMicros(), monotonicMicros.getAsLong());
+        }
         boolean hasChanged = false;
         for (Peer peer : peers) {
             hasChanged |= table.mergeReport(peer.index, frame.reports().get(peer.index));
