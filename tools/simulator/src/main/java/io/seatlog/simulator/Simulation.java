@@ -193,6 +193,12 @@ final class Simulation {
                 Clients.PROGRESS_TIMEOUT,
                 Property.SINGLE_REPORT,
                 "a command has no reply");
+        // A retry that has joined another attempt is answered, but can still be proposed again (seed 1297664).
+        waitUntil(
+                () -> cluster.allProcessesMatch(allMask, process -> process.getMetric(Metric.IN_FLIGHT_COMMANDS) == 0),
+                Clients.PROGRESS_TIMEOUT,
+                Property.BOUNDED_STATE,
+                "a command is still in flight");
         // A proposal can be answered as unknown before it is synced. It is known once the watermarks pass this time.
         long answeredAt = cluster.getClusterMicros();
         waitUntil(

@@ -55,8 +55,11 @@ final class StateBoundsChecker {
                 cluster.checkers.coverage.addCount(Coverage.Event.FULL_STORE, 1);
                 peakExcessBytes.accumulate(countExemptBytes(cluster, process, previous));
                 requireAtMost(host, getRetainedBytes(host), maxBytes + peakExcessBytes.get());
+            } else {
+                // Recent instances can arrive before the first heartbeat shows that it lags (seed 1256059).
+                peakExcessBytes.accumulate(
+                        getRetainedBytes(host) - maxBytes + countRecentBytes(cluster, ARRIVAL_MICROS));
             }
-            peakExcessBytes.accumulate(getRetainedBytes(host) - maxBytes);
         }
         long highestWatermark = cluster.hosts.stream()
                 .mapToLong(StateBoundsChecker::getWatermark)
