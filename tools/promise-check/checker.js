@@ -162,12 +162,42 @@ function* checkAnswerBound({ calls, intervals }) {
   }
 }
 
-/** A request first sent during the interval cannot be committed on the minority's side. @param {Request[]} requests @param {Interval[]} intervals @returns {Violations} */
-function* checkMinority(requests, intervals) {
-  for (const { replicas, startMs, endMs } of intervals.filter(({ kind }) => kind === 'minority')) {
+/**
+ * Whether the request was sent to another replica before the answer, and a replica of the majority has executed it with an earlier timestamp.
+ * @param {Request} request @param {Request['attempts'][number]} answered @param {string[]} minority @param {History} history
+ */
+function hasJoinedMajority(request, answered, minority, { feedSegments = [] }) {
+  const endedMs = Number(answered.endedMs);
+  return (
+    request.command.operation !== 'get' &&
+    request.attempts.some(
+      (attempt) => attempt.replica !== answered.replica && mayHaveExecuted(attempt) && attempt.sentMs < endedMs,
+    ) &&
+    feedSegments.some(({ changes }) =>
+      changes.some(
+        ({ requestId, status, replica, timestampMs }) =>
+          requestId === request.requestId &&
+          status === answered.reply?.status &&
+          !minority.includes(replica) &&
+          timestampMs < endedMs + CLOCK_TOLERANCE_MS,
+      ),
+    )
+  );
+}
+
+/** A request first sent during the interval cannot be committed on the minority's side. @param {Request[]} requests @param {History} history @returns {Violations} */
+function* checkMinority(requests, history) {
+  const { intervals } = history;
+  for (const { name, replicas, startMs, endMs } of intervals.filter(({ kind }) => kind === 'minority')) {
+    // This replica cannot send, but executes what the majority commits, so a retry on it can join an attempt elsewhere.
+    const receivingReplica = name === 'one-way-cuts' ? replicas[1] : undefined;
     for (const request of requests.filter((request) => request.startMs > startMs && !isConflict(request))) {
       const attempt = request.attempts.find(
-        (attempt) => hasResult(attempt) && replicas.includes(attempt.replica) && Number(attempt.endedMs) < endMs,
+        (attempt) =>
+          hasResult(attempt) &&
+          replicas.includes(attempt.replica) &&
+          Number(attempt.endedMs) < endMs &&
+          !(attempt.replica === receivingReplica && hasJoinedMajority(request, attempt, replicas, history)),
       );
       if (attempt)
         yield createViolation(
@@ -273,7 +303,7 @@ export function checkHistory(history) {
     ...checkRetryWindow(requests),
     ...checkRefusals(requests),
     ...checkAnswerBound(history),
-    ...checkMinority(requests, history.intervals),
+    ...checkMinority(requests, history),
     ...checkQuorumService(requests, history.intervals),
     ...checkProgress(requests, history.intervals),
     ...checkHttpStatuses(history.calls),

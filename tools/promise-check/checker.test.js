@@ -1,3 +1,6 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { checkHistory } from './checker.js';
 import { createRequestId } from './client.js';
 import {
   createCall,
@@ -114,6 +117,27 @@ const CASES = [
 
 for (const [name, expectedKinds, calls, intervals = []] of CASES)
   testHistory(name, expectedKinds, { calls, intervals });
+
+const MUTE_RETRY = recordHold(1, 100, [0], SHARED_ID);
+MUTE_RETRY.attempts[0].replica = 'sydney';
+/** @type {[string, 'unknown' | 'refused', string, boolean][]} */
+const RETRY_CASES = [
+  ['one-way-cuts', 'unknown', 'virginia', false],
+  ['one-way-cuts', 'unknown', 'sydney', true],
+  ['one-way-cuts', 'refused', 'virginia', true],
+  ['partition', 'unknown', 'virginia', true],
+];
+for (const [fault, outcome, replica, isViolation] of RETRY_CASES)
+  test(`a minority's result in ${fault}, after an attempt that is ${outcome}, in the feed of ${replica}`, () => {
+    const { requestId, command } = MUTE_RETRY;
+    const changes = [{ requestId, command, status: 'OK', detail: 0, timestampMs: 100, replica }];
+    const violations = checkHistory({
+      calls: [createCall(command, 0, outcome, SHARED_ID), MUTE_RETRY],
+      intervals: [createInterval('minority', fault)],
+      feedSegments: [{ subscriber: 'first', startMs: 0, lastCursorMs: 400, ending: 'drained', streamCount: 1, changes }],
+    });
+    assert.equal(JSON.stringify(violations).includes('MINORITY_ACKNOWLEDGED'), isViolation);
+  });
 
 const ROLLING_RESTART = [createInterval('restarts')];
 /** @param {Call} call */
