@@ -56,3 +56,9 @@ retry queue; and for 2.5 s after a quorum's stall, a lost quorum or a timestamp 
 - **That the headroom can always return quickly.** Under lasting overload the delay swung between 0 and 1 s every 2.5 s.
 
 `SyncMonitor` kept only its delay of snapshot writes, as `SnapshotPacer`.
+
+## On one machine with 8 cores
+
+Five replicas and the generator shared the machine, at 3,000,000 commands/s with a kill or a pause of 10 s (seeds 101 to 124, without 109).
+The slowest answer took 5.5 to 10.8 s, 9 of 23 runs had unknown outcomes, and 114,000 to 294,000 commands/s executed. The generator itself
+submitted up to 2.1 s late. This was not traced. Release 0.3.0 had unknown outcomes in 2 of 18 such runs, with the cheaper TCP emulation.

@@ -70,3 +70,9 @@ per command costs nothing. It took 5%.
 
 The simulator cannot see a *missed* join, so `ExecutorPropertyTest` requires every possible one. It found the one real bug:
 no hash was recorded for an ID whose time slice had no index yet.
+
+## A mute replica answers retries
+
+The promise check reported `MINORITY_ACKNOWLEDGED` in 6 of 10 runs, all during `one-way-cuts`. A replica that cannot send still executes what
+the majority commits, and joins a retry to it. Waiting for proof that a quorum hears it would cost the round trip that joining saves.
+The check now accepts such an answer only if a majority replica's feed has that result with an earlier timestamp. All six histories have it.

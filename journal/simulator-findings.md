@@ -168,3 +168,9 @@ Starting the second ballot before the first was decided undid the gain. Both fai
 
 In 871957, the reservation reached 400 ms beyond the limit, so a restart skipped timestamps that could never have been announced.
 The slowest seeds that remain restart with a cluster time that is up to 3 s behind their own timestamps.
+
+| Sweep of 100,000 | Failures | Cause and change |
+|---|---|---|
+| From 1,100,001 | 0 | |
+| From 1,200,001, with the admission controller | 4 | In 1227806 and 1278302, late packets of dead replicas kept arriving while routes failed. Every copy of their last link report counted as current; now only a later one does. Two were errors of the checks: a joined retry is answered while it is still in flight (1297664), and a replayed log had no room for one new instance (1256059). |
+| From 1,400,001 | 0 | |
