@@ -62,3 +62,8 @@ retry queue; and for 2.5 s after a quorum's stall, a lost quorum or a timestamp 
 Five replicas and the generator shared the machine, at 3,000,000 commands/s with a kill or a pause of 10 s (seeds 101 to 124, without 109).
 The slowest answer took 5.5 to 10.8 s, 9 of 23 runs had unknown outcomes, and 114,000 to 294,000 commands/s executed. The generator itself
 submitted up to 2.1 s late. This was not traced. Release 0.3.0 had unknown outcomes in 2 of 18 such runs, with the cheaper TCP emulation.
+
+## The unbatched recovery storm
+
+Without the controller, one run of `recovery-storm-unbatched` decided the storm in 1.5 s, and its slowest answer took 3.3 s. With it, four runs
+beside a build decided in 1.7 to 2.7 s, where 2 s are allowed, and their slowest answers took 4.3 to 5.7 s. The cause is not traced.
