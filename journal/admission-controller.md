@@ -67,3 +67,4 @@ submitted up to 2.1 s late. This was not traced. Release 0.3.0 had unknown outco
 
 Without the controller, one run of `recovery-storm-unbatched` decided the storm in 1.5 s, and its slowest answer took 3.3 s. With it, four runs
 beside a build decided in 1.7 to 2.7 s, where 2 s are allowed, and their slowest answers took 4.3 to 5.7 s. The cause is not traced.
+On an idle machine, one run of each passed: 1.7 and 4.8 s with the controller, and 1.7 and 3.9 s without it.
