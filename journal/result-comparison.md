@@ -46,9 +46,8 @@ their next snapshots had one origin and the same sum at a sampled checkpoint.
 The process stays up, because an exit would make systemd restart it and would hide the status and the metric. A log record makes the
 stop permanent. Otherwise a restart could replay a fault in memory away, although its wrong answers have been given.
 
-Stopping every replica that lacks a quorum on its side was rejected: with two replicas down, one faulty replica would stop two healthy
-ones. They raise an alert and withhold snapshots instead, so that a copy cannot give either side a quorum. A replica that catches up
-from the log computes its own results, and may decide the dispute.
+A replica that lacks a quorum on its side does not stop for good, but serves nothing while the dispute is open; see
+[wrong-replica-outvotes-correct-ones.md](wrong-replica-outvotes-correct-ones.md).
 
 A diverged replica gives no backup, yet the operator needs its seats. It saves a last snapshot, which `export-snapshot` reads offline.
 

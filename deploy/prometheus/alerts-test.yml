@@ -30,8 +30,8 @@ tests:
         exp_alerts:
           - exp_labels: {job: seatlog, instance: a, severity: critical}
             exp_annotations:
-              summary: Running replicas have different results.
-              runbook: docs/operations.md#divergence
+              summary: The replica serves nothing, because its results differ from a peer's and no quorum confirms them.
+              runbook: docs/operations.md#disputed-results
 
   - interval: 5s
     input_series:

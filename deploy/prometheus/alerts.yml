@@ -27,15 +27,15 @@ groups:
           summary: The replica has stopped because its results differ from those of a quorum.
           runbook: docs/operations.md#divergence
 
-      # A peer that differs from a quorum stops, and no longer counts after 2 s.
+      # A peer no longer counts once a quorum has outvoted it.
       - alert: SeatlogResultsDiffer
         expr: seatlog_differing_peers{job="seatlog"} > 0 unless seatlog_diverged{job="seatlog"} == 1
         for: 10s
         labels:
           severity: critical
         annotations:
-          summary: Running replicas have different results.
-          runbook: docs/operations.md#divergence
+          summary: The replica serves nothing, because its results differ from a peer's and no quorum confirms them.
+          runbook: docs/operations.md#disputed-results
 
       # Assumes the default f, with which a quorum is a majority.
       - alert: SeatlogNoFailureMargin

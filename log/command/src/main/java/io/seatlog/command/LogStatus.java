@@ -26,6 +26,11 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
         return metrics.getOrDefault(Metric.DIVERGED, 0L) != 0;
     }
 
+    /** Whether the replica has diverged or is {@link State#DISPUTED}, also while it is starting or stopping. */
+    public boolean hasDisputedResults() {
+        return hasDiverged() || metrics.getOrDefault(Metric.DIFFERING_PEERS, 0L) != 0;
+    }
+
     /** Returns the way in which a notice refers to a set of replicas. */
     public static String describeReplicas(int replicaMask) {
         return IntStream.range(0, Integer.SIZE)
@@ -54,7 +59,9 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
         SERVING,
         STOPPING,
         /** Its results differ from those of a quorum. It serves nothing, also after a restart. */
-        DIVERGED;
+        DIVERGED,
+        /** Its results differ from a peer's, and no quorum confirms them. It votes, but serves nothing. */
+        DISPUTED;
 
         /** Whether the replica coordinates commands, even if it has no capacity for more. */
         public boolean isServing() {

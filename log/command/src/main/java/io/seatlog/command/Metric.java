@@ -28,7 +28,7 @@ public enum Metric {
     CLUSTER_TIME_OFFSET_MICROS(
             "How far cluster time is ahead of a majority of the replicas' clocks; negative if behind"),
     DIVERGED("1 if this replica has stopped because its results differ from those of a quorum"),
-    DIFFERING_PEERS("Peers whose results differ from those of this replica"),
+    DIFFERING_PEERS("Peers whose results differ from those of this replica, and that no quorum has outvoted"),
     RELAYED_PEERS("Peers to which this replica sends through others, because the direct link is down"),
     DISK_LOST("1 while the replica rejoins because its disk was empty, damaged or rolled back"),
     LOOKAHEAD_ON("1 while lookahead is on"),

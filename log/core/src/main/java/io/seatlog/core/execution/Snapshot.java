@@ -26,8 +26,8 @@ public record Snapshot(
         ResultSums resultSums,
         NavigableMap<Long, Long> partialSums,
         List<byte[]> applierParts) {
-    /** Version 1 has no sums. */
-    private static final int FORMAT_VERSION = 2;
+    /** Version 1 has no sums, and version 2 no lineage. */
+    private static final int FORMAT_VERSION = 3;
 
     /** Creates a snapshot of a state whose results are unknown. Its sums start after the last command that it reflects. */
     public Snapshot(long watermark, NavigableMap<InstanceId, BitSet> executedCommands, List<byte[]> applierParts) {
@@ -37,6 +37,12 @@ public record Snapshot(
                 ResultSums.createEmpty(findHorizon(watermark, executedCommands)),
                 new TreeMap<>(),
                 applierParts);
+    }
+
+    /** Returns this snapshot as the state of a replica that has received it from {@code source}. */
+    public Snapshot recordTransfer(int source) {
+        ResultSums copiedSums = resultSums.withLineage(resultSums.lineage().appendTransfer(source, watermark));
+        return new Snapshot(watermark, executedCommands, copiedSums, partialSums, applierParts);
     }
 
     /** Returns the timestamp above which this snapshot reflects no command. */
@@ -94,7 +100,7 @@ public record Snapshot(
         if (version == 1) {
             return new Snapshot(watermark, executedCommands, applierParts);
         }
-        ResultSums resultSums = ResultSums.decodeSums(header);
+        ResultSums resultSums = version == 2 ? ResultSums.decodeWithoutLineage(header) : ResultSums.decodeSums(header);
         var partialSums = new TreeMap<Long, Long>();
         for (int remaining = header.readCount(); remaining > 0; remaining--) {
             partialSums.put(header.readVarint(), header.readLong());

@@ -43,6 +43,7 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.TimestampVector;
@@ -153,9 +154,10 @@ public final class EnvelopeDecoder {
                         readVector(0));
             case 26 -> new ProposerState(readValue(), readVector(0), readValue());
             case 27 -> new SnapshotSaved(readValue());
-            case 40 -> new ResultReport(ResultSums.decodeSums(input));
+            case 40 -> new ResultReport(ResultSums.decodeSums(input), readFlag(), readList(this::readReplicaSums));
             case 41 -> new Diverged(readValue(), readInt((1 << replicaCount) - 1));
             case 42 -> new Unused(readInterval());
+            case 50 -> new Message.Disputes(readList(this::readReplicaSums));
             default -> throw new IllegalArgumentException("unknown message tag " + tag);
         };
     }
@@ -177,6 +179,10 @@ public final class EnvelopeDecoder {
                 readVector(0),
                 readDiskState(),
                 readFlag());
+    }
+
+    private ReplicaSums readReplicaSums() {
+        return new ReplicaSums(readInt(replicaCount - 1), readValue(), ResultSums.decodeSums(input));
     }
 
     private InstanceReport readReport() {

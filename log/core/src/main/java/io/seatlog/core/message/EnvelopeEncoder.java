@@ -37,6 +37,7 @@ import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
@@ -122,7 +123,11 @@ public final class EnvelopeEncoder {
                         .writeVector(state.limits(), 0)
                         .writeVector(state.positions(), 0)
                         .writeVector(state.probedPositions(), 0);
-            case ResultReport(var sums) -> sums.encodeSums(writeValues(40).output);
+            case ResultReport report -> {
+                report.sums().encodeSums(writeValues(40).output);
+                writeFlag(report.hasLostState()).writeList(report.disputes(), this::writeReplicaSums);
+            }
+            case Message.Disputes(var disputes) -> writeValues(50).writeList(disputes, this::writeReplicaSums);
             case Diverged diverged -> writeValues(41, diverged.checkpoint(), diverged.quorumMask());
             case Unused(Interval interval) -> writeValues(42).writeInterval(interval);
             case SnapshotSaved(long watermark) -> writeValues(27, watermark);
@@ -150,6 +155,10 @@ public final class EnvelopeEncoder {
                 .writeVector(heartbeat.incarnations(), 0)
                 .writeValues(heartbeat.diskState().ordinal())
                 .writeFlag(heartbeat.isWarm());
+    }
+
+    private void writeReplicaSums(ReplicaSums sums) {
+        sums.sums().encodeSums(writeValues(sums.replica(), sums.incarnation()).output);
     }
 
     private void writeAnnouncement(Announcement announcement) {

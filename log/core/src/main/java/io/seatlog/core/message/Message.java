@@ -4,6 +4,7 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.TimestampVector;
@@ -180,8 +181,13 @@ public sealed interface Message {
      */
     record Announcement(Interval unused, long leaseFrom, long leaseThrough) {}
 
-    /** The sender's latest result sums. */
-    record ResultReport(ResultSums sums) implements Message {}
+    /**
+     * The sender's latest result sums.
+     *
+     * @param hasLostState whether the sender rejoins without its earlier snapshot, which withdraws its earlier sums
+     * @param disputes as in {@link Disputes}
+     */
+    record ResultReport(ResultSums sums, boolean hasLostState, List<ReplicaSums> disputes) implements Message {}
 
     /** Asks what the receiver remembers of the sender. The envelope announces the sender's incarnation. */
     record Probe(long nonce) implements Message {}
@@ -220,6 +226,9 @@ public sealed interface Message {
 
     /** The replicas in {@code quorumMask} had another result sum at {@code checkpoint}. The log is not truncated after this. */
     record Diverged(long checkpoint, int quorumMask) implements Message {}
+
+    /** The sums of peers that differ from this replica's, which no quorum confirms. Replaces the previous such record. */
+    record Disputes(List<ReplicaSums> disputes) implements Message {}
 
     /** The log may lack records that the snapshot with this watermark has made obsolete. */
     record SnapshotSaved(long watermark) implements Message {}

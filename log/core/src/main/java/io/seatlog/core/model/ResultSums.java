@@ -15,8 +15,9 @@ import java.util.List;
  *
  * @param through the last checkpoint whose sum is known
  * @param entries the first checkpoint whose sum is known, and the later ones at which the sum changed, ascending
+ * @param lineage that of the state from which the results come
  */
-public record ResultSums(long origin, long through, List<Entry> entries) {
+public record ResultSums(long origin, long through, List<Entry> entries, Lineage lineage) {
     /** Checkpoints are the multiples of this. Snapshots and peers depend on the value. */
     public static final long CHECKPOINT_MICROS = 250_000;
 
@@ -37,6 +38,10 @@ public record ResultSums(long origin, long through, List<Entry> entries) {
                 origin,
                 through);
         entries = List.copyOf(entries.subList(Math.max(0, entries.size() - MAX_ENTRY_COUNT), entries.size()));
+    }
+
+    public ResultSums(long origin, long through, List<Entry> entries) {
+        this(origin, through, entries, Lineage.ORIGINAL);
     }
 
     /** Returns sums that leave out at least the commands through {@code timestamp}. */
@@ -69,9 +74,23 @@ public record ResultSums(long origin, long through, List<Entry> entries) {
         return findCommonCheckpoint(other) >= checkpoint && findDifference(other) == NO_CHECKPOINT;
     }
 
+    /** Like {@link #agreesThrough}, but false if the sums leave out the commands at {@code checkpoint}. */
+    public boolean confirms(ResultSums other, long checkpoint) {
+        return origin < checkpoint && agreesThrough(other, checkpoint);
+    }
+
+    /** Returns only the sum at {@code checkpoint}, which must be known. */
+    public ResultSums selectCheckpoint(long checkpoint) {
+        return new ResultSums(origin, checkpoint, List.of(new Entry(checkpoint, getSum(checkpoint))), lineage);
+    }
+
+    public ResultSums withLineage(Lineage newLineage) {
+        return new ResultSums(origin, through, entries, newLineage);
+    }
+
     public ResultSums selectLastEntries(int entryCount) {
         return new ResultSums(
-                origin, through, entries.subList(Math.max(0, entries.size() - entryCount), entries.size()));
+                origin, through, entries.subList(Math.max(0, entries.size() - entryCount), entries.size()), lineage);
     }
 
     /** Returns {@code report}, together with these sums if it confirms them. */
@@ -89,7 +108,7 @@ public record ResultSums(long origin, long through, List<Entry> entries) {
     public ResultSums appendEntries(List<Entry> newEntries, long newThrough) {
         List<Entry> allEntries = new ArrayList<>(entries);
         allEntries.addAll(newEntries);
-        return new ResultSums(origin, newThrough, allEntries);
+        return new ResultSums(origin, newThrough, allEntries, lineage);
     }
 
     /** Returns sums from {@code newOrigin}, or from a later origin if the sum at that checkpoint has been dropped. */
@@ -98,7 +117,7 @@ public record ResultSums(long origin, long through, List<Entry> entries) {
             return this;
         }
         if (!hasSum(newOrigin)) {
-            return createEmpty(Math.max(newOrigin, through));
+            return createEmpty(Math.max(newOrigin, through)).withLineage(lineage);
         }
         long omittedSum = getSum(newOrigin);
         return new ResultSums(
@@ -107,7 +126,8 @@ public record ResultSums(long origin, long through, List<Entry> entries) {
                 entries.stream()
                         .skip(findIndex(newOrigin))
                         .map(entry -> new Entry(Math.max(entry.checkpoint, newOrigin), entry.sum - omittedSum))
-                        .toList());
+                        .toList(),
+                lineage);
     }
 
     public void encodeSums(ByteWriter output) {
@@ -120,10 +140,16 @@ public record ResultSums(long origin, long through, List<Entry> entries) {
             output.writeLong(entry.sum);
             previousCheckpoint = entry.checkpoint;
         }
+        lineage.encodeTransfers(output);
     }
 
     /** @throws IllegalArgumentException if {@code input} is malformed */
     public static ResultSums decodeSums(ByteReader input) {
+        return decodeWithoutLineage(input).withLineage(Lineage.decodeTransfers(input));
+    }
+
+    /** Reads the sums in a snapshot of format 2. */
+    public static ResultSums decodeWithoutLineage(ByteReader input) {
         long origin = input.readVarint();
         long through = input.readVarint();
         List<Entry> entries = new ArrayList<>();

@@ -166,8 +166,10 @@ record MessageDispatcher(
             }
             case SnapshotPart part -> {
                 Snapshot snapshot = snapshotFetcher.onPart(sender, part);
-                if (snapshot != null) {
-                    onSnapshotFetched.accept(snapshot);
+                if (snapshot != null && comparison.checkSnapshot(sender, snapshot.resultSums())) {
+                    onSnapshotFetched.accept(snapshot.recordTransfer(sender));
+                } else if (snapshot != null) {
+                    snapshotFetcher.finishInstallation();
                 }
             }
             case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
@@ -175,10 +177,10 @@ record MessageDispatcher(
                 store.markUnused(sender, interval);
                 detector.onTimestampAnnounced(sender, interval.through());
             }
-            case ResultReport report -> comparison.onReport(sender, report.sums());
+            case ResultReport report -> comparison.onReport(sender, report);
             case Probe probe -> rejoin.onProbe(sender, probe);
             case ProbeReply reply -> rejoin.onProbeReply(sender, reply);
-            case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _ -> {}
+            case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _, Message.Disputes _ -> {}
         }
     }
 

@@ -150,10 +150,11 @@ public final class ReplicaCore {
         compaction = new Compaction(config, store, feed, snapshotSender, clock, outbox);
         submissions = new Submissions(config.maxBatchCommands(), clock, counters);
         load = new ClusterLoad(config, detector, clock);
-        readiness = new Readiness(config, rejoin, detector, announcementDeadline, allocator, feed, load, clock);
+        comparison = new ResultComparison(config, feed, rejoin, clock, outbox, this::onComparisonChanged);
+        readiness =
+                new Readiness(config, rejoin, detector, announcementDeadline, allocator, feed, comparison, load, clock);
         admission = new AdmissionController(config, readiness, load, submissions, clock);
         heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, clock, outbox);
-        comparison = new ResultComparison(config, feed, clock, outbox, this::onDiverged);
         dispatcher = new MessageDispatcher(
                 self,
                 store,
@@ -195,6 +196,7 @@ public final class ReplicaCore {
                 case ProposerState state -> allocator.restoreState(state);
                 case SnapshotSaved(long watermark) -> requiredWatermark = watermark;
                 case Diverged diverged -> comparison.markDiverged(diverged);
+                case Message.Disputes disputes -> comparison.restoreState(disputes);
                 default -> store.applyRecord(message);
             }
             if (message instanceof Payload(Proposal proposal) && proposal.id().coordinator() == self) {
@@ -335,6 +337,7 @@ public final class ReplicaCore {
         compaction.onSnapshotSaved(snapshot);
         store.logAnnouncements();
         rejoin.appendState();
+        comparison.appendState();
         outbox.appendRecord(allocator.getState(), 0);
         if (snapshot != pendingSnapshot) {
             return;
@@ -374,7 +377,7 @@ public final class ReplicaCore {
             cleanedAt = now;
             submissions.expireFlights(now);
             learner.removeDecided();
-            comparison.expireReports();
+            comparison.runChecks();
         }
         dispatcher.finishStep();
     }
@@ -518,15 +521,20 @@ public final class ReplicaCore {
                 & detector.getPeerMask(peer -> peer.heartbeat != null && peer.heartbeat.isWarm());
     }
 
-    /** From here on, the replica takes no part in the protocol. It only saves its final state and reports its status. */
-    private void onDiverged() {
-        readiness.stop(LogStatus.State.DIVERGED);
-        admission.refuseQueued();
-        submissions.expireFlights(Long.MAX_VALUE);
+    /** A diverged replica takes no part in the protocol. A disputed one does, but answers no command with a result. */
+    private void onComparisonChanged() {
+        if (comparison.hasDiverged()) {
+            readiness.stop(LogStatus.State.DIVERGED);
+        }
+        readiness.updateState();
+        if (comparison.hasDiverged() || comparison.isDisputed()) {
+            admission.refuseQueued();
+            submissions.expireFlights(Long.MAX_VALUE);
+        }
     }
 
     private void onSnapshotFetched(Snapshot snapshot) {
-        if (comparison.checkSnapshot(snapshot.resultSums()) && compaction.saveSnapshot(snapshot)) {
+        if (compaction.saveSnapshot(snapshot)) {
             pendingSnapshot = snapshot;
         } else {
             snapshotFetcher.finishInstallation();

@@ -20,15 +20,21 @@ class SnapshotTest {
     private static final String HEADER_HEX =
             "02" + COMMANDS_HEX + "00000100" + "0000000000000000" + "01" + "90a10f" + "0000000000000006";
 
+    /** Version 3 adds the lineage, here one transfer from replica 4 at the watermark. */
+    private static final String LINEAGE_HEADER_HEX =
+            "03" + COMMANDS_HEX + "00000100" + "0000000000000000" + "0104ac02" + "01" + "90a10f" + "0000000000000006";
+
     private static final byte[] APPLIER_PART = {7, 8};
 
     @Test
-    void writesVersionTwoAndReadsBothVersions() {
+    void writesVersionThreeAndReadsAllVersions() {
         var executed = new TreeMap<>(Map.of(new InstanceId(2, 305), BitSet.valueOf(new long[] {1 | 1 << 9})));
         var snapshot = new Snapshot(
                 300, executed, ResultSums.createEmpty(0), new TreeMap<>(Map.of(250_000L, 6L)), List.of(APPLIER_PART));
 
-        assertThat(snapshot.encodeParts()).containsExactly(HexFormat.of().parseHex(HEADER_HEX), APPLIER_PART);
+        assertThat(snapshot.recordTransfer(4).encodeParts())
+                .containsExactly(HexFormat.of().parseHex(LINEAGE_HEADER_HEX), APPLIER_PART);
+        assertThat(decodeHeader(LINEAGE_HEADER_HEX)).isEqualTo(snapshot.recordTransfer(4));
         assertThat(decodeHeader(HEADER_HEX)).isEqualTo(snapshot);
         assertThat(decodeHeader("01" + COMMANDS_HEX))
                 .isEqualTo(new Snapshot(
@@ -46,16 +52,18 @@ class SnapshotTest {
     @Test
     void rejectsUnknownVersion() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> decodeHeader("03" + HEADER_HEX.substring(2)))
-                .withMessage("snapshot has format version 3; this release reads versions 1 to 2");
+                .isThrownBy(() -> decodeHeader("04" + HEADER_HEX.substring(2)))
+                .withMessage("snapshot has format version 4; this release reads versions 1 to 3");
     }
 
     @Test
     void rejectsMissingOrTruncatedHeader() {
         assertThatIllegalArgumentException().isThrownBy(() -> Snapshot.decodeParts(List.of()));
-        for (int length = 0; length < HEADER_HEX.length(); length += 2) {
-            String truncated = HEADER_HEX.substring(0, length);
-            assertThatIllegalArgumentException().isThrownBy(() -> decodeHeader(truncated));
+        for (String hex : List.of(HEADER_HEX, LINEAGE_HEADER_HEX)) {
+            for (int length = 0; length < hex.length(); length += 2) {
+                String truncated = hex.substring(0, length);
+                assertThatIllegalArgumentException().isThrownBy(() -> decodeHeader(truncated));
+            }
         }
     }
 

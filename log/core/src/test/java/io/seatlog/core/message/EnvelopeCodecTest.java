@@ -46,7 +46,9 @@ import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Lineage;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.TimestampVector;
@@ -73,6 +75,8 @@ class EnvelopeCodecTest {
     private static final List<Interval> INTERVALS = List.of(new Interval(0, 9), INTERVAL);
     private static final Proposal PROPOSAL =
             new Proposal(ID, TIME - 1_000, DEPS, Request.createBatch(List.of(new Request("x", TIME, 0, 7, 8))));
+    private static final ResultSums SUMS = new ResultSums(
+            250_000, TIME, List.of(new ResultSums.Entry(500_000, -3)), Lineage.ORIGINAL.appendTransfer(1, 9));
     private static final ClockSample CLOCK = new ClockSample(TIME, 10, true, 11, 21, 12, 13, 14);
 
     /** Every type and both forms of each optional field. Neighbouring fields differ, so that a swap is detected. */
@@ -139,7 +143,8 @@ class EnvelopeCodecTest {
                     createVector(1, 2, 3),
                     DiskState.LOST,
                     false),
-            new ResultReport(new ResultSums(250_000, TIME, List.of(new ResultSums.Entry(500_000, -3)))),
+            new ResultReport(SUMS, true, List.of(new ReplicaSums(2, 7, SUMS))),
+            new Message.Disputes(List.of(new ReplicaSums(1, 3, SUMS))),
             new Diverged(TIME, 6),
             new Unused(new Interval(5, 7)),
             new Probe(Long.MIN_VALUE),

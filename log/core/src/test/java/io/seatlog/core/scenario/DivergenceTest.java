@@ -1,5 +1,7 @@
 package io.seatlog.core.scenario;
 
+import static io.seatlog.command.LogStatus.State.CATCHING_UP;
+import static io.seatlog.command.LogStatus.State.DISPUTED;
 import static io.seatlog.command.LogStatus.State.DIVERGED;
 import static io.seatlog.command.LogStatus.State.SERVING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -74,12 +76,14 @@ class DivergenceTest extends Scenario {
         Proposed proposed = propose(R4, "proposed", KEY);
         Attempt queued = submitRequest(R4, createRequest("queued", KEY));
 
-        deliverReplies(ResultReport.class, R4, R0, R1);
-        assertThat(getReplica(R4).getState()).isEqualTo(SERVING);
-        deliverReplies(ResultReport.class, R4, R2);
+        deliverReplies(ResultReport.class, R4, R0);
 
         assertThat(proposed.attempt().outcome).isEqualTo(Outcome.OUTCOME_UNKNOWN);
         assertThat(queued.outcome).isEqualTo(Outcome.NO_QUORUM);
+        deliverReplies(ResultReport.class, R4, R1);
+        assertThat(getReplica(R4).getState()).isEqualTo(DISPUTED);
+        deliverReplies(ResultReport.class, R4, R2);
+        assertThat(getReplica(R4).getState()).isEqualTo(DIVERGED);
     }
 
     @Test
@@ -105,7 +109,7 @@ class DivergenceTest extends Scenario {
         corruptResult(R1, R2, R3, R4);
         runFor(2 * SECOND);
 
-        assertThat(listStates()).containsOnly(SERVING);
+        assertThat(listStates()).containsOnly(DISPUTED);
         assertThat(listMetrics(Metric.DIFFERING_PEERS)).containsExactly(4L, 3L, 3L, 3L, 3L);
     }
 
@@ -157,11 +161,12 @@ class DivergenceTest extends Scenario {
     }
 
     @Test
-    void noSnapshotIsSentUntilOneSideOfDisagreementIsStopped() {
+    void noSnapshotIsSentUntilOneSideOfDisagreementIsErased() {
         startCluster(new Settings().enableEagerCompaction());
         crashReplicas(R4);
-        corruptResult(R2, R3);
         runCommands(3 * SECOND);
+        corruptResult(R2, R3);
+        runFor(SECOND);
 
         getReplica(R4).startProcess();
         runFor(3 * SECOND);
@@ -169,7 +174,176 @@ class DivergenceTest extends Scenario {
 
         crashReplicas(R2, R3);
         runFor(5 * SECOND);
-        requireProgress(R0, R1, R4);
+        assertThat(cluster.sentPackets).noneMatch(packet -> packet.hasType(SnapshotPart.class));
+
+        restartWithEmptyDisk(R2);
+        restartWithEmptyDisk(R3);
+        runFor(10 * SECOND);
+        assertNoAlarm();
+        requireProgress(R0, R1, R2, R3, R4);
+        assertThat(getReplica(R2).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("x");
+    }
+
+    @Test
+    void neitherSideOfDisputeAcknowledgesCommands() {
+        startDisputeWithTwoLaggards();
+
+        for (int replica : new int[] {R0, R1, R2}) {
+            Attempt attempt = submitRequest(replica, createRequest("y" + replica, KEY));
+            runFor(SECOND);
+            assertThat(attempt.outcome).isEqualTo(Outcome.NO_QUORUM);
+        }
+    }
+
+    @Test
+    void disputeOutlivesSilenceAndRestarts() {
+        startDisputeWithTwoLaggards();
+        crashReplicas(R0, R1);
+        getReplica(R3).startProcess();
+        getReplica(R4).startProcess();
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            runFor(6 * SECOND);
+            assertThat(cluster.sentPackets).noneMatch(packet -> packet.hasType(SnapshotPart.class));
+            assertThat(getReplica(R2).getState()).isEqualTo(DISPUTED);
+            getReplica(R2).startProcess();
+        }
+
+        getReplica(R0).startProcess();
+        getReplica(R1).startProcess();
+        runFor(4 * SECOND);
+        assertThat(listStates()).containsExactly(DISPUTED, DISPUTED, DISPUTED, CATCHING_UP, CATCHING_UP);
+
+        restartWithEmptyDisk(R2);
+        runFor(10 * SECOND);
+        assertNoAlarm();
+        assertThat(getReplica(R3).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("x");
+    }
+
+    @Test
+    void disputeOutlivesLogTruncation() {
+        startCluster(new Settings().enableEagerCompaction());
+        crashReplicas(R4);
+        cluster.addDropRule(REPORTS.and(packet -> packet.receiver() != R2 || packet.sender() != R1));
+        corruptResult(R2);
+        runUntil(() -> getReplica(R2).getMetric(Metric.DIFFERING_PEERS) == 1);
+        long position = getReplica(R2).log.getLast().envelope().position();
+        runCommands(5 * SECOND);
+        assertThat(getReplica(R2).log.getFirst().envelope().position()).isGreaterThan(position);
+
+        crashReplicas(R1);
+        getReplica(R2).startProcess();
+        runFor(3 * SECOND);
+
+        assertThat(getReplica(R2).getState()).isEqualTo(DISPUTED);
+    }
+
+    @Test
+    void rebootOfDifferingPeerDoesNotEndDispute() {
+        startDisputeWithTwoLaggards();
+        getReplica(R3).startProcess();
+        getReplica(R4).startProcess();
+        getReplica(R2).cutPower();
+        getReplica(R2).startProcess();
+
+        runFor(10 * SECOND);
+
+        assertThat(listStates()).startsWith(DISPUTED, DISPUTED, DISPUTED);
+        assertThat(cluster.sentPackets).noneMatch(packet -> packet.hasType(SnapshotPart.class));
+    }
+
+    @Test
+    void copiesOfCorruptedStateDoNotOutvoteCorrectReplicas() {
+        startCluster(new Settings().enableEagerCompaction());
+        corruptKey(R2);
+        copySnapshot(R2, R3);
+        copySnapshot(R3, R4);
+        runCommands(3 * SECOND);
+        cluster.replicas.forEach(ScriptedReplica::startProcess);
+        requireProgress(R0, R1, R2, R3, R4);
+
+        submitRequest(R0, createRequest("x", CORRUPTED_KEY));
+        runFor(3 * SECOND);
+
+        assertThat(getReplica(R4).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("corruption", "x");
+        assertThat(listStates()).containsOnly(DISPUTED);
+    }
+
+    @Test
+    void earlierCopiesOutvoteTheirSource() {
+        startCluster(new Settings().enableEagerCompaction());
+        copySnapshot(R2, R3);
+        copySnapshot(R2, R4);
+
+        corruptResult(R2);
+        runFor(2 * SECOND);
+
+        assertThat(listStates()).containsExactly(SERVING, SERVING, DIVERGED, SERVING, SERVING);
+    }
+
+    @Test
+    void replicaLearnsOfDisputeWithSilentPeersFromOtherReplica() {
+        startCluster();
+        crashReplicas(R4);
+        cluster.addDropRule(REPORTS.and(packet -> packet.sender() == R3 || packet.receiver() == R3));
+        corruptResult(R2, R3);
+        runFor(SECOND);
+        crashReplicas(R0, R1);
+        dropHeldMessages();
+        cluster.clearDropRules();
+
+        runFor(SECOND);
+
+        assertThat(getReplica(R3).getState()).isEqualTo(DISPUTED);
+    }
+
+    @Test
+    void disputeEndsWhenRestartReplaysFaultAway() {
+        startCluster();
+        crashReplicas(R3, R4);
+        corruptResult(R2);
+        runFor(2 * SECOND);
+        assertThat(listStates()).startsWith(DISPUTED, DISPUTED, DISPUTED);
+
+        getReplica(R2).startProcess();
+
+        requireProgress(R0, R1, R2);
+        assertThat(getReplica(R2).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("x");
+    }
+
+    @Test
+    void outvotedPeerThatKeepsReportingDoesNotInterruptQuorum() {
+        startCluster();
+        cluster.enableLatency();
+        cluster.addDropRule(REPORTS.and(packet -> packet.receiver() == R4));
+        corruptResult(R4);
+        runFor(2 * SECOND);
+
+        for (int step = 0; step < 60; step++) {
+            runCommands(50 * MILLISECOND);
+            assertThat(listStates()).containsOnly(SERVING);
+        }
+    }
+
+    /** R2 differs from R0 and R1, also in its snapshot. R3 and R4 are down, and will need a snapshot. */
+    private void startDisputeWithTwoLaggards() {
+        startCluster(new Settings().enableEagerCompaction());
+        crashReplicas(R3, R4);
+        corruptKey(R2);
+        runCommands(4 * SECOND);
+        submitRequest(R0, createRequest("x", CORRUPTED_KEY));
+        runFor(SECOND);
+    }
+
+    private void copySnapshot(int source, int receiver) {
+        crashReplicas(receiver);
+        runCommands(4 * SECOND);
+        cluster.addDropRule(packet -> packet.hasType(SnapshotPart.class) && packet.sender() != source);
+        getReplica(receiver).startProcess();
+        runFor(6 * SECOND);
+        assertThat(getReplica(receiver).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL))
+                .isPositive();
+        cluster.clearDropRules();
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.seatlog.core.protocol.liveness.AnnouncementDeadline;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.results.ExecutorFeed;
+import io.seatlog.core.protocol.results.ResultComparison;
 import io.seatlog.core.protocol.runtime.Timeouts;
 
 /** Decides whether this replica can execute a command in time, however few it is offered. */
@@ -18,6 +19,7 @@ public final class Readiness {
     private final AnnouncementDeadline deadline;
     private final TimestampAllocator allocator;
     private final ExecutorFeed feed;
+    private final ResultComparison comparison;
     private final ClusterLoad load;
     private final ClusterClock clock;
 
@@ -34,6 +36,7 @@ public final class Readiness {
             AnnouncementDeadline deadline,
             TimestampAllocator allocator,
             ExecutorFeed feed,
+            ResultComparison comparison,
             ClusterLoad load,
             ClusterClock clock) {
         this.config = config;
@@ -42,6 +45,7 @@ public final class Readiness {
         this.deadline = deadline;
         this.allocator = allocator;
         this.feed = feed;
+        this.comparison = comparison;
         this.load = load;
         this.clock = clock;
     }
@@ -71,7 +75,7 @@ public final class Readiness {
     boolean isImpaired() {
         // Congestion everywhere also ends the quorum and moves timestamps ahead, and hedges would only add to it.
         return switch (state) {
-            case STARTING, REJOINING, CATCHING_UP, STOPPING, DIVERGED -> true;
+            case STARTING, REJOINING, CATCHING_UP, STOPPING, DIVERGED, DISPUTED -> true;
             case NO_QUORUM -> !isClusterStalled();
             case SERVING, OVERLOADED ->
                 !isClusterStalled()
@@ -93,7 +97,9 @@ public final class Readiness {
         if (load.getQuorumStallMicros() > Timeouts.MAX_SUSPICION && !isImpaired()) {
             stalledUntil = clock.getMonotonicMicros() + Timeouts.REQUEST_DEADLINE;
         }
-        if (!rejoin.isVoting()) {
+        if (comparison.isDisputed()) {
+            state = State.DISPUTED;
+        } else if (!rejoin.isVoting()) {
             state = rejoin.isRejoining() ? State.REJOINING : State.STARTING;
         } else if (!detector.hasQuorum()) {
             state = State.NO_QUORUM;

@@ -18,6 +18,7 @@ public final class ExecutorFeed {
     private final Outbox outbox;
     private final long[] fedThrough;
     private long highestProposalTimestamp;
+    private boolean hasRestoredSnapshot;
     private Progress progress = new Progress(0, 0, 0, 0, 0, ResultSums.createEmpty(0));
 
     public ExecutorFeed(InstanceStore store, ClusterClock clock, Outbox outbox) {
@@ -37,6 +38,11 @@ public final class ExecutorFeed {
         return progress.watermark() >= highestProposalTimestamp;
     }
 
+    /** Whether the executor's state comes from a snapshot, this replica's own or a peer's. */
+    public boolean hasRestoredSnapshot() {
+        return hasRestoredSnapshot;
+    }
+
     public void onProgress(Progress newProgress) {
         progress = newProgress;
     }
@@ -49,6 +55,7 @@ public final class ExecutorFeed {
 
     /** The instance store must hold everything that it has learned above the snapshot's watermark. */
     public void restoreSnapshot(Snapshot snapshot) {
+        hasRestoredSnapshot = true;
         outbox.sendToExecutor(new ExecutorInput.RestoreSnapshot(snapshot));
         // The instance store may already be dropping what was fed before, so all of that is fed again now.
         long highestFed = Arrays.stream(fedThrough).max().orElseThrow();

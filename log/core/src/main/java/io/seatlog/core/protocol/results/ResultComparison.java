@@ -5,98 +5,135 @@ import static io.seatlog.core.model.ResultSums.NO_CHECKPOINT;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.message.Message.Disputes;
 import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.message.Message.ResultReport;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.runtime.Outbox;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares this replica's {@link ResultSums} with those of its peers and of their snapshots. This replica has diverged
- * if a quorum has one sum at a checkpoint and it has another. See journal/result-comparison.md.
+ * Compares this replica's {@link ResultSums} with those of its peers and of their snapshots. A <em>dispute</em> is a peer's
+ * differing sum at one checkpoint. It is open until the peer withdraws it or a quorum confirms this replica's sum. This
+ * replica has diverged if a quorum confirms the peer's. See journal/result-comparison.md.
  */
 public final class ResultComparison {
-    /** A peer that has stopped must not block snapshots or keep an alert firing. */
-    private static final long REPORT_LIFETIME = 2_000_000;
+    /** A report overlaps those of the last 2 s. */
+    private static final int REPORT_ENTRY_COUNT = 10;
 
-    /** A report overlaps every earlier one that has not expired. */
-    private static final int REPORT_ENTRY_COUNT = (int) (REPORT_LIFETIME / ResultSums.CHECKPOINT_MICROS) + 2;
-
-    private record PeerSums(ResultSums sums, long receivedAt) {}
-
-    private final CoreConfig config;
+    private final int self;
     private final ExecutorFeed feed;
+    private final Rejoin rejoin;
     private final ClusterClock clock;
     private final Outbox outbox;
-    private final Runnable onDiverged;
-    private final Map<Integer, PeerSums> sumsByPeer = new TreeMap<>();
+    private final Runnable onChange;
+    private final PeerReports reports;
+    private final Map<Integer, ReplicaSums> disputesByPeer = new TreeMap<>();
+
+    /** Sums are cumulative, so each later report of these peers would open a dispute until the quorum's reports arrive. */
+    private int outvotedMask;
+
     private @Nullable Diverged divergence;
     private long nextReportAt;
 
+    /** @param onChange runs when this replica diverges, and when its disputes change */
     public ResultComparison(
-            CoreConfig config, ExecutorFeed feed, ClusterClock clock, Outbox outbox, Runnable onDiverged) {
-        this.config = config;
+            CoreConfig config, ExecutorFeed feed, Rejoin rejoin, ClusterClock clock, Outbox outbox, Runnable onChange) {
+        this.self = config.self();
         this.feed = feed;
+        this.rejoin = rejoin;
         this.clock = clock;
         this.outbox = outbox;
-        this.onDiverged = onDiverged;
+        this.onChange = onChange;
+        reports = new PeerReports(config.thresholds());
     }
 
     public boolean hasDiverged() {
         return divergence != null;
     }
 
+    public boolean isDisputed() {
+        return !disputesByPeer.isEmpty();
+    }
+
     public void markDiverged(Diverged record) {
         divergence = record;
-        onDiverged.run();
+        onChange.run();
+    }
+
+    public void restoreState(Disputes record) {
+        disputesByPeer.clear();
+        record.disputes().forEach(dispute -> disputesByPeer.put(dispute.replica(), dispute));
+    }
+
+    /** Keeps the open disputes in a log that is about to be truncated. */
+    public void appendState() {
+        if (isDisputed()) {
+            outbox.appendRecord(new Disputes(listDisputes()), 0);
+        }
     }
 
     /** Unchanged sums are sent too, since a report can be lost and a peer can restart. */
     public void sendReportIfDue() {
         if (clock.getMonotonicMicros() >= nextReportAt) {
             nextReportAt = clock.getMonotonicMicros() + ResultSums.CHECKPOINT_MICROS;
-            outbox.sendToPeers(new ResultReport(getOwnSums().selectLastEntries(REPORT_ENTRY_COUNT)));
+            boolean hasLostState = rejoin.getDiskState() == DiskState.LOST && !feed.hasRestoredSnapshot();
+            outbox.sendToPeers(
+                    new ResultReport(getOwnSums().selectLastEntries(REPORT_ENTRY_COUNT), hasLostState, listDisputes()));
         }
     }
 
-    public void onReport(int sender, ResultSums report) {
-        PeerSums previous = sumsByPeer.get(sender);
-        sumsByPeer.put(
-                sender,
-                new PeerSums(
-                        previous == null ? report : previous.sums.mergeReport(report), clock.getMonotonicMicros()));
-        if (report.origin() > getOwnSums().origin()) {
-            outbox.sendToExecutor(new ExecutorInput.RaiseSumOrigin(report.origin()));
+    public void onReport(int sender, ResultReport report) {
+        if (!reports.addReport(sender, rejoin.getRecords().getIncarnation(sender), report)) {
+            outvotedMask &= ~(1 << sender);
         }
-        stopIfOutvoted(report);
+        if (report.sums().origin() > getOwnSums().origin()) {
+            outbox.sendToExecutor(new ExecutorInput.RaiseSumOrigin(report.sums().origin()));
+        }
+        runChecks();
     }
 
-    public void expireReports() {
-        sumsByPeer.values().removeIf(peer -> clock.getMonotonicMicros() - peer.receivedAt > REPORT_LIFETIME);
+    /** Also needed without a new report, since this replica can reach a checkpoint after the peer has fallen silent. */
+    public void runChecks() {
+        for (ReplicaSums peer : reports.listSums()) {
+            if (peer.sums().agreesThrough(getOwnSums(), 0)) {
+                outvotedMask &= ~(1 << peer.replica());
+            }
+        }
+        compareSums(reports.listSumsAndDisputes());
     }
 
     public boolean canSendSnapshot() {
-        return !isDisputed(getOwnSums());
+        return !isDisputed();
     }
 
     /** Returns whether a snapshot with {@code sums} may be installed. It can show that this replica has diverged. */
-    public boolean checkSnapshot(ResultSums sums) {
-        stopIfOutvoted(sums);
-        return !hasDiverged() && !isDisputed(sums);
+    public boolean checkSnapshot(int source, ResultSums sums) {
+        compareSums(List.of(attributeSums(source, sums)));
+        // The installation would erase this replica's side of an open dispute.
+        return !hasDiverged()
+                && sums.findDifference(getOwnSums()) == NO_CHECKPOINT
+                && listDisputes().stream()
+                        .allMatch(dispute -> isOutvoted(dispute, sums)
+                                || (sums.confirms(getOwnSums(), dispute.sums().through())
+                                        && reports.isWithdrawn(dispute, sums)))
+                && findDisputes(reports.listSumsAndDisputes(), sums).stream()
+                        .allMatch(dispute -> reports.isWithdrawn(dispute, sums) || isOutvoted(dispute, sums));
     }
 
     public void addStatus(Map<Metric, Long> metrics, List<String> notices) {
         int differingMask = divergence != null
                 ? divergence.quorumMask()
-                : findReplicaMask(sums -> sums.findDifference(getOwnSums()) != NO_CHECKPOINT);
+                : disputesByPeer.keySet().stream().mapToInt(peer -> 1 << peer).sum();
         metrics.put(Metric.DIVERGED, hasDiverged() ? 1L : 0L);
         metrics.put(Metric.DIFFERING_PEERS, (long) Integer.bitCount(differingMask));
         if (divergence != null) {
@@ -105,8 +142,26 @@ public final class ResultComparison {
                             + " differ from those of the quorum " + LogStatus.describeReplicas(differingMask)
                             + ". Keep its data directory, which may hold the correct state; see docs/operations.md#divergence.");
         } else if (differingMask != 0) {
-            notices.add("Its results differ from those of " + LogStatus.describeReplicas(differingMask)
-                    + "; see docs/operations.md#divergence.");
+            notices.add("Serves nothing: its results differ from those of " + LogStatus.describeReplicas(differingMask)
+                    + ", and no quorum confirms them; see docs/operations.md#disputed-results.");
+        }
+    }
+
+    private void compareSums(List<ReplicaSums> others) {
+        others.forEach(other -> stopIfOutvoted(other.sums()));
+        if (hasDiverged()) {
+            return;
+        }
+        List<ReplicaSums> previousDisputes = listDisputes();
+        disputesByPeer.values().removeIf(this::settleDispute);
+        for (ReplicaSums dispute : findDisputes(others, getOwnSums())) {
+            if (!disputesByPeer.containsKey(dispute.replica()) && !settleDispute(dispute)) {
+                disputesByPeer.put(dispute.replica(), dispute);
+            }
+        }
+        if (!listDisputes().equals(previousDisputes)) {
+            outbox.appendRecord(new Disputes(listDisputes()), 0);
+            onChange.run();
         }
     }
 
@@ -115,9 +170,10 @@ public final class ResultComparison {
         if (checkpoint == NO_CHECKPOINT || hasDiverged()) {
             return;
         }
-        int agreeingMask = findAgreeingMask(reference, checkpoint);
-        if (config.thresholds().isQuorum(agreeingMask)) {
-            var record = new Diverged(checkpoint, agreeingMask);
+        ReplicaSums ownSums = attributeSums(self, getOwnSums().selectCheckpoint(checkpoint));
+        int quorumMask = reports.findQuorumMask(reference, ownSums, ownSums);
+        if (quorumMask != 0) {
+            var record = new Diverged(checkpoint, quorumMask);
             outbox.appendRecord(record, 0);
             // The operator compares this final state with the quorum's.
             outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
@@ -125,25 +181,43 @@ public final class ResultComparison {
         }
     }
 
-    /** Whether some replica differs from {@code reference} at a checkpoint at which no quorum confirms it. */
-    private boolean isDisputed(ResultSums reference) {
-        return Stream.concat(
-                        Stream.of(getOwnSums()), sumsByPeer.values().stream().map(PeerSums::sums))
-                .mapToLong(reference::findDifference)
-                .anyMatch(checkpoint -> checkpoint != NO_CHECKPOINT
-                        && !config.thresholds().isQuorum(findAgreeingMask(reference, checkpoint)));
-    }
-
-    private int findAgreeingMask(ResultSums reference, long checkpoint) {
-        return findReplicaMask(sums -> sums.agreesThrough(reference, checkpoint));
-    }
-
-    private int findReplicaMask(Predicate<ResultSums> condition) {
-        int replicaMask = condition.test(getOwnSums()) ? 1 << config.self() : 0;
-        for (Map.Entry<Integer, PeerSums> peer : sumsByPeer.entrySet()) {
-            replicaMask |= condition.test(peer.getValue().sums) ? 1 << peer.getKey() : 0;
+    /** Returns false if {@code dispute} remains open. A restart can replay a fault in memory away. */
+    private boolean settleDispute(ReplicaSums dispute) {
+        if (getOwnSums().confirms(dispute.sums(), dispute.sums().through())
+                || reports.isWithdrawn(dispute, getOwnSums())) {
+            return true;
         }
-        return replicaMask;
+        boolean isOutvoted = isOutvoted(dispute, getOwnSums());
+        outvotedMask |= isOutvoted ? 1 << dispute.replica() : 0;
+        return isOutvoted;
+    }
+
+    private boolean isOutvoted(ReplicaSums dispute, ResultSums reference) {
+        return reports.findQuorumMask(reference, dispute, attributeSums(self, getOwnSums())) != 0;
+    }
+
+    /** Returns the sums of the peers in {@code others} that differ from {@code reference}, each at one checkpoint. */
+    private List<ReplicaSums> findDisputes(List<ReplicaSums> others, ResultSums reference) {
+        return others.stream()
+                .filter(other -> other.replica() != self && (outvotedMask >> other.replica() & 1) == 0)
+                .<ReplicaSums>mapMulti((other, disputes) -> {
+                    long checkpoint = other.sums().findDifference(reference);
+                    if (checkpoint != NO_CHECKPOINT) {
+                        disputes.accept(new ReplicaSums(
+                                other.replica(),
+                                other.incarnation(),
+                                other.sums().selectCheckpoint(checkpoint)));
+                    }
+                })
+                .toList();
+    }
+
+    private List<ReplicaSums> listDisputes() {
+        return List.copyOf(disputesByPeer.values());
+    }
+
+    private ReplicaSums attributeSums(int replica, ResultSums sums) {
+        return new ReplicaSums(replica, rejoin.getRecords().getIncarnation(replica), sums);
     }
 
     private ResultSums getOwnSums() {

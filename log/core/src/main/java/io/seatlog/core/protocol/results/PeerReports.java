@@ -1,0 +1,79 @@
+package io.seatlog.core.protocol.results;
+
+import io.seatlog.core.message.Message.ResultReport;
+import io.seatlog.core.model.ReplicaSums;
+import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.Thresholds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The latest {@link ResultReport} of each peer. Reports never expire: a silent peer may be the correct one. */
+final class PeerReports {
+    private record Report(ReplicaSums sums, boolean hasLostState, List<ReplicaSums> disputes) {}
+
+    private final Thresholds thresholds;
+    private final Map<Integer, Report> reportsByPeer = new TreeMap<>();
+
+    PeerReports(Thresholds thresholds) {
+        this.thresholds = thresholds;
+    }
+
+    /** Returns whether the report is about the same state as the peer's previous one. */
+    boolean addReport(int peer, long incarnation, ResultReport report) {
+        Report previous = reportsByPeer.get(peer);
+        ResultSums sums = report.sums();
+        boolean isSameState = false;
+        if (previous != null
+                && previous.sums.incarnation() == incarnation
+                && previous.sums.sums().lineage().equals(sums.lineage())) {
+            sums = previous.sums.sums().mergeReport(sums);
+            isSameState = true;
+        }
+        reportsByPeer.put(
+                peer, new Report(new ReplicaSums(peer, incarnation, sums), report.hasLostState(), report.disputes()));
+        return isSameState;
+    }
+
+    List<ReplicaSums> listSums() {
+        return reportsByPeer.values().stream().map(Report::sums).toList();
+    }
+
+    /** Returns the peers' own sums, and those that dispute theirs, which may come from replicas that are silent now. */
+    List<ReplicaSums> listSumsAndDisputes() {
+        return Stream.concat(
+                        listSums().stream(),
+                        reportsByPeer.values().stream().flatMap(report -> report.disputes.stream()))
+                .toList();
+    }
+
+    /** Whether the replica of {@code dispute} has since lost that state, or has reported the results of {@code reference}. */
+    boolean isWithdrawn(ReplicaSums dispute, ResultSums reference) {
+        Report report = reportsByPeer.get(dispute.replica());
+        return report != null
+                && ((report.hasLostState && report.sums.incarnation() > dispute.incarnation())
+                        || report.sums.sums().confirms(reference, dispute.sums().through()));
+    }
+
+    /**
+     * Returns a quorum of replicas that confirm {@code reference} at the last checkpoint of {@code dispute}, or 0. Replicas
+     * count once if their states were a single one after the disputing state had forked from it, since one fault can then
+     * explain all their results.
+     */
+    int findQuorumMask(ResultSums reference, ReplicaSums dispute, ReplicaSums ownSums) {
+        List<ReplicaSums> witnesses = new ArrayList<>();
+        int quorumMask = 0;
+        for (ReplicaSums candidate :
+                Stream.concat(Stream.of(ownSums), listSums().stream()).toList()) {
+            long disputeFork = candidate.findForkWatermark(dispute);
+            if (candidate.sums().confirms(reference, dispute.sums().through())
+                    && witnesses.stream().allMatch(witness -> witness.findForkWatermark(candidate) <= disputeFork)) {
+                witnesses.add(candidate);
+                quorumMask |= 1 << candidate.replica();
+            }
+        }
+        return thresholds.isQuorum(quorumMask) ? quorumMask : 0;
+    }
+}
