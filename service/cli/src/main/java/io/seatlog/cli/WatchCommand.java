@@ -23,6 +23,9 @@ import tools.jackson.core.json.JsonFactory;
 
 @Command(name = "watch", description = "Print executed commands with their results, in per-seat order.")
 final class WatchCommand extends ClientCommand {
+    /** An idle cursor also expires: reads fill the retention, and a restarted replica begins at its last snapshot. */
+    private static final Duration IDLE_CURSOR_INTERVAL = Duration.ofSeconds(1);
+
     private static final JsonFactory JSON_FACTORY =
             JsonFactory.builder().rootValueSeparator("").build();
 
@@ -47,7 +50,7 @@ final class WatchCommand extends ClientCommand {
         try (var subscription = new FeedSubscription(connection.loadClientOptions(), cursor == null ? "" : cursor)) {
             return printFeed(subscription);
         } catch (CursorExpiredException e) {
-            output.printError(e.getMessage() + "; continue from the cursor of 'seatlog map' or 'seatlog backup'");
+            output.printError(e.getMessage() + "; to rebuild a copy of the seats, see docs/feed.md#copying-the-seats");
             return ExitCode.CURSOR_EXPIRED;
         }
     }
@@ -56,7 +59,7 @@ final class WatchCommand extends ClientCommand {
             throws CursorExpiredException, InterruptedException, IOException {
         PrintWriter writer = output.getWriter();
         long startNanos = System.nanoTime();
-        boolean isFirst = true;
+        long cursorDueNanos = startNanos;
         boolean isLast = false;
         while (!OutputOptions.hasWriteError(writer) && !isLast) {
             Optional<Changes> changes = subscription.pollChanges(connection.getTimeout());
@@ -68,12 +71,22 @@ final class WatchCommand extends ClientCommand {
                 return ExitCode.REFUSED;
             }
             isLast = duration != null && System.nanoTime() - startNanos >= duration.toNanos();
-            if (isFirst || isLast || changes.get().getCommandCount() > 0) {
-                writer.print(output.isJson() ? formatJson(changes.get()) : formatText(changes.get()));
+            if (isLast || changes.get().getCommandCount() > 0 || System.nanoTime() - cursorDueNanos >= 0) {
+                printChanges(writer, changes.get());
+                cursorDueNanos = System.nanoTime() + IDLE_CURSOR_INTERVAL.toNanos();
             }
-            isFirst = false;
         }
         return ExitCode.OK;
+    }
+
+    /** A writer continues after a failed write, so the cursor follows only once the changes are known to be written. */
+    private void printChanges(PrintWriter writer, Changes changes) {
+        writer.print(output.isJson() ? formatJson(changes) : formatText(changes));
+        if (!OutputOptions.hasWriteError(writer)) {
+            output.printResult(
+                    "cursor " + changes.cursor(),
+                    OutputOptions.createJsonObject().put("cursor", changes.cursor()));
+        }
     }
 
     private static String formatText(Changes changes) {
@@ -94,7 +107,7 @@ final class WatchCommand extends ClientCommand {
             result.failedSeat().ifPresent(seat -> text.append(", seat ").append(seat));
             text.append('\n');
         }
-        return text.append("cursor ").append(changes.cursor()).append('\n').toString();
+        return text.toString();
     }
 
     private static String formatJson(Changes changes) {
@@ -103,10 +116,6 @@ final class WatchCommand extends ClientCommand {
             for (Change change : changes.listChanges()) {
                 writeChange(json, change);
             }
-            json.writeStartObject()
-                    .writeStringProperty("cursor", changes.cursor())
-                    .writeEndObject()
-                    .writeRaw('\n');
         }
         return text.toString();
     }

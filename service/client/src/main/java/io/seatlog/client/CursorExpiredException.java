@@ -1,6 +1,6 @@
 package io.seatlog.client;
 
-/** No reachable replica retains all changes after the cursor. Read a {@link SeatMap}, and continue from its cursor. */
+/** Every endpoint has reported that it does not retain all changes after the cursor. See "Copying the seats" in docs/feed.md. */
 public final class CursorExpiredException extends Exception {
     CursorExpiredException(String message) {
         super(message);

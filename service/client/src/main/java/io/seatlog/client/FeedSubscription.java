@@ -1,45 +1,47 @@
 package io.seatlog.client;
 
-import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusException;
-import io.grpc.stub.BlockingClientCall;
 import io.netty.channel.EventLoopGroup;
 import io.seatlog.api.ChangeBatch;
-import io.seatlog.api.ChangeFeedGrpc;
-import io.seatlog.api.WatchRequest;
 import io.seatlog.client.internal.Backoff;
+import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the change feed: every executed command once, with no gaps, even across failovers. Not thread-safe.
  *
- * <p>It starts at the first endpoint. When a replica fails, or sends nothing for {@link ClientOptions#attemptTimeout},
- * it continues on the next. It has its own connection, so that the feed does not delay the results of commands.
+ * <p>It starts at the first endpoint. When a replica fails, sends nothing for {@link ClientOptions#attemptTimeout}, or
+ * falls behind by that much, it continues on the next. It has its own connection, so that the feed does not delay the
+ * results of commands.
  */
 public final class FeedSubscription implements AutoCloseable {
+    private static final System.Logger LOGGER = System.getLogger("io.seatlog.client.FeedSubscription");
+
     private final ClientOptions options;
     private final EventLoopGroup loopGroup = ChannelFactory.createEventLoopGroup();
+    private final FeedLagDetector lag;
     /** The batches of the current call that wait for one with a cursor. */
     private final List<ChangeBatch> continuedBatches = new ArrayList<>();
+    /** The endpoints whose last answer for {@link #cursor} was OUT_OF_RANGE. */
+    private final BitSet expiredEndpoints = new BitSet();
 
-    private @Nullable ManagedChannel channel;
-    private @Nullable BlockingClientCall<?, ChangeBatch> call;
+    private @Nullable FeedCall call;
     private String cursor;
     private int endpointIndex;
+    /** The failed calls since the cursor last advanced. A round is one call per endpoint. */
     private int failureCount;
-    /** How long the current call has been waited for in vain. Time outside {@link #pollChanges} does not count. */
-    private long silenceNanos;
 
     private long retryAtNanos = System.nanoTime();
-    private @Nullable String expiryMessage;
+    private @Nullable Status accessDenial;
+    private boolean isPartialExpiryLogged;
     private String lastFailure = "no replica has answered";
 
     /** Starts at the first {@link #pollChanges}, whose result has a cursor and no commands. */
@@ -51,16 +53,17 @@ public final class FeedSubscription implements AutoCloseable {
     public FeedSubscription(ClientOptions options, String cursor) {
         this.options = options;
         this.cursor = cursor;
+        lag = new FeedLagDetector(options.attemptTimeout().toNanos());
     }
 
     /**
      * Waits for the next changes. An idle cluster advances the cursor several times per second, with no commands.
      *
      * @return empty if no replica has advanced within {@code timeout}; the subscription stays usable
-     * @throws CursorExpiredException if a replica reports so and no other serves the cursor; a further call tries all
-     *     replicas again
+     * @throws CursorExpiredException if every endpoint reports so; one that does not answer may still retain the
+     *     cursor. A further call tries all of them again.
      * @throws IllegalArgumentException if the cursor is malformed or belongs to another cluster
-     * @throws io.grpc.StatusRuntimeException if a replica denies access
+     * @throws io.grpc.StatusRuntimeException if a replica denies access and no other advances the cursor
      */
     public Optional<Changes> pollChanges(Duration timeout) throws CursorExpiredException, InterruptedException {
         if (loopGroup.isShuttingDown()) {
@@ -68,22 +71,27 @@ public final class FeedSubscription implements AutoCloseable {
         }
         long startNanos = System.nanoTime();
         long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
-        do {
+        while (true) {
             long nowNanos = System.nanoTime();
-            long remainingNanos = Math.max(1, timeoutNanos - (nowNanos - startNanos));
+            long remainingNanos = timeoutNanos - (nowNanos - startNanos);
             if (retryAtNanos - nowNanos > 0) {
                 TimeUnit.NANOSECONDS.sleep(Math.min(remainingNanos, retryAtNanos - nowNanos));
-                continue;
-            }
-            ChangeBatch batch = readBatch(remainingNanos);
-            if (batch != null) {
-                continuedBatches.add(batch);
-                if (!batch.getCursor().isEmpty()) {
-                    return Optional.of(advanceCursor(batch.getCursor()));
+            } else {
+                try {
+                    Changes changes = readChanges(call != null ? call : startCall(), remainingNanos);
+                    if (changes != null) {
+                        return Optional.of(changes);
+                    }
+                } catch (StatusException e) {
+                    handleFailure(e.getStatus());
+                    // Starts the next call now, because the next poll may be much later.
+                    continue;
                 }
             }
-        } while (System.nanoTime() - startNanos < timeoutNanos);
-        return Optional.empty();
+            if (System.nanoTime() - startNanos >= timeoutNanos) {
+                return Optional.empty();
+            }
+        }
     }
 
     /** Returns the cursor of the last changes, or else the one given to the constructor, or else an empty string. */
@@ -93,83 +101,114 @@ public final class FeedSubscription implements AutoCloseable {
 
     /** Returns why the subscription last changed its replica, for a message after a timeout. */
     public String getLastFailure() {
-        return lastFailure;
+        return expiredEndpoints.isEmpty() ? lastFailure : describePartialExpiry() + "; " + lastFailure;
+    }
+
+    private String describePartialExpiry() {
+        return "the cursor has expired on " + expiredEndpoints.cardinality() + " of "
+                + options.endpoints().size() + " replicas, and " + formatEndpoint(expiredEndpoints.nextClearBit(0))
+                + " may still retain it";
+    }
+
+    private String formatEndpoint(int index) {
+        Endpoint endpoint = options.endpoints().get(index);
+        return endpoint.host() + ":" + endpoint.port();
+    }
+
+    private FeedCall startCall() {
+        lag.startCall();
+        call = new FeedCall(
+                ChannelFactory.createChannel(
+                        options.endpoints().get(endpointIndex), options.credentials(), loopGroup.next()),
+                cursor);
+        return call;
+    }
+
+    /** Returns null if no batch with a cursor has arrived. It may do so before {@code timeoutNanos}. */
+    private @Nullable Changes readChanges(FeedCall currentCall, long timeoutNanos)
+            throws StatusException, InterruptedException {
+        // The clock is read before the queue, so a batch that arrived before a deadline is never dropped.
+        long nowNanos = currentCall.readClockNanos();
+        long silenceDeadlineNanos =
+                currentCall.getLastByteNanos() + options.attemptTimeout().toNanos();
+        long deadlineNanos = options.endpoints().size() == 1
+                ? silenceDeadlineNanos
+                : Math.min(silenceDeadlineNanos, lag.getDeadlineNanos());
+        for (FeedCall.ReceivedBatch received = currentCall.pollBatch(Math.min(timeoutNanos, deadlineNanos - nowNanos));
+                received != null;
+                received = currentCall.pollBatch(0)) {
+            continuedBatches.add(received.batch());
+            if (!received.batch().getCursor().isEmpty()) {
+                lag.recordCursor(received.batch(), received.arrivalNanos());
+                return advanceCursor(received.batch().getCursor());
+            }
+        }
+        if (nowNanos < deadlineNanos) {
+            return null;
+        }
+        if (currentCall.hasIncompleteChanges()) {
+            lag.doubleLimit();
+        }
+        throw Status.DEADLINE_EXCEEDED
+                .withDescription(
+                        nowNanos < silenceDeadlineNanos ? "the feed falls behind" : "the feed does not advance")
+                .asException();
     }
 
     private Changes advanceCursor(String newCursor) {
         Changes changes = new Changes(continuedBatches, newCursor);
         continuedBatches.clear();
-        expiryMessage = null;
+        expiredEndpoints.clear();
+        accessDenial = null;
+        isPartialExpiryLogged = false;
         failureCount = 0;
         cursor = newCursor;
         return changes;
     }
 
-    private @Nullable ChangeBatch readBatch(long timeoutNanos) throws CursorExpiredException, InterruptedException {
-        BlockingClientCall<?, ChangeBatch> currentCall = call != null ? call : startCall();
-        long maxSilenceNanos = options.attemptTimeout().toNanos();
-        long waitNanos = Math.min(timeoutNanos, maxSilenceNanos - silenceNanos);
-        try {
-            ChangeBatch batch = currentCall.read(waitNanos, TimeUnit.NANOSECONDS);
-            silenceNanos = 0;
-            if (batch == null) {
-                handleFailure(Status.UNAVAILABLE.withDescription("the stream ended"));
-            }
-            return batch;
-        } catch (TimeoutException e) {
-            silenceNanos += waitNanos;
-            if (silenceNanos >= maxSilenceNanos) {
-                handleFailure(Status.DEADLINE_EXCEEDED.withDescription("the feed does not advance"));
-            }
-        } catch (StatusException e) {
-            handleFailure(e.getStatus());
-        }
-        return null;
-    }
-
-    private BlockingClientCall<?, ChangeBatch> startCall() {
-        channel = ChannelFactory.createChannel(
-                options.endpoints().get(endpointIndex), options.credentials(), loopGroup.next());
-        silenceNanos = 0;
-        call = ChangeFeedGrpc.newBlockingV2Stub(channel)
-                .watch(WatchRequest.newBuilder().setCursor(cursor).build());
-        return call;
-    }
-
     private void handleFailure(Status status) throws CursorExpiredException {
         closeCall();
-        Endpoint endpoint = options.endpoints().get(endpointIndex);
-        lastFailure =
-                endpoint.host() + ":" + endpoint.port() + ": " + status.getCode() + ": " + status.getDescription();
+        lastFailure = formatEndpoint(endpointIndex) + ": " + status.getCode() + ": " + status.getDescription();
         if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
             throw new IllegalArgumentException(status.getDescription());
         }
         if (SeatReader.PERMANENT_FAILURES.contains(status.getCode())) {
-            throw status.asRuntimeException();
+            accessDenial = status;
         }
-        if (status.getCode() == Status.Code.OUT_OF_RANGE) {
-            expiryMessage = status.getDescription();
-        }
+        expiredEndpoints.set(endpointIndex, status.getCode() == Status.Code.OUT_OF_RANGE);
         int endpointCount = options.endpoints().size();
         endpointIndex = (endpointIndex + 1) % endpointCount;
         failureCount++;
-        if (failureCount % endpointCount == 0) {
+        boolean isRoundComplete = failureCount % endpointCount == 0;
+        if (isRoundComplete) {
             retryAtNanos = System.nanoTime()
                     + Backoff.computeDelayNanos(failureCount / endpointCount, 0, ThreadLocalRandom.current());
-            // Replicas retain different amounts, so the cursor has expired only if none of them serves it.
-            String message = expiryMessage;
-            expiryMessage = null;
-            if (message != null) {
-                throw new CursorExpiredException(message);
-            }
+        }
+        if (expiredEndpoints.cardinality() == endpointCount) {
+            expiredEndpoints.clear();
+            throw new CursorExpiredException(String.valueOf(status.getDescription()));
+        }
+        if (isRoundComplete) {
+            reportFailedRound();
+        }
+    }
+
+    private void reportFailedRound() {
+        Status denial = accessDenial;
+        accessDenial = null;
+        if (denial != null) {
+            throw denial.asRuntimeException();
+        }
+        if (!expiredEndpoints.isEmpty() && !isPartialExpiryLogged) {
+            isPartialExpiryLogged = true;
+            LOGGER.log(Level.WARNING, "The change feed waits: {0}", describePartialExpiry());
         }
     }
 
     private void closeCall() {
-        if (channel != null) {
-            channel.shutdownNow();
+        if (call != null) {
+            call.close();
         }
-        channel = null;
         call = null;
         continuedBatches.clear();
     }

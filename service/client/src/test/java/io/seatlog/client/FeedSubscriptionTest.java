@@ -3,6 +3,7 @@ package io.seatlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
@@ -16,6 +17,13 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -24,11 +32,16 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class FeedSubscriptionTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration SHORT_ATTEMPT_TIMEOUT = Duration.ofMillis(500);
+    private static final long BATCH_INTERVAL_MICROS = 20_000;
+    private static final Status EXPIRED = Status.OUT_OF_RANGE.withDescription("cursor start has expired");
 
     private final List<Server> servers = new ArrayList<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
     @AfterEach
     void stopServers() {
+        timer.shutdownNow();
         servers.forEach(Server::shutdownNow);
     }
 
@@ -48,11 +61,18 @@ class FeedSubscriptionTest {
         startReplica((cursor, responses) -> responses.onError(status.asException()));
     }
 
-    private FeedSubscription openSubscription() {
-        List<Endpoint> endpoints = servers.stream()
+    private ClientOptions createOptions() {
+        return new ClientOptions(servers.stream()
                 .map(server -> new Endpoint("127.0.0.1", server.getPort()))
-                .toList();
-        return new FeedSubscription(new ClientOptions(endpoints), "start");
+                .toList());
+    }
+
+    private FeedSubscription openSubscription() {
+        return new FeedSubscription(createOptions(), "start");
+    }
+
+    private FeedSubscription openSubscription(Duration attemptTimeout) {
+        return new FeedSubscription(createOptions().withAttemptTimeout(attemptTimeout), "start");
     }
 
     private static ChangeBatch createBatch(long owner, String cursor) {
@@ -79,13 +99,116 @@ class FeedSubscriptionTest {
     }
 
     @Test
-    void reportsExpiryOnceNoReplicaServesTheCursor() throws Exception {
-        startFailingReplica(Status.OUT_OF_RANGE.withDescription("cursor start has expired"));
-        startFailingReplica(Status.UNAVAILABLE);
+    void reportsExpiryOnceEveryReplicaHasRejectedTheCursor() throws Exception {
+        var secondStatus = new AtomicReference<>(Status.UNAVAILABLE);
+        var secondCallCount = new AtomicInteger();
+        startFailingReplica(EXPIRED);
+        startReplica((cursor, responses) -> {
+            secondCallCount.incrementAndGet();
+            responses.onError(secondStatus.get().asException());
+        });
         try (FeedSubscription subscription = openSubscription()) {
+            while (secondCallCount.get() < 3) {
+                assertThat(subscription.pollChanges(Duration.ofMillis(50))).isEmpty();
+            }
+            assertThat(subscription.getLastFailure())
+                    .contains("expired on 1 of 2 replicas", ":" + servers.get(1).getPort() + " may still retain it");
+
+            secondStatus.set(EXPIRED);
             assertThatThrownBy(() -> subscription.pollChanges(TIMEOUT))
                     .isInstanceOf(CursorExpiredException.class)
                     .hasMessage("cursor start has expired");
+        }
+    }
+
+    @Test
+    void waitsForReplicaThatAcceptsTheCursorButCannotAdvance() throws Exception {
+        var callCount = new AtomicInteger();
+        startReplica((cursor, responses) -> {
+            if (callCount.incrementAndGet() > 1) {
+                responses.onNext(createBatch(1, "after " + cursor));
+            }
+        });
+        startFailingReplica(EXPIRED);
+        try (FeedSubscription subscription = openSubscription(SHORT_ATTEMPT_TIMEOUT)) {
+            assertThat(subscription.pollChanges(TIMEOUT).orElseThrow().cursor()).isEqualTo("after start");
+        }
+    }
+
+    @Test
+    void failsOverFromSilentReplicaBetweenPollsThatDoNotWait() throws Exception {
+        startReplica((cursor, responses) -> {});
+        startReplica((cursor, responses) -> responses.onNext(createBatch(1, "second replica")));
+        try (FeedSubscription subscription = openSubscription(SHORT_ATTEMPT_TIMEOUT)) {
+            long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos() / 2;
+            while (subscription.pollChanges(Duration.ZERO).isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+                Thread.sleep(20);
+            }
+            assertThat(subscription.getCursor()).isEqualTo("second replica");
+        }
+    }
+
+    @Test
+    void failsOverFromReplicaWhoseCursorAdvancesSlowerThanRealTime() throws Exception {
+        startStreamingReplica(BATCH_INTERVAL_MICROS / 2, 0);
+        assertFailsOverToNextReplica();
+    }
+
+    @Test
+    void failsOverFromReplicaWithConstantLag() throws Exception {
+        startStreamingReplica(2 * BATCH_INTERVAL_MICROS, 20_000);
+        assertFailsOverToNextReplica();
+    }
+
+    private void startStreamingReplica(long microsPerBatch, long stalenessMillis) throws IOException {
+        var cursorMicros = new AtomicLong();
+        startReplica((cursor, responses) -> {
+            Future<?> unused = timer.scheduleAtFixedRate(
+                    () -> responses.onNext(ChangeBatch.newBuilder()
+                            .setCursor("first replica")
+                            .setCursorMicros(cursorMicros.addAndGet(microsPerBatch))
+                            .setStalenessMs(stalenessMillis)
+                            .build()),
+                    0,
+                    BATCH_INTERVAL_MICROS,
+                    TimeUnit.MICROSECONDS);
+        });
+    }
+
+    private void assertFailsOverToNextReplica() throws Exception {
+        startReplica((cursor, responses) -> responses.onNext(createBatch(1, "after " + cursor)));
+        try (FeedSubscription subscription = openSubscription()) {
+            long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos() / 2;
+            while (!subscription.getCursor().startsWith("after") && System.nanoTime() - deadlineNanos < 0) {
+                assertThat(subscription.pollChanges(TIMEOUT)).isPresent();
+            }
+            assertThat(subscription.getCursor()).startsWith("after");
+        }
+    }
+
+    @Test
+    void receivesBatchWhoseTransferTakesLongerThanAttemptTimeout() throws Exception {
+        ChangeBatch batch = createBatch(1, "large").toBuilder()
+                .setRequestIds(ByteString.copyFrom(new byte[100_000]))
+                .build();
+        startReplica((cursor, responses) -> responses.onNext(batch));
+        try (var firstProxy = new ThrottledProxy(servers.get(0).getPort(), 100_000);
+                var secondProxy = new ThrottledProxy(servers.get(0).getPort(), 100_000);
+                var subscription = new FeedSubscription(
+                        new ClientOptions(List.of(firstProxy.getEndpoint(), secondProxy.getEndpoint()))
+                                .withAttemptTimeout(Duration.ofMillis(600)),
+                        "start")) {
+            assertThat(subscription.pollChanges(TIMEOUT).orElseThrow().batches())
+                    .containsExactly(batch);
+        }
+    }
+
+    @Test
+    void failsOverFromOneReplicaThatDeniesAccess() throws Exception {
+        startFailingReplica(Status.UNAUTHENTICATED);
+        startReplica((cursor, responses) -> responses.onNext(createBatch(1, "second replica")));
+        try (FeedSubscription subscription = openSubscription()) {
+            assertThat(subscription.pollChanges(TIMEOUT).orElseThrow().cursor()).isEqualTo("second replica");
         }
     }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica serves from its own state, without the log: the seat map, the change feed and the live page. */
 final class ReadSide implements AutoCloseable {
@@ -38,7 +39,9 @@ final class ReadSide implements AutoCloseable {
     private final Overview overview;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("overview-sampler").factory());
-    private volatile Supplier<LogStatus> getStatus = () -> new LogStatus(LogStatus.State.STARTING, List.of(), Map.of());
+    /** The ports open before {@link #startSampling}, and until then the replica may be in any state. */
+    private volatile Supplier<@Nullable LogStatus> getStatus = () -> null;
+
     private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
     ReadSide(ClusterConfig config, String name, SeatInventory inventory) {
@@ -49,13 +52,13 @@ final class ReadSide implements AutoCloseable {
         executionLog = new ExecutionLog(replicaCount, retentionBytes);
         var cursors = new CursorCodec(config.clusterId());
         feedService = new ChangeFeedService(
-                executionLog, cursors, () -> getStatus.get().hasDiverged());
+                executionLog, cursors, () -> getStatus.get(), () -> readClusterMicros.getAsLong());
         mapReader = new SeatMapReader(
                 inventory,
                 executionLog::getWatermarkMicros,
                 () -> readClusterMicros.getAsLong(),
                 cursors,
-                () -> getStatus.get().hasDiverged() || getStatus.get().state() == LogStatus.State.REJOINING);
+                () -> getStatus.get());
         overview = new Overview(name, config.getReplicaNames(), config.getSeatCount());
     }
 

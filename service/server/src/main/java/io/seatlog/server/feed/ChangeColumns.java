@@ -44,9 +44,13 @@ final class ChangeColumns {
         columns.mergeFrom(other.columns.build());
     }
 
-    ChangeBatch buildBatch(String cursor) {
-        return columns.setCursor(cursor)
-                .setRequestIds(ByteString.copyFrom(requestIds.getArray(), 0, requestIds.getLength()))
+    ChangeBatch buildBatch(CursorCodec cursors, long cursorMicros) {
+        columns.setCursor(cursors.formatCursor(cursorMicros)).setCursorMicros(cursorMicros);
+        return buildContinuedBatch();
+    }
+
+    ChangeBatch buildContinuedBatch() {
+        return columns.setRequestIds(ByteString.copyFrom(requestIds.getArray(), 0, requestIds.getLength()))
                 .build();
     }
 

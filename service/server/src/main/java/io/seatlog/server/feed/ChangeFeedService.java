@@ -7,26 +7,38 @@ import io.grpc.stub.StreamObserver;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFeedGrpc;
 import io.seatlog.api.WatchRequest;
+import io.seatlog.command.LogStatus;
 import io.seatlog.server.stream.StreamSender;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The gRPC service {@code ChangeFeed}. Each subscriber has a thread, which reads the log at the subscriber's pace. */
 public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase implements AutoCloseable {
     private static final int MAX_UNSENT_BYTES = 1 << 20;
+    /** The execution lag up to which a replica is SERVING. An OVERLOADED one can lag further. */
+    private static final long MAX_START_STALENESS_MILLIS = 2_500;
 
     private final ExecutionLog log;
     private final CursorCodec cursors;
-    private final BooleanSupplier hasDiverged;
+    private final Supplier<@Nullable LogStatus> getStatus;
+    private final LongSupplier readClusterMicros;
     private final Semaphore subscriberPermits = new Semaphore(FeedReader.MAX_SUBSCRIBER_COUNT);
     private final AtomicLong totalPendingBytes = new AtomicLong();
     private final AtomicLong expiredCursorCount = new AtomicLong();
     private volatile boolean isClosed;
 
-    public ChangeFeedService(ExecutionLog log, CursorCodec cursors, BooleanSupplier hasDiverged) {
-        this.hasDiverged = hasDiverged;
+    /** @param getStatus returns null while the replica's status is unknown */
+    public ChangeFeedService(
+            ExecutionLog log,
+            CursorCodec cursors,
+            Supplier<@Nullable LogStatus> getStatus,
+            LongSupplier readClusterMicros) {
+        this.getStatus = getStatus;
+        this.readClusterMicros = readClusterMicros;
         this.log = log;
         this.cursors = cursors;
     }
@@ -34,9 +46,9 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
     @Override
     public void watch(WatchRequest request, StreamObserver<ChangeBatch> responses) {
         try {
-            checkNotDiverged();
+            LogStatus status = checkNotDiverged();
             boolean startsNow = request.getCursor().isEmpty();
-            long cursorMicros = startsNow ? getCurrentCursorMicros() : cursors.parseCursor(request.getCursor());
+            long cursorMicros = startsNow ? getCurrentCursorMicros(status) : cursors.parseCursor(request.getCursor());
             var reader = new FeedReader(log, cursors, totalPendingBytes, cursorMicros);
             if (!subscriberPermits.tryAcquire()) {
                 throw Status.RESOURCE_EXHAUSTED
@@ -50,7 +62,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
                     "feed-sender",
                     () -> {
                         if (startsNow) {
-                            sender.sendMessage(new ChangeColumns().buildBatch(cursors.formatCursor(cursorMicros)));
+                            sender.sendMessage(addStaleness(new ChangeColumns().buildBatch(cursors, cursorMicros)));
                         }
                         endStream(call, sendBatches(reader, sender));
                     },
@@ -77,20 +89,37 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
         return expiredCursorCount.get();
     }
 
-    private void checkNotDiverged() throws StatusException {
-        if (hasDiverged.getAsBoolean()) {
-            throw Status.UNAVAILABLE.withDescription("the replica has diverged").asException();
+    private LogStatus checkNotDiverged() throws StatusException {
+        LogStatus status = getStatus.get();
+        if (status == null || status.hasDiverged()) {
+            throw Status.UNAVAILABLE
+                    .withDescription(status == null ? "the replica is starting" : "the replica has diverged")
+                    .asException();
         }
+        return status;
     }
 
-    private long getCurrentCursorMicros() throws StatusException {
+    /** The watermark of a replica that is cut off or lags is not the present, and its peers may no longer retain it. */
+    private long getCurrentCursorMicros(LogStatus status) throws StatusException {
         long watermarkMicros = log.getWatermarkMicros();
-        if (watermarkMicros == 0 || watermarkMicros < log.getFloorMicros()) {
+        if (!status.state().isServing()
+                || watermarkMicros < log.getFloorMicros()
+                || computeStalenessMillis(watermarkMicros) > MAX_START_STALENESS_MILLIS) {
             throw Status.UNAVAILABLE
-                    .withDescription("the replica is starting or catching up")
+                    .withDescription("the replica has no current cursor in state " + status.state())
                     .asException();
         }
         return watermarkMicros;
+    }
+
+    private ChangeBatch addStaleness(ChangeBatch batch) {
+        return batch.toBuilder()
+                .setStalenessMs(computeStalenessMillis(log.getWatermarkMicros()))
+                .build();
+    }
+
+    private long computeStalenessMillis(long watermarkMicros) {
+        return Math.max(0, readClusterMicros.getAsLong() - watermarkMicros) / 1000;
     }
 
     /** Returns the final status. */
@@ -103,7 +132,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
                 checkNotDiverged();
                 ChangeBatch batch = reader.pollBatch();
                 if (batch != null) {
-                    sender.sendMessage(batch);
+                    sender.sendMessage(addStaleness(batch));
                 } else {
                     Thread.sleep(StreamSender.POLL_INTERVAL_MILLIS);
                 }

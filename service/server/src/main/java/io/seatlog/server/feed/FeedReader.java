@@ -67,7 +67,7 @@ final class FeedReader implements AutoCloseable {
                 isAtEnd = readEntries();
             }
         }
-        return batch.buildBatch(isContinuing ? "" : cursors.formatCursor(cursorMicros));
+        return isContinuing ? batch.buildContinuedBatch() : batch.buildBatch(cursors, cursorMicros);
     }
 
     /** Passes the next entries to the sequencer. Returns true if they reach the end of the log. */

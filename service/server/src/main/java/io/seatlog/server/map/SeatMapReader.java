@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.Status;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.PackedSeatMap;
+import io.seatlog.command.LogStatus;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.feed.CursorCodec;
 import io.seatlog.server.submission.InvalidInputException;
@@ -13,8 +14,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Validates seat map requests, and serves them on one thread at a bounded rate. Thread-safe. */
 public final class SeatMapReader implements AutoCloseable {
@@ -29,7 +31,7 @@ public final class SeatMapReader implements AutoCloseable {
     private final LongSupplier getWatermarkMicros;
     private final LongSupplier getTimeMicros;
     private final CursorCodec cursors;
-    private final BooleanSupplier isUnavailable;
+    private final Supplier<@Nullable LogStatus> getStatus;
     private final SeatMapCache cache;
     private final RateLimiter byteLimiter = RateLimiter.create(MAX_BYTES_PER_SECOND);
     private final ExecutorService executor = new ThreadPoolExecutor(
@@ -43,14 +45,15 @@ public final class SeatMapReader implements AutoCloseable {
     /**
      * @param getWatermarkMicros the executed watermark of {@code inventory}, published by the executor thread
      * @param getTimeMicros the Unix time from which staleness is measured
+     * @param getStatus returns null while the replica's status is unknown
      */
     public SeatMapReader(
             SeatInventory inventory,
             LongSupplier getWatermarkMicros,
             LongSupplier getTimeMicros,
             CursorCodec cursors,
-            BooleanSupplier isUnavailable) {
-        this.isUnavailable = isUnavailable;
+            Supplier<@Nullable LogStatus> getStatus) {
+        this.getStatus = getStatus;
         this.inventorySize = inventory.getSeatCount();
         this.getWatermarkMicros = getWatermarkMicros;
         this.getTimeMicros = getTimeMicros;
@@ -75,10 +78,15 @@ public final class SeatMapReader implements AutoCloseable {
     /** The future fails with the gRPC status UNAVAILABLE or RESOURCE_EXHAUSTED. */
     CompletableFuture<PackedSeatMap> readSeatMap(GetSeatMapRequest request) throws InvalidInputException {
         int seatCount = checkRequest(request);
-        if (isUnavailable.getAsBoolean()) {
+        LogStatus status = getStatus.get();
+        if (status != null && (status.hasDiverged() || status.state() == LogStatus.State.REJOINING)) {
             return createFailure(Status.UNAVAILABLE, "the replica has diverged or is rejoining");
         }
-        if (getWatermarkMicros.getAsLong() == 0 || executor.isShutdown()) {
+        // STOPPING replaces every other state, REJOINING too.
+        if (status == null
+                || status.state() == LogStatus.State.STOPPING
+                || getWatermarkMicros.getAsLong() == 0
+                || executor.isShutdown()) {
             return createFailure(Status.UNAVAILABLE, "the replica is starting or stopping");
         }
         try {

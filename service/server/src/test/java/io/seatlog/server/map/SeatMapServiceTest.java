@@ -15,6 +15,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.PackedSeatMap;
 import io.seatlog.api.SeatMapsGrpc;
+import io.seatlog.command.LogStatus;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.feed.CursorCodec;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,12 +37,13 @@ class SeatMapServiceTest {
             .build();
 
     private volatile long watermarkMicros = 5_000_000;
+    private volatile LogStatus status = createStatus(LogStatus.State.SERVING);
     private final SeatMapReader reader = new SeatMapReader(
             new SeatInventory(9_000_000),
             () -> watermarkMicros,
             () -> 7_000_000,
             new CursorCodec(new UUID(1, 2)),
-            () -> false);
+            () -> status);
     private Server server;
     private ManagedChannel channel;
 
@@ -92,6 +95,22 @@ class SeatMapServiceTest {
                         GetSeatMapRequest.newBuilder().setFirstSeat(-1).build()))
                 .hasMessage("INVALID_ARGUMENT: first_seat is -1; expected a seat from 0 to 8999999");
         watermarkMicros = 0;
+        assertThat(getStatusCode()).isEqualTo(Status.Code.UNAVAILABLE);
+    }
+
+    private static LogStatus createStatus(LogStatus.State state) {
+        return new LogStatus(state, List.of(), Map.of());
+    }
+
+    @Test
+    void servesNoMapUnlessTheReplicaIsKnownNotToRejoin() {
+        status = createStatus(LogStatus.State.NO_QUORUM);
+        assertThat(getStatusCode()).isEqualTo(Status.Code.OK);
+        status = createStatus(LogStatus.State.REJOINING);
+        assertThat(getStatusCode()).isEqualTo(Status.Code.UNAVAILABLE);
+        status = createStatus(LogStatus.State.STOPPING);
+        assertThat(getStatusCode()).isEqualTo(Status.Code.UNAVAILABLE);
+        status = null;
         assertThat(getStatusCode()).isEqualTo(Status.Code.UNAVAILABLE);
     }
 

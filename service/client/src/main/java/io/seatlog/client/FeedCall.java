@@ -1,0 +1,129 @@
+package io.seatlog.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.ChangeFeedGrpc;
+import io.seatlog.api.WatchRequest;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code Watch} call. It receives ahead of its reader, so an empty queue means that the replica has delivered nothing.
+ *
+ * <p>Its times are those of the <i>call clock</i>, which starts at 0 and stops while the queue is full. A slow reader
+ * therefore does not count against the replica.
+ */
+final class FeedCall implements AutoCloseable {
+    record ReceivedBatch(ChangeBatch batch, long arrivalNanos) {}
+
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
+    private static final int OVERHEAD_BYTES_PER_BATCH = 256;
+
+    private final ManagedChannel channel;
+    private final ClientCall<WatchRequest, ChangeBatch> call;
+    private final Queue<ReceivedBatch> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private long originNanos = System.nanoTime();
+    private long lastByteNanos;
+    private boolean hasIncompleteChanges;
+    private @Nullable Status finalStatus;
+
+    /** Takes ownership of {@code channel}. */
+    FeedCall(ManagedChannel channel, String cursor) {
+        this.channel = channel;
+        call = channel.newCall(
+                ChangeFeedGrpc.getWatchMethod(),
+                CallOptions.DEFAULT.withStreamTracerFactory(new ByteObserver(this::recordBytes)));
+        call.start(new Listener(), new Metadata());
+        call.sendMessage(WatchRequest.newBuilder().setCursor(cursor).build());
+        call.halfClose();
+        call.request(1);
+    }
+
+    /**
+     * Returns null if no batch arrives within {@code timeoutNanos}.
+     *
+     * @throws StatusException if the call has ended, and all its batches have been returned
+     */
+    synchronized @Nullable ReceivedBatch pollBatch(long timeoutNanos) throws StatusException, InterruptedException {
+        if (queue.isEmpty() && finalStatus == null) {
+            TimeUnit.NANOSECONDS.timedWait(this, timeoutNanos);
+        }
+        boolean wasFull = isFull();
+        ReceivedBatch received = queue.poll();
+        if (received == null) {
+            if (finalStatus != null) {
+                throw finalStatus.asException();
+            }
+            return null;
+        }
+        queuedBytes -= estimateBytes(received.batch());
+        if (wasFull && !isFull()) {
+            originNanos = System.nanoTime() - lastByteNanos;
+            call.request(1);
+        }
+        return received;
+    }
+
+    synchronized long readClockNanos() {
+        return isFull() ? lastByteNanos : System.nanoTime() - originNanos;
+    }
+
+    synchronized long getLastByteNanos() {
+        return lastByteNanos;
+    }
+
+    /** Returns true if bytes have arrived since the last batch with a cursor. */
+    synchronized boolean hasIncompleteChanges() {
+        return hasIncompleteChanges;
+    }
+
+    private synchronized void recordBytes() {
+        lastByteNanos = readClockNanos();
+        hasIncompleteChanges = true;
+    }
+
+    private boolean isFull() {
+        return queuedBytes >= MAX_QUEUED_BYTES;
+    }
+
+    private static int estimateBytes(ChangeBatch batch) {
+        return OVERHEAD_BYTES_PER_BATCH + batch.getSerializedSize();
+    }
+
+    @Override
+    public void close() {
+        channel.shutdownNow();
+    }
+
+    private final class Listener extends ClientCall.Listener<ChangeBatch> {
+        @Override
+        public void onMessage(ChangeBatch batch) {
+            synchronized (FeedCall.this) {
+                lastByteNanos = readClockNanos();
+                hasIncompleteChanges = batch.getCursor().isEmpty();
+                queue.add(new ReceivedBatch(batch, lastByteNanos));
+                queuedBytes += estimateBytes(batch);
+                if (!isFull()) {
+                    call.request(1);
+                }
+                FeedCall.this.notifyAll();
+            }
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            synchronized (FeedCall.this) {
+                finalStatus = status.isOk() ? Status.UNAVAILABLE.withDescription("the stream ended") : status;
+                FeedCall.this.notifyAll();
+            }
+        }
+    }
+}
