@@ -183,12 +183,13 @@ class IncompleteInputTest extends SmallReplicaFixture {
     @Test
     void countsACompressedRequestWithItsUncompressedSize() throws IOException {
         byte[] request = StallingClient.compressMessage(HealthCheckRequest.newBuilder()
-                .setService("0".repeat(MESSAGE_BYTES))
+                .setService("0".repeat(16_000))
                 .build()
                 .toByteArray());
         StallingClient client = connectClient();
 
-        for (int index = 0; index < 22; index++) {
+        // Without their requests, these calls would count as 9 MiB.
+        for (int index = 0; index < 4400; index++) {
             client.startCall(HealthGrpc.getWatchMethod());
             client.writeMessage(request, true);
             client.halfCloseCall();
@@ -225,7 +226,7 @@ class IncompleteInputTest extends SmallReplicaFixture {
     void completeMessagesNoLongerCount() {
         for (int index = 0; index < 32; index++) {
             assertThatThrownBy(() -> SeatLogGrpc.newBlockingStub(healthyChannel).submit(LARGE_COMMAND))
-                    .hasMessageStartingWith("INVALID_ARGUMENT");
+                    .hasMessageStartingWith("RESOURCE_EXHAUSTED: the request exceeds");
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.seatlog.server;
 
+import io.grpc.BindableService;
 import io.grpc.Server;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.netty.NettyServerBuilder;
@@ -28,6 +29,7 @@ import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.grpc.GrpcConnectionUsage;
 import io.seatlog.server.grpc.GrpcLogFilter;
 import io.seatlog.server.grpc.GrpcSeatService;
+import io.seatlog.server.grpc.RequestLimits;
 import io.seatlog.server.http.HttpApi;
 import io.seatlog.server.http.HttpConnection;
 import io.seatlog.server.http.HttpResource;
@@ -51,7 +53,6 @@ public final class FrontEnd implements AutoCloseable {
     private static final int EVENT_LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
     // Half of it is in flight between window updates: 140 ms of 800,000 commands/s at 36 bytes each.
     private static final int STREAM_WINDOW_BYTES = 8 << 20;
-    private static final int MAX_MESSAGE_BYTES = 4 << 20;
     private static final int MAX_CALLS_PER_CONNECTION = 32_768;
     private static final int RESET_WINDOW_SECONDS = 30;
     private static final int KEEP_ALIVE_SECONDS = 60;
@@ -133,17 +134,20 @@ public final class FrontEnd implements AutoCloseable {
                 .workerEventLoopGroup(eventLoops)
                 .directExecutor()
                 .flowControlWindow(STREAM_WINDOW_BYTES)
-                .maxInboundMessageSize(MAX_MESSAGE_BYTES)
+                // CallUsage enforces the limit, since gRPC would reset a stream without a status or its pending
+                // results.
+                .maxInboundMessageSize(Integer.MAX_VALUE)
                 .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
                 // A client can cancel all its calls once per window, as it does when their deadlines expire.
                 .maxRstFramesPerWindow(MAX_CALLS_PER_CONNECTION, RESET_WINDOW_SECONDS)
                 .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
                 .permitKeepAliveTime(0, TimeUnit.SECONDS)
-                .permitKeepAliveWithoutCalls(true)
-                .addService(seatService.createDefinition())
-                .addService(health.getHealthService())
-                .addService(ProtoReflectionServiceV1.newInstance());
-        options.extraServices().forEach(builder::addService);
+                .permitKeepAliveWithoutCalls(true);
+        List<BindableService> services = new ArrayList<>(options.extraServices());
+        services.add(seatService::createDefinition);
+        services.add(health.getHealthService());
+        services.add(ProtoReflectionServiceV1.newInstance());
+        services.forEach(service -> builder.addService(RequestLimits.limitService(service.bindService())));
         if (options.security() != null) {
             options.security().protectGrpcServer(builder);
         }

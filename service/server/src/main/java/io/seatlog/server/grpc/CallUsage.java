@@ -1,10 +1,12 @@
 package io.seatlog.server.grpc;
 
+import io.grpc.Context;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import io.seatlog.server.connection.MemoryBudget;
+import io.seatlog.server.submission.StreamCodec;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 
@@ -19,6 +21,7 @@ final class CallUsage extends ServerStreamTracer {
     private static final long MAX_UNCOUNTED_REQUEST_BYTES = 1 << 10;
     private static final int PREFIX_BYTES = 5;
     private static final int COPY_OVERHEAD_BYTES = 128;
+    private static final Context.Key<CallUsage> CURRENT_CALL = Context.key("seatlog-call-usage");
 
     private final MemoryBudget.Account requestMemory;
     private final LongConsumer onResponseBytes;
@@ -35,12 +38,37 @@ final class CallUsage extends ServerStreamTracer {
     private long bodyFragmentBytes;
     private long parsedRequestBytes;
     private long reportedBytes;
+    // The part of the current message that gRPC has buffered.
+    private long messageWireBytes;
+    private Runnable oversizedMessageListener = () -> {};
 
     /** @param onResponseBytes receives the size of each response, on the thread that sends it */
     CallUsage(String methodName, MemoryBudget.Account requestMemory, LongConsumer onResponseBytes) {
         this.requestMemory = requestMemory;
         this.onResponseBytes = onResponseBytes;
         parsedRequestBytes = methodName.length();
+    }
+
+    /** Call it while gRPC starts a call. {@code listener} must end that call, and can run repeatedly. */
+    static void setOversizedMessageListener(Runnable listener) {
+        CallUsage call = CURRENT_CALL.get();
+        if (call != null) {
+            call.oversizedMessageListener = listener;
+        }
+    }
+
+    @Override
+    public Context filterContext(Context context) {
+        return context.withValue(CURRENT_CALL, this);
+    }
+
+    /** Returns true, and notifies the listener, if gRPC must get no further input of this call. */
+    boolean rejectOversizedMessage() {
+        boolean isOversized = messageWireBytes > StreamCodec.MAX_MESSAGE_BYTES;
+        if (isOversized && !isClosed) {
+            oversizedMessageListener.run();
+        }
+        return isOversized;
     }
 
     /**
@@ -91,6 +119,7 @@ final class CallUsage extends ServerStreamTracer {
     @Override
     public void inboundWireSize(long fragmentBytes) {
         unreadBytes -= fragmentBytes;
+        messageWireBytes += fragmentBytes;
         bodyFragmentBytes += Math.max(fragmentBytes, MIN_FRAGMENT_BYTES);
         reportUsage();
     }
@@ -98,6 +127,7 @@ final class CallUsage extends ServerStreamTracer {
     @Override
     public void inboundMessageRead(int sequence, long wireBytes, long uncompressedBytes) {
         hasReadMessage = true;
+        messageWireBytes = 0;
         pendingWireBytes -= PREFIX_BYTES + wireBytes;
         // gRPC parses the request of a method without a request stream only when the client half-closes.
         if (!clientSendsOneMessage) {

@@ -8,6 +8,7 @@ import io.netty.channel.Channel;
 import io.seatlog.server.connection.ClientConnection;
 import io.seatlog.server.connection.ClientConnections;
 import io.seatlog.server.submission.MalformedBatchException;
+import io.seatlog.server.submission.StreamCodec;
 import io.seatlog.server.submission.StreamSession;
 import java.io.InputStream;
 import java.util.Set;
@@ -43,6 +44,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> implements St
 
     void startStream() {
         openStreams.add(this);
+        CallUsage.setOversizedMessageListener(() -> finishStream(StreamCodec.OVERSIZED_MESSAGE));
         call.sendHeaders(new Metadata());
         call.request(1);
     }

@@ -13,18 +13,23 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.seatlog.server.connection.ClientConnection;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.MemoryBudget;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +40,12 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
     // The heap objects of a stream with its call, and of a queued write.
     private static final long STREAM_BYTES = 2 << 10;
     private static final long WRITE_BYTES = 256;
+    // gRPC repeats these headers in its errors, and HPACK lets a client repeat a long value in one byte.
+    private static final List<AsciiString> ECHOED_HEADERS = Stream.of(
+                    ":path", ":method", "content-type", "grpc-encoding", "grpc-timeout")
+            .map(AsciiString::of)
+            .toList();
+    private static final int MAX_ECHOED_HEADER_BYTES = 256;
     private static final ServerStreamTracer NO_OP_TRACER = new ServerStreamTracer() {};
     // gRPC does not tell a tracer factory the connection of a call.
     private static final FastThreadLocal<@Nullable GrpcConnectionUsage> READING_CONNECTION = new FastThreadLocal<>();
@@ -96,7 +107,6 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
                 READING_CONNECTION.set(this);
                 context.fireChannelRead(pendingReads.remove());
                 READING_CONNECTION.set(null);
-                installListeners();
             }
         }
     }
@@ -117,6 +127,13 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
         }
     }
 
+    /** The HTTP/2 handler flushes its settings before it decodes the first frame. */
+    @Override
+    public void flush(ChannelHandlerContext context) {
+        installListeners();
+        context.flush();
+    }
+
     private void installListeners() {
         // With TLS, the handler exists only after the handshake.
         Http2ConnectionHandler handler =
@@ -128,7 +145,6 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
         handler.decoder().frameListener(frameListener);
         channel.pipeline().addLast(new WriteCounter());
         // A stream with invalid headers has no call, and stays open until the client reads the error.
-        connection.requestMemory.addBytes(STREAM_BYTES * handler.connection().numActiveStreams());
         handler.connection().addListener(new Http2ConnectionAdapter() {
             @Override
             public void onStreamActive(Http2Stream stream) {
@@ -143,7 +159,6 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
     }
 
     private CallUsage createCallUsage(String methodName) {
-        installListeners();
         var call = new CallUsage(methodName, connection.requestMemory, this::addQueuedResponse);
         Objects.requireNonNull(frameListener).attachToNewestStream(call);
         return call;
@@ -189,6 +204,27 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
         }
 
         @Override
+        public void onHeadersRead(
+                ChannelHandlerContext context,
+                int streamId,
+                Http2Headers headers,
+                int streamDependency,
+                short weight,
+                boolean exclusive,
+                int padding,
+                boolean endOfStream)
+                throws Http2Exception {
+            for (AsciiString name : ECHOED_HEADERS) {
+                for (CharSequence value : headers.getAll(name)) {
+                    if (value.length() > MAX_ECHOED_HEADER_BYTES) {
+                        throw Http2Exception.streamError(streamId, Http2Error.PROTOCOL_ERROR, "%s is too long", name);
+                    }
+                }
+            }
+            super.onHeadersRead(context, streamId, headers, streamDependency, weight, exclusive, padding, endOfStream);
+        }
+
+        @Override
         public int onDataRead(
                 ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream)
                 throws Http2Exception {
@@ -199,6 +235,9 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
             CallUsage call = streams.stream(streamId).getProperty(usageKey);
             if (call == null) {
                 return super.onDataRead(context, streamId, data, padding, endOfStream);
+            }
+            if (call.rejectOversizedMessage()) {
+                return data.readableBytes() + padding;
             }
             ByteBuf frame = call.retainFrame(data);
             try {

@@ -3,6 +3,8 @@ package io.seatlog.server.submission;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import io.grpc.Drainable;
 import io.grpc.MethodDescriptor;
@@ -28,6 +30,10 @@ public final class StreamCodec {
     /** Bounds a submission, and therefore a result message. */
     public static final int MAX_SUBMISSION_COMMANDS = 4096;
 
+    public static final int MAX_MESSAGE_BYTES = 4 << 20;
+    public static final io.grpc.Status OVERSIZED_MESSAGE = io.grpc.Status.RESOURCE_EXHAUSTED.withDescription(
+            "a batch exceeds the limit of " + MAX_MESSAGE_BYTES + " uncompressed bytes");
+
     /** Leaves the encoding to this class. gRPC consumes each stream before the call that takes it returns. */
     public static final MethodDescriptor.Marshaller<InputStream> RAW_MARSHALLER = new MethodDescriptor.Marshaller<>() {
         @Override
@@ -50,6 +56,7 @@ public final class StreamCodec {
             long ping,
             long refusedCount) {}
 
+    private static final Parser<CommandBatch> BATCH_PARSER = DiscardUnknownFieldsParser.wrap(CommandBatch.parser());
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_COLUMN_BYTES = MAX_VARINT_BYTES * MAX_SUBMISSION_COMMANDS;
     private static final int FIRST_SEQUENCE_TAG =
@@ -72,11 +79,14 @@ public final class StreamCodec {
     private byte[] input = new byte[1 << 16];
     private int inputLength;
 
-    /** Copies {@code message}, whose size gRPC has limited, for {@link #decodeBatch}. */
+    /** Copies {@code message} for {@link #decodeBatch}, or throws {@link #OVERSIZED_MESSAGE}. */
     BatchHeader readBatch(InputStream message) throws IOException {
         inputLength = message.readNBytes(input, 0, input.length);
         while (inputLength == input.length) {
-            input = Arrays.copyOf(input, 2 * input.length);
+            if (inputLength > MAX_MESSAGE_BYTES) {
+                throw OVERSIZED_MESSAGE.asRuntimeException();
+            }
+            input = Arrays.copyOf(input, Math.min(2 * input.length, MAX_MESSAGE_BYTES + 1));
             inputLength += message.readNBytes(input, inputLength, input.length - inputLength);
         }
         CodedInputStream fields = CodedInputStream.newInstance(input, 0, inputLength);
@@ -129,7 +139,7 @@ public final class StreamCodec {
     }
 
     CommandBatch decodeBatch() throws IOException {
-        return CommandBatch.parser().parseFrom(input, 0, inputLength);
+        return BATCH_PARSER.parseFrom(input, 0, inputLength);
     }
 
     /** At most {@link #MAX_SUBMISSION_COMMANDS} calls precede each {@link #takeResults}. */

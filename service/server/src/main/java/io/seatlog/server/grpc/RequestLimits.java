@@ -1,0 +1,149 @@
+package io.seatlog.server.grpc;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.grpc.ForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerMethodDefinition;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.ServiceDescriptor;
+import io.grpc.Status;
+import io.seatlog.server.submission.StreamCodec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+
+/**
+ * Bounds the requests of a gRPC service after decompression and before parsing, and the input that its errors repeat.
+ * See journal/health-check-exhausts-heap.md.
+ */
+public final class RequestLimits {
+    private static final int MAX_REQUEST_BYTES = 16 << 10;
+    private static final int MAX_DESCRIPTION_CHARACTERS = 512;
+
+    private RequestLimits() {}
+
+    /** A method with a raw marshaller stays as it is, and bounds its messages itself. */
+    public static ServerServiceDefinition limitService(ServerServiceDefinition service) {
+        List<ServerMethodDefinition<?, ?>> methods = service.getMethods().stream()
+                .<ServerMethodDefinition<?, ?>>map(RequestLimits::limitMethod)
+                .toList();
+        ServiceDescriptor.Builder descriptor = ServiceDescriptor.newBuilder(
+                        service.getServiceDescriptor().getName())
+                .setSchemaDescriptor(service.getServiceDescriptor().getSchemaDescriptor());
+        methods.forEach(method -> descriptor.addMethod(method.getMethodDescriptor()));
+        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(descriptor.build());
+        methods.forEach(definition::addMethod);
+        return definition.build();
+    }
+
+    private static <R> ServerMethodDefinition<?, R> limitMethod(ServerMethodDefinition<?, R> method) {
+        MethodDescriptor<?, R> descriptor = method.getMethodDescriptor();
+        if (descriptor.getRequestMarshaller().equals(StreamCodec.RAW_MARSHALLER)) {
+            return method;
+        }
+        var marshaller = (MethodDescriptor.PrototypeMarshaller<?>) descriptor.getRequestMarshaller();
+        // A parser that keeps unknown fields can allocate 200 times the size of its input.
+        Parser<? extends Message> parser =
+                DiscardUnknownFieldsParser.wrap(((Message) marshaller.getMessagePrototype()).getParserForType());
+        // The handler takes the parser's type, and uses the request type of its call for nothing else.
+        @SuppressWarnings("unchecked")
+        var handler = (ServerCallHandler<Object, R>) method.getServerCallHandler();
+        return ServerMethodDefinition.create(
+                descriptor.toBuilder(StreamCodec.RAW_MARSHALLER, descriptor.getResponseMarshaller())
+                        .build(),
+                (call, headers) -> new LimitedListener<>(call, headers, handler, parser));
+    }
+
+    private static final class LimitedListener<R> extends ServerCall.Listener<InputStream> {
+        private final ServerCall<Object, R> call;
+        private final ServerCall.Listener<Object> listener;
+        private final Parser<? extends Message> parser;
+        private boolean isRejected;
+        private volatile boolean isClosed;
+
+        @SuppressWarnings("unchecked") // See limitMethod.
+        LimitedListener(
+                ServerCall<?, R> rawCall,
+                Metadata headers,
+                ServerCallHandler<Object, R> handler,
+                Parser<? extends Message> parser) {
+            this.parser = parser;
+            call = new ForwardingServerCall.SimpleForwardingServerCall<>((ServerCall<Object, R>) rawCall) {
+                @Override
+                public void close(Status status, Metadata trailers) {
+                    isClosed = true;
+                    super.close(truncateDescription(status), trailers);
+                }
+            };
+            listener = handler.startCall(call, headers);
+            CallUsage.setOversizedMessageListener(this::rejectOversizedRequest);
+        }
+
+        @Override
+        public void onMessage(InputStream message) {
+            if (isRejected) {
+                return;
+            }
+            try {
+                byte[] bytes = message.readNBytes(MAX_REQUEST_BYTES + 1);
+                if (bytes.length > MAX_REQUEST_BYTES) {
+                    rejectOversizedRequest();
+                } else {
+                    listener.onMessage(parser.parseFrom(bytes));
+                }
+            } catch (IOException exception) {
+                rejectRequest(Status.INVALID_ARGUMENT.withDescription("the request of "
+                        + call.getMethodDescriptor().getBareMethodName() + " is malformed: " + exception.getMessage()));
+            }
+        }
+
+        private void rejectOversizedRequest() {
+            rejectRequest(Status.RESOURCE_EXHAUSTED.withDescription(
+                    "the request exceeds the limit of " + MAX_REQUEST_BYTES + " uncompressed bytes"));
+        }
+
+        private void rejectRequest(Status status) {
+            isRejected = true;
+            if (!isClosed) {
+                call.close(status, new Metadata());
+            }
+        }
+
+        @Override
+        public void onHalfClose() {
+            if (!isRejected) {
+                listener.onHalfClose();
+            }
+        }
+
+        @Override
+        public void onReady() {
+            if (!isRejected) {
+                listener.onReady();
+            }
+        }
+
+        @Override
+        public void onCancel() {
+            listener.onCancel();
+        }
+
+        @Override
+        public void onComplete() {
+            listener.onComplete();
+        }
+    }
+
+    private static Status truncateDescription(Status status) {
+        String description = status.getDescription();
+        return description == null
+                ? status
+                : status.withDescription(Ascii.truncate(description, MAX_DESCRIPTION_CHARACTERS, "..."));
+    }
+}
