@@ -124,7 +124,8 @@ class ClientMemoryTest extends SmallReplicaFixture {
     /** These are fewer connections than the limit on slow readers permits. */
     @Test
     void closesHttpConnectionsWithManyUnreadResponses() throws Exception {
-        byte[] requests = "GET /metrics HTTP/1.1\r\n\r\n".repeat(2048).getBytes(US_ASCII);
+        byte[] requests =
+                "GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(2048).getBytes(US_ASCII);
         try (var closer = Closer.create()) {
             List<Socket> sockets = new ArrayList<>();
             for (int index = 0; index < 30; index++) {

@@ -158,6 +158,7 @@ class ClientSecurityTest {
     @Test
     void httpProtectsEveryPathButReadiness() throws Exception {
         assertThat(sendRequest("GET", "/health/ready", "").statusCode()).isEqualTo(200);
+        assertThat(sendRequest("GET", "/health/ready?x", "").statusCode()).isEqualTo(200);
         for (String path : List.of("/", "/metrics", "/v1/seats/1", "/future", "/health/ready/../../metrics")) {
             assertThat(sendRequest("GET", path, "").statusCode()).as(path).isEqualTo(401);
         }

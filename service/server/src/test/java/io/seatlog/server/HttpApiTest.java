@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class HttpApiTest extends FrontEndFixture {
@@ -143,6 +144,51 @@ class HttpApiTest extends FrontEndFixture {
         assertThat(log.getSubmittedCount()).isEqualTo(1);
     }
 
+    @Test
+    void acceptsAnAbsoluteTarget() throws IOException {
+        assertThat(client.sendRequest(formatGet("http://localhost:7000/v1/seats/1?x"))
+                        .body())
+                .contains("FREE");
+        assertClosingError(formatGet("http://seats.example/v1/seats/1"), 403, "Host is \"seats.example\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Host: localhost\r\nHost: localhost\r\n"})
+    void requiresExactlyOneHost(String headers) throws IOException {
+        assertClosingError("GET /v1/seats/1 HTTP/1.1\r\n" + headers + "\r\n", 400, "request has");
+    }
+
+    @Test
+    void rejectsAHeadRequestWithoutABody() throws IOException {
+        client.sendText("HEAD /v1/seats/1 HTTP/1.1\r\nHost: seats.example\r\n\r\n");
+        assertThat(client.readHead().status()).isEqualTo(403);
+        assertThat(client.isAtEndOfStream()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Content-Type: application/xml                   | 415 | Content-Type is "application/xml"; expected
+            Content-Encoding: gzip                          | 415 | Content-Encoding is "gzip"; expected
+            Content-Type: Application/JSON; charset=utf-8   | 400 | body is not valid JSON
+            Content-Type: application/x-www-form-urlencoded | 400 | body is not valid JSON
+            """)
+    void namesTheDeclaredFormatOfAnInvalidBody(String header, int expectedStatus, String expectedMessage)
+            throws IOException {
+        String request = formatPost("<hold/>").replace("Host:", header + "\r\nHost:");
+        assertError(client.sendRequest(request), expectedStatus, expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"owner": NaN}           | body is not valid JSON at byte 13, after "{"owner": NaN"
+            {"owner": 1              | body is not valid JSON at byte 11, after "{"owner": 1"
+            {"owner": 1, "owner": 2} | body is not valid JSON: it repeats the field "owner"
+            """)
+    void describesASyntaxErrorWithoutParserInternals(String body, String expectedMessage) throws IOException {
+        assertThat(client.sendRequest(formatPost(body)).body().replace("\\", ""))
+                .isEqualTo("{\"error\":\"" + expectedMessage + "\"}");
+    }
+
     private void assertClosingError(String request, int expectedStatus, String expectedMessage) throws IOException {
         try (var newClient = new HttpTestClient(frontEnd.getHttpPort())) {
             assertError(newClient.sendRequest(request), expectedStatus, expectedMessage);
@@ -191,7 +237,7 @@ class HttpApiTest extends FrontEndFixture {
         assertThat(client.sendRequest("GET /v1/seats/1 HTTP/1.0\r\nConnection: keep-alive\r\n\r\n")
                         .headers())
                 .containsEntry("Connection", "keep-alive");
-        assertThat(client.sendRequest("GET /v1/seats/1 HTTP/1.1\r\nConnection: close\r\n\r\n")
+        assertThat(client.sendRequest("GET /v1/seats/1 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
                         .body())
                 .contains("HELD");
         assertThat(client.isAtEndOfStream()).isTrue();

@@ -12,6 +12,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.seatlog.config.SecurityConfig;
@@ -88,7 +89,11 @@ public final class ClientSecurity {
         boolean isRead =
                 request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
         return hasBearerToken(authorization)
-                || (isRead && (request.uri().equals(READY_PATH) || hasBasicToken(authorization)));
+                || (isRead && (isReadinessRequest(request) || hasBasicToken(authorization)));
+    }
+
+    public static boolean isReadinessRequest(HttpRequest request) {
+        return new QueryStringDecoder(request.uri()).rawPath().equals(READY_PATH);
     }
 
     public boolean hasBearerToken(@Nullable String authorization) {

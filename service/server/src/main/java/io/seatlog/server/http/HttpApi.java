@@ -12,8 +12,10 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.seatlog.api.Command;
 import io.seatlog.api.Result;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
@@ -24,6 +26,7 @@ import io.seatlog.server.submission.Dispatcher;
 import io.seatlog.server.submission.InvalidInputException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -35,6 +38,10 @@ public final class HttpApi {
     private static final String METRICS_PATH = "/metrics";
     private static final List<String> PATHS = List.of(
             "/", COMMANDS_PATH, SEATS_PATH + "N", SeatMapResource.PATH, ClientSecurity.READY_PATH, METRICS_PATH);
+
+    // curl and fetch declare the last two by default.
+    private static final List<String> JSON_CONTENT_TYPES =
+            List.of("application/json", "application/x-www-form-urlencoded", "text/plain");
 
     private final CommandLog log;
     private final Dispatcher dispatcher;
@@ -55,10 +62,7 @@ public final class HttpApi {
         try {
             if (path.equals(COMMANDS_PATH)) {
                 if (checkMethod(request, HttpMethod.POST, responder)) {
-                    dispatcher.submitCommand(
-                            JsonCodec.parseCommand(body),
-                            result -> responder.accept(convertResult(result)),
-                            error -> responder.accept(convertInvalidInput(error)));
+                    submitCommand(request, body, responder);
                 }
             } else if (path.startsWith(SEATS_PATH)) {
                 if (checkMethod(request, HttpMethod.GET, responder)) {
@@ -97,6 +101,39 @@ public final class HttpApi {
         response.headers().set(HttpHeaderNames.ALLOW, expected);
         responder.accept(response);
         return false;
+    }
+
+    private void submitCommand(HttpRequest request, byte[] body, Consumer<FullHttpResponse> responder)
+            throws InvalidInputException {
+        Command command;
+        try {
+            command = JsonCodec.parseCommand(body);
+        } catch (InvalidInputException exception) {
+            responder.accept(convertInvalidBody(request, exception));
+            return;
+        }
+        dispatcher.submitCommand(
+                command,
+                result -> responder.accept(convertResult(result)),
+                error -> responder.accept(convertInvalidInput(error)));
+    }
+
+    /** A valid command is accepted under any declared format, but that format can explain an invalid one. */
+    private static FullHttpResponse convertInvalidBody(HttpRequest request, InvalidInputException exception) {
+        String encoding = request.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+        if (!encoding.equalsIgnoreCase("identity")) {
+            return createError(
+                    HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+                    "Content-Encoding is " + quoteText(encoding) + "; expected none");
+        }
+        String type = Objects.requireNonNullElse(HttpUtil.getMimeType(request), HttpHeaderValues.APPLICATION_JSON)
+                .toString()
+                .strip();
+        return JSON_CONTENT_TYPES.contains(type.toLowerCase(Locale.ROOT))
+                ? convertInvalidInput(exception)
+                : createError(
+                        HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
+                        "Content-Type is " + quoteText(type) + "; expected application/json");
     }
 
     private void readSeat(String seatText, Consumer<FullHttpResponse> responder) throws InvalidInputException {

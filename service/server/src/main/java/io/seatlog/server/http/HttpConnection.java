@@ -68,6 +68,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>(4);
     private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
     private @Nullable HttpRequest request;
+    private boolean isHeadRequest;
     private int pendingWeight;
     private boolean acceptingRequests = true;
     private boolean lingerRequired;
@@ -102,6 +103,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         if (!acceptingRequests || connection.isEvicted()) {
             return;
         }
+        if (message instanceof HttpRequest head) {
+            isHeadRequest = head.method().equals(HttpMethod.HEAD);
+        }
         if (message.decoderResult().isFailure()) {
             rejectRequest(
                     HttpResponseStatus.BAD_REQUEST,
@@ -119,6 +123,12 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     private void startRequest(HttpRequest head) {
         try {
+            RequestTarget.normalizeTarget(head);
+        } catch (InvalidInputException exception) {
+            rejectRequest(HttpResponseStatus.BAD_REQUEST, exception.getJsonMessage());
+            return;
+        }
+        try {
             OriginPolicy.checkRequest(head, security != null);
         } catch (InvalidInputException exception) {
             rejectRequest(HttpResponseStatus.FORBIDDEN, exception.getJsonMessage());
@@ -128,7 +138,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             rejectRequest(HttpResponseStatus.UNAUTHORIZED, ClientSecurity.REJECTION_MESSAGE);
             return;
         }
-        if (!head.uri().equals(ClientSecurity.READY_PATH)) {
+        if (!ClientSecurity.isReadinessRequest(head)) {
             connection.markAuthenticated();
         }
         long contentLength = HttpUtil.getContentLength(head, 0L);
@@ -160,7 +170,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     private void dispatchRequest(HttpRequest head) {
         boolean keepAlive = HttpUtil.isKeepAlive(head);
-        boolean omitBody = head.method().equals(HttpMethod.HEAD);
+        boolean omitBody = isHeadRequest;
         HttpVersion version = head.protocolVersion();
         acceptingRequests = keepAlive;
         PendingResponse pending = reserveResponse();
@@ -189,7 +199,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, ClientSecurity.HTTP_CHALLENGES);
         }
         HttpUtil.setKeepAlive(response, false);
-        completeResponse(reserveResponse(), response);
+        completeResponse(reserveResponse(), isHeadRequest ? response.replace(Unpooled.EMPTY_BUFFER) : response);
     }
 
     private PendingResponse reserveResponse() {

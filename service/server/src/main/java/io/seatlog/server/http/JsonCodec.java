@@ -9,10 +9,13 @@ import io.seatlog.api.Seat;
 import io.seatlog.server.submission.CommandEncoder;
 import io.seatlog.server.submission.InvalidInputException;
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.json.JsonFactory;
@@ -24,6 +27,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** Converts between JSON and the API's messages. Unlike protobuf's JSON mapping, it has 64-bit values as numbers. */
 final class JsonCodec {
     private static final List<String> COMMAND_FIELDS = List.of("requestId", "operation", "seats", "owner", "ttlMs");
+    private static final Pattern REPEATED_FIELD = Pattern.compile("Duplicate property \"(.*?)\"");
+    private static final int CONTEXT_BYTES = 24;
     // The default buffer pool is one queue, on which the event loops would contend.
     private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .recyclerPool(JsonRecyclerPools.threadLocalPool())
@@ -61,11 +66,7 @@ final class JsonCodec {
         try {
             root = MAPPER.readTree(body);
         } catch (JacksonException exception) {
-            String offset = exception.getLocation() == null
-                    ? ""
-                    : " at byte " + exception.getLocation().getByteOffset();
-            throw new InvalidInputException(
-                    "body", "is not valid JSON" + offset + ": " + exception.getOriginalMessage());
+            throw new InvalidInputException("body", "is not valid JSON" + describeSyntaxError(exception, body));
         }
         if (!root.isObject()) {
             throw createTypeError("body", root, "a JSON object");
@@ -79,6 +80,20 @@ final class JsonCodec {
             }
         }
         return root;
+    }
+
+    /** The parser's own messages name its classes and options. */
+    private static String describeSyntaxError(JacksonException exception, byte[] body) {
+        Matcher repeatedField = REPEATED_FIELD.matcher(exception.getOriginalMessage());
+        if (repeatedField.lookingAt()) {
+            return ": it repeats the field " + quoteText(repeatedField.group(1));
+        }
+        if (exception.getLocation() == null || exception.getLocation().getByteOffset() < 0) {
+            return "";
+        }
+        int end = (int) Math.min(exception.getLocation().getByteOffset(), body.length);
+        int start = Math.max(0, end - CONTEXT_BYTES);
+        return " at byte " + end + ", after " + quoteText(new String(body, start, end - start, StandardCharsets.UTF_8));
     }
 
     private static Operation parseOperation(String name) throws InvalidInputException {
