@@ -17,6 +17,7 @@ import io.seatlog.server.submission.StreamCodec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Bounds the requests of a gRPC service after decompression and before parsing, and the input that its errors repeat.
@@ -48,9 +49,9 @@ public final class RequestLimits {
             return method;
         }
         var marshaller = (MethodDescriptor.PrototypeMarshaller<?>) descriptor.getRequestMarshaller();
+        var prototype = (Message) Objects.requireNonNull(marshaller.getMessagePrototype());
         // A parser that keeps unknown fields can allocate 200 times the size of its input.
-        Parser<? extends Message> parser =
-                DiscardUnknownFieldsParser.wrap(((Message) marshaller.getMessagePrototype()).getParserForType());
+        Parser<? extends Message> parser = DiscardUnknownFieldsParser.wrap(prototype.getParserForType());
         // The handler takes the parser's type, and uses the request type of its call for nothing else.
         @SuppressWarnings("unchecked")
         var handler = (ServerCallHandler<Object, R>) method.getServerCallHandler();
