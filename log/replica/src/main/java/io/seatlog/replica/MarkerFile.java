@@ -1,10 +1,7 @@
 package io.seatlog.replica;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
-import com.google.common.hash.Hashing;
-import com.sun.security.auth.module.UnixSystem;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.storage.StorageException;
 import java.io.IOException;
@@ -13,11 +10,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,28 +23,27 @@ import org.slf4j.LoggerFactory;
 /**
  * A position marker in a memory-backed file system. Where there is none, it stays empty, and every start counts as one
  * after a reboot.
- *
- * <p>The file holds the data directory, the replica's identity and the boot ID, each followed by a zero byte, and then the
- * incarnation and the position.
  */
 public final class MarkerFile implements PositionMarker, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(MarkerFile.class);
     private static final String ROOT_VARIABLE = "SEATLOG_MARKER_ROOT";
     private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
-    private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs", "devtmpfs");
-    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
+    private static final Map<MarkerPaths, Value> VALUES_FOR_NEXT_OPEN = new ConcurrentHashMap<>();
 
-    private final @Nullable RandomAccessFile file;
-    private final Path path;
+    private final MarkerPaths paths;
+    private final String bootId;
     private final int headerBytes;
     private final ByteBuffer content;
+    private @Nullable RandomAccessFile file;
+    private @Nullable Value valueWithoutFile;
+    private boolean isLocationWritten;
 
-    private MarkerFile(@Nullable RandomAccessFile file, Path path, String header) {
-        this.file = file;
-        this.path = path;
-        byte[] encodedHeader = header.getBytes(UTF_8);
-        headerBytes = encodedHeader.length;
-        content = ByteBuffer.allocate(headerBytes + 2 * Long.BYTES).put(encodedHeader);
+    private MarkerFile(MarkerPaths paths, String bootId) {
+        this.paths = paths;
+        this.bootId = bootId;
+        byte[] header = MarkerContent.encodeHeader(paths.dataDirectory(), paths.identity(), bootId);
+        headerBytes = header.length;
+        content = ByteBuffer.allocate(headerBytes + MarkerContent.VALUE_BYTES).put(header);
     }
 
     /** The caller holds the lock of the data directory. */
@@ -59,13 +56,14 @@ public final class MarkerFile implements PositionMarker, AutoCloseable {
     }
 
     static MarkerFile openMarker(Path root, Path bootIdFile, Path dataDirectory, long identity) {
+        MarkerPaths paths = resolvePaths(root, dataDirectory, identity);
+        Value keptValue = VALUES_FOR_NEXT_OPEN.remove(paths);
+        String bootId = "";
         try {
-            Path realDirectory = dataDirectory.toRealPath();
-            String header = realDirectory + "\0" + identity + "\0"
-                    + Files.readString(bootIdFile).strip() + "\0";
-            Path path = resolveMarker(root, realDirectory);
-            var file = new RandomAccessFile(path.toFile(), "rw");
-            return new MarkerFile(file, path, header);
+            bootId = Files.readString(bootIdFile).strip();
+            var marker = new MarkerFile(paths, bootId);
+            marker.openFile();
+            return marker;
         } catch (IOException exception) {
             LOGGER.warn(
                     "No position marker in {}, so each start counts as one after a reboot. Set {} to a memory-backed"
@@ -73,60 +71,77 @@ public final class MarkerFile implements PositionMarker, AutoCloseable {
                     root,
                     ROOT_VARIABLE,
                     exception.toString());
-            return new MarkerFile(null, root, "");
+            var marker = new MarkerFile(paths, bootId);
+            marker.valueWithoutFile = keptValue;
+            return marker;
         }
     }
 
     /** Has the effect of a reboot on the stopped replica of {@code dataDirectory}. */
     public static void deleteMarker(Path dataDirectory) throws IOException {
-        Files.deleteIfExists(resolveMarker(getRoot(), dataDirectory.toRealPath()));
+        for (Path marker : resolvePaths(getRoot(), dataDirectory, 0).listMarkersOfDataDirectory()) {
+            Files.deleteIfExists(marker);
+        }
     }
 
-    /** Deletes the markers of data directories that no longer exist, which would otherwise take memory until a reboot. */
-    void deleteOrphans() {
-        if (file == null) {
-            return;
-        }
-        try (var markers = Files.newDirectoryStream(Objects.requireNonNull(path.getParent()))) {
-            for (Path marker : markers) {
-                String text = new String(Files.readAllBytes(marker), UTF_8);
-                int end = text.indexOf('\0');
-                if (end > 0 && Files.notExists(Path.of(text.substring(0, end)))) {
-                    Files.deleteIfExists(marker);
-                }
-            }
-        } catch (IOException exception) {
-            LOGGER.debug("Another process is deleting the orphaned markers", exception);
+    /** Frees the marker of a temporary replica, which may be running and is never started again. */
+    public static void deleteMarker(ReplicaOptions options) throws IOException {
+        long identity = options.createCoreConfig().identity();
+        Files.deleteIfExists(
+                resolvePaths(getRoot(), options.dataDirectory(), identity).getMarker());
+    }
+
+    /** Without a file, passes the last written value to the next opening in this process, and to no later one. */
+    void keepValueForNextOpen() {
+        if (valueWithoutFile != null) {
+            VALUES_FOR_NEXT_OPEN.put(paths, valueWithoutFile);
         }
     }
 
     @Override
-    public @Nullable LogPosition readPosition() {
+    public @Nullable Value readValue() {
         try {
-            byte[] stored = file == null ? new byte[0] : Files.readAllBytes(path);
-            if (stored.length < content.capacity()
-                    || !Arrays.equals(stored, 0, headerBytes, content.array(), 0, headerBytes)) {
-                return null;
-            }
-            ByteBuffer values = ByteBuffer.wrap(stored).position(headerBytes);
-            return new LogPosition(values.getLong(), values.getLong());
+            return file == null ? valueWithoutFile : readOwnValue(paths.getMarker());
         } catch (IOException exception) {
-            throw new StorageException("cannot read the position marker " + path + ": " + exception, exception);
+            throw describeFailure("read", exception);
         }
     }
 
     /** One system call, so that a killed process leaves the old value or the new one. */
     @Override
-    public void writePosition(LogPosition position) {
+    public void writeValue(Value value) {
         if (file == null) {
+            valueWithoutFile = value;
             return;
         }
-        content.position(headerBytes).putLong(position.incarnation()).putLong(position.position());
+        MarkerContent.encodeValue(value, content.position(headerBytes));
         try {
+            if (!isLocationWritten) {
+                paths.writeLocation(bootId);
+                isLocationWritten = true;
+            }
             file.seek(0);
             file.write(content.array());
         } catch (IOException exception) {
-            throw new StorageException("cannot write the position marker " + path + ": " + exception, exception);
+            throw describeFailure("write", exception);
+        }
+    }
+
+    @Override
+    public List<LogPosition> readAllPositions() {
+        List<LogPosition> positions = new ArrayList<>(PositionMarker.super.readAllPositions());
+        findOtherMarkers().values().forEach(value -> positions.add(value.position()));
+        return positions;
+    }
+
+    @Override
+    public void deleteOtherMarkers() {
+        for (Path marker : findOtherMarkers().keySet()) {
+            try {
+                Files.deleteIfExists(marker);
+            } catch (IOException exception) {
+                throw describeInaccessibleMarker(marker, exception);
+            }
         }
     }
 
@@ -145,20 +160,81 @@ public final class MarkerFile implements PositionMarker, AutoCloseable {
         return Path.of(Objects.requireNonNullElse(System.getenv(ROOT_VARIABLE), "/dev/shm"));
     }
 
-    /** A marker that another user could lower, or that a disk image includes, would hide a rollback. */
-    private static Path resolveMarker(Path root, Path realDataDirectory) throws IOException {
-        String type = Files.getFileStore(root).type();
-        if (!MEMORY_FILE_SYSTEMS.contains(type)) {
-            throw new IOException("the file system of " + root + " is " + type + ", expected tmpfs");
+    private static MarkerPaths resolvePaths(Path root, Path dataDirectory, long identity) {
+        try {
+            return new MarkerPaths(root, dataDirectory.toRealPath(), identity);
+        } catch (IOException exception) {
+            throw new StorageException("cannot resolve " + dataDirectory + ": " + exception, exception);
         }
-        long userId = new UnixSystem().getUid();
-        Path directory = root.resolve("seatlog-" + userId);
-        Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
-        if (!Files.getAttribute(directory, "unix:uid", NOFOLLOW_LINKS).equals((int) userId)
-                || !Files.getPosixFilePermissions(directory, NOFOLLOW_LINKS).equals(OWNER_ONLY)) {
-            throw new IOException(directory + " must belong to user " + userId + " and have mode 700");
+    }
+
+    private void openFile() throws IOException {
+        paths.prepareDirectory();
+        if (readOwnValue(paths.getFormat1Marker()) != null) {
+            Files.move(paths.getFormat1Marker(), paths.getMarker(), ATOMIC_MOVE);
         }
-        return directory.resolve(
-                Hashing.sha256().hashString(realDataDirectory.toString(), UTF_8).toString());
+        var newFile = new RandomAccessFile(paths.getMarker().toFile(), "rw");
+        try {
+            // Allocates the memory, so that a full file system fails now and not while the replica votes.
+            long length = newFile.length();
+            newFile.seek(length);
+            newFile.write(new byte[(int) Math.max(0, content.capacity() - length)]);
+        } catch (IOException exception) {
+            newFile.close();
+            throw exception;
+        }
+        file = newFile;
+    }
+
+    private @Nullable Value readOwnValue(Path marker) throws IOException {
+        MarkerContent stored = MarkerContent.readFile(marker);
+        return stored != null
+                        && isSameReplicaAndBoot(stored)
+                        && stored.dataDirectory().equals(paths.dataDirectory().toString())
+                ? stored.value()
+                : null;
+    }
+
+    private boolean isSameReplicaAndBoot(MarkerContent stored) {
+        return stored.identity().equals(Long.toString(paths.identity()))
+                && stored.bootId().equals(bootId);
+    }
+
+    private Map<Path, Value> findOtherMarkers() {
+        List<Path> candidates = new ArrayList<>();
+        try {
+            paths.readLocation(bootId).ifPresent(candidates::add);
+            if (file != null) {
+                candidates.addAll(paths.listMarkersOfIdentity());
+            }
+        } catch (IOException exception) {
+            throw describeFailure("find the predecessors of", exception);
+        }
+        Map<Path, Value> values = new HashMap<>();
+        for (Path marker : candidates) {
+            try {
+                MarkerContent stored = MarkerContent.readFile(marker);
+                if (stored != null
+                        && isSameReplicaAndBoot(stored)
+                        && (file == null || !Files.isSameFile(marker, paths.getMarker()))) {
+                    values.put(marker, stored.value());
+                }
+            } catch (IOException exception) {
+                throw describeInaccessibleMarker(marker, exception);
+            }
+        }
+        return values;
+    }
+
+    private IllegalArgumentException describeInaccessibleMarker(Path marker, IOException cause) {
+        return new IllegalArgumentException(
+                "cannot access the replica's previous position marker, which would validate old copies of %s: %s. Delete %s as its owner, and then %s"
+                        .formatted(paths.dataDirectory(), cause, marker, paths.getLocationFile()),
+                cause);
+    }
+
+    private StorageException describeFailure(String verb, IOException cause) {
+        return new StorageException(
+                "cannot " + verb + " the position marker " + paths.getMarker() + ": " + cause, cause);
     }
 }

@@ -89,8 +89,6 @@ public final class Replica implements CommandLog, AutoCloseable {
     public static void initializeDataDirectory(ReplicaOptions options) {
         try (var disk = new FileDisk(options.dataDirectory());
                 var marker = MarkerFile.openMarker(options)) {
-            ReplicaStorage.requireNoSnapshot(disk);
-            marker.deleteOrphans();
             ReplicaStorage.initializeDisk(disk, marker, options.createCoreConfig(), SEGMENT_BYTES);
         }
     }
@@ -102,7 +100,6 @@ public final class Replica implements CommandLog, AutoCloseable {
     public static void restoreDataDirectory(ReplicaOptions options, Backup backup) {
         try (var disk = new FileDisk(options.dataDirectory());
                 var marker = MarkerFile.openMarker(options)) {
-            ReplicaStorage.requireNoSnapshot(disk);
             ReplicaStorage.restoreDisk(disk, marker, options.createCoreConfig(), SEGMENT_BYTES, backup);
         }
     }
@@ -120,6 +117,7 @@ public final class Replica implements CommandLog, AutoCloseable {
                     ReplicaStorage.trustDisk(disk, marker, options.createCoreConfig(), SEGMENT_BYTES),
                     "cannot trust the data directory %s: it is empty or has lost records, so it must rejoin from its peers",
                     options.dataDirectory());
+            marker.keepValueForNextOpen();
         } catch (CorruptedStorageException exception) {
             throw new IllegalArgumentException(
                     "cannot trust a damaged data directory: " + exception.getMessage(), exception);

@@ -1,8 +1,6 @@
 package io.seatlog.replica;
 
 import io.seatlog.core.execution.Snapshot;
-import io.seatlog.core.message.Envelope;
-import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
@@ -20,7 +18,6 @@ import io.seatlog.storage.WriteAheadLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,9 +28,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
 
     /** Makes {@code disk} that of a founding member of a cluster. */
     public static void initializeDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
-        try (var log = openEmptyLog(disk, segmentBytes)) {
-            writeInitialRecord(log, marker, config, List.of());
-        }
+        new DiskInitializer(disk, marker, config, segmentBytes).writeInitialState(null, List.of());
     }
 
     /** Makes {@code disk} look like that of a founding member whose commands so far are all in a snapshot. */
@@ -45,56 +40,28 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                 watermark - Proposal.STALENESS_BOUND_MICROS,
                 TimestampVector.createZero(config.getReplicaCount()),
                 watermark);
-        try (var log = openEmptyLog(disk, segmentBytes)) {
-            new SnapshotStore(disk).save(new Snapshot(watermark, new TreeMap<>(), backup.parts()).encodeParts());
-            writeInitialRecord(log, marker, config, List.of(proposerState, new Message.SnapshotSaved(watermark)));
-        }
-    }
-
-    /** An interrupted restore leaves a snapshot and an empty log. */
-    static void requireNoSnapshot(Disk disk) {
-        if (new SnapshotStore(disk).load() != null) {
-            throw createNotEmptyError(disk);
-        }
-    }
-
-    private static WriteAheadLog openEmptyLog(Disk disk, int segmentBytes) {
-        return WriteAheadLog.open(disk, segmentBytes, _ -> {
-            throw createNotEmptyError(disk);
-        });
-    }
-
-    private static IllegalStateException createNotEmptyError(Disk disk) {
-        return new IllegalStateException(
-                "cannot create a replica in " + disk + ": it already holds a log or a snapshot");
-    }
-
-    private static void writeInitialRecord(
-            WriteAheadLog log, PositionMarker marker, CoreConfig config, List<Message> extraMessages) {
-        Output.LogRecord record = ReplicaCore.createInitialRecord(config);
-        Envelope initial = record.envelope();
-        List<Message> messages = Stream.concat(initial.messages().stream(), extraMessages.stream())
-                .toList();
-        log.append(
-                new EnvelopeEncoder().encode(new Envelope(initial.incarnation(), initial.position(), messages)),
-                record.retainUntil());
-        log.sync();
-        marker.writePosition(new LogPosition(initial.incarnation(), initial.position()));
+        new DiskInitializer(disk, marker, config, segmentBytes)
+                .writeInitialState(
+                        new Snapshot(watermark, new TreeMap<>(), backup.parts()),
+                        List.of(proposerState, new Message.SnapshotSaved(watermark)));
     }
 
     /** Lets the next start vote without a rejoin. Returns false, and changes nothing, if records are known to be missing. */
     public static boolean trustDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
-        ReplicaStorage storage = replayFiles(disk, marker, config, segmentBytes, 0);
+        ReplicaStorage storage = replayFiles(disk, marker, config, 0, marker.readAllPositions());
+        if (!storage.core.trustDisk()) {
+            return false;
+        }
+        // The incarnation stays the same, so an earlier marker would still validate a copy from its time.
+        marker.deleteOtherMarkers();
+        storage.startWriting(segmentBytes);
         try (WriteAheadLog log = storage.log) {
-            if (!storage.core.trustDisk()) {
-                return false;
-            }
             Output output = storage.core.takeOutput();
             output.records()
                     .forEach(record ->
                             log.append(new EnvelopeEncoder().encode(record.envelope()), record.retainUntil()));
             log.sync();
-            marker.writePosition(Objects.requireNonNull(output.marker()));
+            storage.writeMarker(Objects.requireNonNull(output.marker()));
             return true;
         }
     }
@@ -102,8 +69,9 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
     /** Replays the files. Damaged files are moved aside, and the replica then rejoins as if its disk were empty. */
     public static ReplicaStorage open(
             Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes, long seed) {
+        ReplicaStorage storage;
         try {
-            return replayFiles(disk, marker, config, segmentBytes, seed);
+            storage = replayFiles(disk, marker, config, seed, List.of());
         } catch (CorruptedStorageException exception) {
             String prefix = Quarantine.moveFilesAside(disk);
             LOGGER.error(
@@ -111,23 +79,41 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                     disk,
                     exception.getMessage(),
                     prefix);
-            return replayFiles(disk, marker, config, segmentBytes, seed);
+            storage = replayFiles(disk, marker, config, seed, List.of());
         }
+        storage.startWriting(segmentBytes);
+        return storage;
     }
 
+    /**
+     * Changes no file, so that a rejected directory stays as it was.
+     *
+     * @param requiredPositions further positions without which the log counts as lost
+     */
     private static ReplicaStorage replayFiles(
-            Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes, long seed) {
-        var snapshotStore = new SnapshotStore(disk);
-        List<byte[]> parts = snapshotStore.load();
+            Disk disk, PositionMarker marker, CoreConfig config, long seed, List<LogPosition> requiredPositions) {
+        DiskInitializer.checkNotInterrupted(disk);
+        var snapshotStore = new SnapshotStore(disk, config.identity());
+        List<byte[]> parts = snapshotStore.read();
         var core = new ReplicaCore(config, parts == null ? null : Snapshot.decodeParts(parts), seed);
-        var decoder = new EnvelopeDecoder(config.getReplicaCount());
-        var log = WriteAheadLog.open(disk, segmentBytes, record -> core.replayRecord(decoder.decode(record)));
-        if (!core.isLogComplete()) {
-            log.close();
-            throw new CorruptedStorageException("the log is truncated beyond the snapshot, which is missing or old");
-        }
-        core.checkMarker(marker.readPosition());
+        var replay = new LogReplay(core, config.getReplicaCount());
+        var log = WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
+        replay.checkComplete(parts != null);
+        PositionMarker.Value value = marker.readValue();
+        // A log without the marked segment continues another history, so reaching the position proves nothing.
+        core.checkMarker(
+                value != null
+                                && (log.hasSegment(value.segmentId())
+                                        || replay.getEnd().isBefore(value.position()))
+                        ? value.position()
+                        : null);
+        requiredPositions.stream().filter(replay.getEnd()::isBefore).forEach(core::checkMarker);
         return new ReplicaStorage(core, log, snapshotStore, marker);
+    }
+
+    private void startWriting(int segmentBytes) {
+        snapshotStore.startWriting();
+        log.startWriting(segmentBytes);
     }
 
     @Override
@@ -147,7 +133,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
 
     @Override
     public void writeMarker(LogPosition position) {
-        marker.writePosition(position);
+        marker.writeValue(new PositionMarker.Value(position, log.getSegmentId()));
     }
 
     @Override

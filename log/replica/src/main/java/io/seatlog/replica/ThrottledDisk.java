@@ -47,6 +47,11 @@ final class ThrottledDisk implements Disk {
     }
 
     @Override
+    public long generateId() {
+        return disk.generateId();
+    }
+
+    @Override
     public int getBlockBytes() {
         return disk.getBlockBytes();
     }

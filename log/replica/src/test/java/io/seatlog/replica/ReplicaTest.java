@@ -42,7 +42,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class ReplicaTest {
     private static final int REPLICA_COUNT = 3;
-    private static final UUID CLUSTER_ID = new UUID(1, 2);
 
     /** Adds the payload to one counter, and fails on a negative payload. */
     private static final class Counter implements StateMachine {
@@ -74,6 +73,7 @@ class ReplicaTest {
     @TempDir
     Path directory;
 
+    private final UUID clusterId = UUID.randomUUID();
     private final List<InetSocketAddress> addresses = new ArrayList<>();
     private final Replica[] replicas = new Replica[REPLICA_COUNT];
     private long requestCount;
@@ -156,7 +156,7 @@ class ReplicaTest {
     @Test
     void rejoinsIfSyncedGroupsAtTheEndOfTheLogAreZeroed() throws Exception {
         addToCounter(0, 5);
-        Path segment = directory.resolve("replica-0").resolve("wal-segment-1");
+        Path segment = directory.resolve("replica-0").resolve("wal-segment-0");
         byte[] shorterLog = Files.readAllBytes(segment);
         addToCounter(0, 2);
         // Only a clean stop records the end of the log in the manifest.
@@ -246,7 +246,7 @@ class ReplicaTest {
     }
 
     private ReplicaOptions createOptions(int index, String name) {
-        return new ReplicaOptions(CLUSTER_ID, REPLICA_COUNT, index, directory.resolve(name));
+        return new ReplicaOptions(clusterId, REPLICA_COUNT, index, directory.resolve(name));
     }
 
     private void startReplica(int index, String name) {
@@ -256,7 +256,7 @@ class ReplicaTest {
 
     /** While {@link #isLinkCut}, replica 0 cannot send to replica 2. */
     private Transport createTransport(int index) {
-        Transport delegate = Transports.create(new TransportOptions(CLUSTER_ID, 0, index, addresses));
+        Transport delegate = Transports.create(new TransportOptions(clusterId, 0, index, addresses));
         return new Transport() {
             @Override
             public void start(Receiver receiver) {

@@ -23,7 +23,11 @@ public interface Disk {
     /** Truncates the file, or extends it with zeros. */
     void setSize(String name, long sizeBytes);
 
-    /** Reads exactly {@code length} bytes at {@code offset} of the file into {@code target} at {@code targetIndex}. */
+    /**
+     * Reads exactly {@code length} bytes at {@code offset} of the file into {@code target} at {@code targetIndex}.
+     *
+     * @throws CorruptedStorageException if the file opens, but the device cannot read that range
+     */
     void read(String name, long offset, byte[] target, int targetIndex, int length);
 
     /**
@@ -40,4 +44,7 @@ public interface Disk {
     void delete(String name);
 
     void syncDirectory();
+
+    /** Returns 64 random bits. A copy of the directory must not repeat them. */
+    long generateId();
 }

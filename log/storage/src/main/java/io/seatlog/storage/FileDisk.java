@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
     private static final String LOCK_FILE = "storage.lock";
     private static final OpenOption DIRECT = findDirectOption();
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final int READ_ATTEMPT_COUNT = 3;
     private static final int BLOCK_BYTES = 4096;
     private static final int TRANSFER_BYTES = 1 << 20;
     private static final ThreadLocal<ByteBuffer> TRANSFER_BUFFER = ThreadLocal.withInitial(
@@ -51,6 +54,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         try {
             createDirectoryDurably(directory.toAbsolutePath());
             this.directory = directory.toRealPath();
+            forceAncestors(this.directory);
             if (!LOCKED_DIRECTORIES.add(this.directory)) {
                 throw new StorageException("data directory " + directory + " is in use by this process");
             }
@@ -78,6 +82,17 @@ public final class FileDisk implements Disk, AutoCloseable {
             createDirectoryDurably(parent);
             Files.createDirectories(directory);
             forceDirectory(parent);
+        }
+    }
+
+    /** Whoever created or renamed an existing directory may not have synced its entry. */
+    private static void forceAncestors(Path directory) {
+        for (Path ancestor = directory.getParent(); ancestor != null; ancestor = ancestor.getParent()) {
+            try {
+                forceDirectory(ancestor);
+            } catch (IOException e) {
+                LOG.debug("Cannot sync {}, which may be unreadable or on a read-only file system", ancestor, e);
+            }
         }
     }
 
@@ -162,20 +177,22 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void read(String name, long offset, byte[] target, int targetIndex, int length) {
-        runOperation("read", name, _ -> {
-            ByteBuffer buffer = TRANSFER_BUFFER.get();
-            for (int done = 0; done < length; ) {
-                long position = offset + done;
-                int skipped = (int) (position % BLOCK_BYTES);
-                int expected = Math.min(length - done, TRANSFER_BYTES - skipped);
-                buffer.clear().limit(Blocks.roundUp(skipped + expected, BLOCK_BYTES));
-                int received = Futures.getUnchecked(getChannel(name).read(buffer, position - skipped)) - skipped;
-                if (received <= 0) {
-                    throw new EOFException("end of file at offset " + position);
+        runOperation("read", name, path -> {
+            try (var channel = openDataChannel(path, READ)) {
+                ByteBuffer buffer = TRANSFER_BUFFER.get();
+                for (int done = 0; done < length; ) {
+                    long position = offset + done;
+                    int skipped = (int) (position % BLOCK_BYTES);
+                    int expected = Math.min(length - done, TRANSFER_BYTES - skipped);
+                    buffer.clear().limit(Blocks.roundUp(skipped + expected, BLOCK_BYTES));
+                    int received = readWithRetries(channel, path, buffer, position - skipped) - skipped;
+                    if (received <= 0) {
+                        throw new EOFException("end of file at offset " + position);
+                    }
+                    int copied = Math.min(expected, received);
+                    buffer.get(skipped, target, targetIndex + done, copied);
+                    done += copied;
                 }
-                int copied = Math.min(expected, received);
-                buffer.get(skipped, target, targetIndex + done, copied);
-                done += copied;
             }
         });
     }
@@ -196,7 +213,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void sync(String name) {
-        runOperation("sync", name, _ -> getChannel(name).force(false));
+        runOperation("sync", name, path -> {
+            AsynchronousFileChannel channel = channels.get(name);
+            if (channel != null) {
+                channel.force(false);
+                return;
+            }
+            // Only a file that is written keeps a descriptor.
+            try (var temporaryChannel = openDataChannel(path, WRITE)) {
+                temporaryChannel.force(false);
+            }
+        });
     }
 
     @Override
@@ -214,6 +241,11 @@ public final class FileDisk implements Disk, AutoCloseable {
             closeChannel(name);
             Files.delete(path);
         });
+    }
+
+    @Override
+    public long generateId() {
+        return RANDOM.nextLong();
     }
 
     @Override
@@ -246,11 +278,28 @@ public final class FileDisk implements Disk, AutoCloseable {
     private AsynchronousFileChannel getChannel(String name) throws IOException {
         AsynchronousFileChannel channel = channels.get(name);
         if (channel == null) {
-            Path path = directory.resolve(name);
-            channel = directIo ? openChannel(path, READ, WRITE, DIRECT) : openChannel(path, READ, WRITE);
+            channel = openDataChannel(directory.resolve(name), WRITE);
             channels.put(name, channel);
         }
         return channel;
+    }
+
+    private AsynchronousFileChannel openDataChannel(Path path, OpenOption mode) throws IOException {
+        return directIo ? openChannel(path, mode, DIRECT) : openChannel(path, mode);
+    }
+
+    /** A device reports most damaged sectors as a read error, not as wrong bytes. */
+    private static int readWithRetries(AsynchronousFileChannel channel, Path path, ByteBuffer buffer, long position) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return Futures.getUnchecked(channel.read(buffer.rewind(), position));
+            } catch (UncheckedExecutionException e) {
+                if (attempt == READ_ATTEMPT_COUNT) {
+                    throw new CorruptedStorageException(
+                            "cannot read %s at offset %d: %s".formatted(path, position, e.getMessage()));
+                }
+            }
+        }
     }
 
     private void closeChannel(String name) throws IOException {

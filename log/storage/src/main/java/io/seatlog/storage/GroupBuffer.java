@@ -51,12 +51,12 @@ final class GroupBuffer {
     }
 
     /** Returns an array whose first {@link #getSizeOnDisk} bytes are to be written at {@code groupOffset}. */
-    byte[] seal(int tag, int groupOffset) {
+    byte[] seal(long segmentId, int groupOffset) {
         int size = getSizeOnDisk();
         buffer.position(PAYLOAD_INDEX).putInt(size).putInt(recordCount).putLong(retainUntil);
         Arrays.fill(buffer.array(), Math.min(getWriteIndex(), size), size, (byte) 0);
         for (int index = 0; index < size; index += SECTOR_BYTES) {
-            sectors.seal(buffer, index, tag, groupOffset);
+            sectors.seal(buffer, index, segmentId, groupOffset);
         }
         return buffer.array();
     }

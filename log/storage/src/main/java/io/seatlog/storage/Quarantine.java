@@ -35,6 +35,11 @@ public final class Quarantine {
         return prefix;
     }
 
+    /** Whether {@link #moveFilesAside} has renamed any file that still exists. */
+    public static boolean hasDamagedFiles(Disk disk) {
+        return disk.listFiles().stream().anyMatch(DAMAGED_NAME.asMatchPredicate());
+    }
+
     static void checkNotInterrupted(Disk disk, List<String> names) {
         if (names.contains(MARKER_FILE)) {
             throw new CorruptedStorageException(

@@ -17,20 +17,21 @@ final class SegmentPool {
         this.disk = disk;
     }
 
-    void adoptFiles(Collection<Segment> liveSegments, Collection<String> unusedNames) {
-        liveSegments.forEach(segment -> existingFiles.set(segment.fileIndex));
-        for (String name : unusedNames) {
-            if (name.startsWith(StorageFiles.SEGMENT_PREFIX) && StorageFiles.isStorageFile(name)) {
-                spareFiles.set(Integer.parseInt(name.substring(StorageFiles.SEGMENT_PREFIX.length())));
+    void adoptFiles(Collection<Segment> liveSegments) {
+        for (String name : StorageFiles.listStorageFiles(disk)) {
+            if (name.startsWith(StorageFiles.SEGMENT_PREFIX)) {
+                existingFiles.set(Integer.parseInt(name.substring(StorageFiles.SEGMENT_PREFIX.length())));
             }
         }
-        existingFiles.or(spareFiles);
+        spareFiles.or(existingFiles);
+        liveSegments.forEach(segment -> spareFiles.clear(segment.fileIndex));
     }
 
     /** Returns an empty segment whose file and size are durable. */
-    Segment acquireSegment(int tag, int capacityBytes) {
+    Segment acquireSegment(int capacityBytes) {
         boolean isNew = spareFiles.isEmpty();
-        var segment = new Segment(isNew ? existingFiles.nextClearBit(0) : spareFiles.nextSetBit(0), tag, capacityBytes);
+        int fileIndex = isNew ? existingFiles.nextClearBit(0) : spareFiles.nextSetBit(0);
+        var segment = new Segment(fileIndex, Segment.generateId(disk), capacityBytes, 0);
         String name = segment.getFileName();
         if (isNew) {
             disk.create(name);
@@ -48,13 +49,13 @@ final class SegmentPool {
     }
 
     /** Makes the files spare. If many spare files were not needed since the last call, one of them becomes surplus. */
-    void releaseSegments(Collection<Segment> segments) {
-        if (spareFiles.cardinality() > Math.max(MIN_SPARE_COUNT, segments.size())) {
+    void releaseFiles(BitSet fileIndexes) {
+        if (spareFiles.cardinality() > Math.max(MIN_SPARE_COUNT, fileIndexes.cardinality())) {
             int fileIndex = spareFiles.length() - 1;
             spareFiles.clear(fileIndex);
             surplusFiles.set(fileIndex);
         }
-        segments.forEach(segment -> spareFiles.set(segment.fileIndex));
+        spareFiles.or(fileIndexes);
     }
 
     /** Frees one step of a surplus file, if there is one. Deleting 64 MiB at once stalls the whole disk for about 10 ms. */

@@ -18,18 +18,18 @@ final class SegmentReader {
         this.segment = segment;
     }
 
-    /** Replays every complete group, and sets the segment's {@code usedBytes} and {@code retainUntil}. */
+    /** Replays every complete group, and sets the segment's {@code endOffset} and {@code retainUntil}. */
     void replay(boolean isLast, Consumer<byte[]> consumer) {
         long fileBytes = disk.getSize(segment.getFileName());
         if (fileBytes < segment.capacityBytes) {
             throw describeDamage("is truncated to %d of %d bytes".formatted(fileBytes, segment.capacityBytes));
         }
-        ByteBuffer content = ByteBuffer.allocate(isLast ? segment.capacityBytes : segment.usedBytes);
-        disk.read(segment.getFileName(), 0, content.array(), 0, content.capacity());
+        ByteBuffer content =
+                ByteBuffer.allocate((isLast ? segment.capacityBytes : segment.endOffset) - segment.startOffset);
+        disk.read(segment.getFileName(), segment.startOffset, content.array(), 0, content.capacity());
 
         int validEnd = 0;
-        while (validEnd < content.capacity()
-                && sectors.classify(content, validEnd, segment.tag) == Sectors.State.VALID) {
+        while (validEnd < content.capacity() && classifySector(content, validEnd) == Sectors.State.VALID) {
             validEnd += SECTOR_BYTES;
         }
         int offset = 0;
@@ -37,18 +37,23 @@ final class SegmentReader {
             replayGroup(content, offset, consumer);
             offset += getGroupBytes(content, offset);
         }
-        if (offset < segment.usedBytes || !isTornTail(content, offset)) {
-            throw describeDamage("has damaged data at or after offset " + validEnd);
+        if (segment.startOffset + offset < segment.endOffset || !isTornTail(content, offset)) {
+            throw describeDamage("has damaged data at or after offset " + (segment.startOffset + validEnd));
         }
-        segment.usedBytes = offset;
+        segment.endOffset = segment.startOffset + offset;
+    }
+
+    private Sectors.State classifySector(ByteBuffer content, int offset) {
+        return sectors.classify(content, offset, segment.id, segment.startOffset);
     }
 
     /** A group is written only after its predecessor was synced, so only the newest group can be incomplete. */
     private boolean isTornTail(ByteBuffer content, int groupOffset) {
         for (int offset = groupOffset; offset < content.capacity(); offset += SECTOR_BYTES) {
-            Sectors.State state = sectors.classify(content, offset, segment.tag);
+            Sectors.State state = classifySector(content, offset);
             if (state == Sectors.State.DAMAGED
-                    || (state == Sectors.State.VALID && Sectors.getGroupOffset(content, offset) != groupOffset)) {
+                    || (state == Sectors.State.VALID
+                            && Sectors.getGroupOffset(content, offset) != segment.startOffset + groupOffset)) {
                 return false;
             }
         }
@@ -58,7 +63,8 @@ final class SegmentReader {
     private int getGroupBytes(ByteBuffer content, int offset) {
         int groupBytes = content.getInt(offset + PAYLOAD_INDEX);
         if (groupBytes <= 0 || groupBytes % SECTOR_BYTES != 0) {
-            throw describeDamage("has the invalid group size %d at offset %d".formatted(groupBytes, offset));
+            throw describeDamage(
+                    "has the invalid group size %d at offset %d".formatted(groupBytes, segment.startOffset + offset));
         }
         return groupBytes;
     }
@@ -74,7 +80,8 @@ final class SegmentReader {
         for (int index = 0; index < recordCount; index++) {
             int length = payload.remaining() < Integer.BYTES ? -1 : payload.getInt();
             if (length < 0 || length > payload.remaining()) {
-                throw describeDamage("has the invalid record length %d at offset %d".formatted(length, groupOffset));
+                throw describeDamage("has the invalid record length %d at offset %d"
+                        .formatted(length, segment.startOffset + groupOffset));
             }
             byte[] record = new byte[length];
             payload.get(record);

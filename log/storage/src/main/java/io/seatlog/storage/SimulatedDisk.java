@@ -29,6 +29,7 @@ public final class SimulatedDisk implements Disk {
     }
 
     private final SplittableRandom random;
+    private final SplittableRandom idRandom;
     private final Map<String, SimulatedFile> files = new TreeMap<>();
     private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
     private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
@@ -41,6 +42,7 @@ public final class SimulatedDisk implements Disk {
 
     public SimulatedDisk(long seed) {
         random = new SplittableRandom(seed);
+        idRandom = new SplittableRandom(~seed);
     }
 
     /**
@@ -212,6 +214,11 @@ public final class SimulatedDisk implements Disk {
         beginOperation("sync", "the directory", () -> {});
         unsyncedChanges.forEach(change -> change.applyTo(durableFiles));
         unsyncedChanges.clear();
+    }
+
+    @Override
+    public synchronized long generateId() {
+        return idRandom.nextLong();
     }
 
     @Override

@@ -25,22 +25,37 @@ public final class SnapshotStore {
     private final Disk disk;
     private final Manifest manifest;
     private final FailureLatch failureLatch = new FailureLatch("the snapshot store");
-    private boolean opened;
+    private boolean isManifestRead;
+    private boolean isWritable;
     private List<StoredPart> storedParts = List.of();
     private Map<byte[], StoredPart> locations = createLocationMap();
 
+    /** Creates a store for the snapshot of any owner. */
     public SnapshotStore(Disk disk) {
+        this(disk, Manifest.ANY_OWNER);
+    }
+
+    /** @param owner identifies the user of the directory, and is stored in it */
+    public SnapshotStore(Disk disk, long owner) {
         this.disk = disk;
-        this.manifest = new Manifest(disk, StorageFiles.SNAPSHOT_PREFIX);
+        this.manifest = new Manifest(disk, StorageFiles.SNAPSHOT_PREFIX, owner);
+    }
+
+    /** {@link #read}, then {@link #startWriting}. */
+    public @Nullable List<byte[]> load() {
+        List<byte[]> parts = read();
+        startWriting();
+        return parts;
     }
 
     /**
-     * Returns the parts of the last saved snapshot, or null if none was saved.
+     * Returns the parts of the last saved snapshot, or null if none was saved. Changes no file.
      *
-     * @throws CorruptedStorageException if the snapshot is damaged
+     * @throws CorruptedStorageException if the snapshot is damaged, or the files are from two directories
      * @throws UnsupportedFormatException if a newer release wrote the snapshot
+     * @throws IllegalStateException if a file has another owner
      */
-    public @Nullable List<byte[]> load() {
+    public @Nullable List<byte[]> read() {
         if (!readManifest()) {
             return null;
         }
@@ -53,6 +68,20 @@ public final class SnapshotStore {
             locations.put(parts.get(index), storedParts.get(index));
         }
         return parts;
+    }
+
+    /** Makes the stored snapshot durable, and stores the owner. Call it before the log's {@code startWriting}. */
+    public void startWriting() {
+        if (!isManifestRead) {
+            readManifest();
+        }
+        if (!storedParts.isEmpty()) {
+            // A copied file may be unsynced.
+            disk.sync(SNAPSHOT_DATA);
+        }
+        manifest.repairCopies();
+        manifest.storeOwner();
+        isWritable = true;
     }
 
     /**
@@ -74,8 +103,8 @@ public final class SnapshotStore {
     }
 
     private void replaceSnapshot(List<byte[]> parts, boolean isUrgent, Runnable throttle) {
-        if (!opened) {
-            readManifest();
+        if (!isWritable) {
+            startWriting();
         }
         if (storedParts.isEmpty()) {
             disk.create(SNAPSHOT_DATA);
@@ -120,7 +149,7 @@ public final class SnapshotStore {
 
     /** Returns whether a snapshot exists. */
     private boolean readManifest() {
-        ByteBuffer content = manifest.open();
+        ByteBuffer content = manifest.readContent();
         boolean exists = content.hasRemaining();
         storedParts = exists ? StoredPart.decodeAll(content) : List.of();
         locations = createLocationMap();
@@ -131,7 +160,7 @@ public final class SnapshotStore {
             throw describeDamage(
                     "is truncated to %d of %d bytes".formatted(disk.getSize(SNAPSHOT_DATA), getRequiredFileBytes()));
         }
-        opened = true;
+        isManifestRead = true;
         return exists;
     }
 

@@ -1,20 +1,30 @@
 package io.seatlog.storage;
 
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** The names of the files that this module owns. All other files in a directory are ignored. */
-final class StorageFiles {
+public final class StorageFiles {
     static final String WAL_PREFIX = "wal-";
     static final String SEGMENT_PREFIX = WAL_PREFIX + "segment-";
     static final String SNAPSHOT_PREFIX = "snapshot-";
     static final String SNAPSHOT_DATA = SNAPSHOT_PREFIX + "data";
 
-    private static final Pattern NAME =
-            Pattern.compile("(wal|snapshot)-manifest-[01]|wal-segment-(0|[1-9][0-9]{0,8})|snapshot-data");
+    private static final Pattern MANIFEST_NAME = Pattern.compile("(wal|snapshot)-manifest-[01]");
+    private static final Pattern DATA_NAME = Pattern.compile("wal-segment-(0|[1-9][0-9]{0,8})|snapshot-data");
 
     private StorageFiles() {}
 
+    /** Returns the names of the log and snapshot files, without those that {@link Quarantine} has renamed. */
+    public static List<String> listStorageFiles(Disk disk) {
+        return disk.listFiles().stream().filter(StorageFiles::isStorageFile).toList();
+    }
+
     static boolean isStorageFile(String name) {
-        return NAME.matcher(name).matches();
+        return isManifest(name) || DATA_NAME.matcher(name).matches();
+    }
+
+    static boolean isManifest(String name) {
+        return MANIFEST_NAME.matcher(name).matches();
     }
 }

@@ -5,7 +5,7 @@ public final class UnsupportedFormatException extends StorageException {
     private static final long serialVersionUID = 1;
 
     UnsupportedFormatException(String fileName, int version, int supportedVersion) {
-        super("%s has format version %d, but this release supports only version %d; run a newer release"
+        super("%s has format version %d, but this release supports versions 1 to %d; run a newer release"
                 .formatted(fileName, version, supportedVersion));
     }
 }

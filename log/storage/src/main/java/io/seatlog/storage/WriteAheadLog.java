@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,43 +20,90 @@ import java.util.function.Consumer;
  */
 public final class WriteAheadLog implements AutoCloseable {
     public static final int MAX_RECORD_BYTES = 16 << 20;
+    public static final long FORMAT_1_SEGMENT_ID = 0;
 
     private static final int MAX_SEGMENT_BYTES = 1 << 30;
     private static final int MAX_BUFFERED_BYTES = 32 << 20;
 
     private final Disk disk;
-    private final int segmentBytes;
     private final Manifest manifest;
     private final SegmentPool pool;
     private final GroupBuffer group;
     private final FailureLatch failureLatch = new FailureLatch("the write-ahead log");
     private final Deque<Segment> segments = new ArrayDeque<>();
-    private boolean closed;
+    private int segmentBytes;
+    private boolean closed = true;
 
-    private WriteAheadLog(Disk disk, int segmentBytes) {
+    private WriteAheadLog(Disk disk, long owner) {
         this.disk = disk;
-        this.segmentBytes = Blocks.roundUp(segmentBytes, disk.getBlockBytes());
-        this.manifest = new Manifest(disk, StorageFiles.WAL_PREFIX);
+        this.manifest = new Manifest(disk, StorageFiles.WAL_PREFIX, owner);
         this.pool = new SegmentPool(disk);
         this.group = new GroupBuffer(disk.getBlockBytes());
     }
 
-    /**
-     * Opens or creates the log and passes every retained record to {@code replay}, oldest first. All replayed records are
-     * durable when this method returns. If it throws, discard the records replayed so far.
-     *
-     * @throws CorruptedStorageException if synced data is damaged or missing
-     * @throws UnsupportedFormatException if a newer release wrote the log
-     */
+    /** Opens or creates the log of any owner: {@link #read(Disk, Consumer)}, then {@link #startWriting}. */
     public static WriteAheadLog open(Disk disk, int segmentBytes, Consumer<byte[]> replay) {
+        WriteAheadLog log = read(disk, replay);
+        log.startWriting(segmentBytes);
+        return log;
+    }
+
+    /** Like {@link #read(Disk, long, Consumer)}, for the log of any owner. */
+    public static WriteAheadLog read(Disk disk, Consumer<byte[]> replay) {
+        return read(disk, Manifest.ANY_OWNER, replay);
+    }
+
+    /**
+     * Passes every retained record to {@code replay}, oldest first, and changes no file. If it throws, discard the records
+     * replayed so far. The log is closed until {@link #startWriting}.
+     *
+     * @param owner identifies the user of the directory, and is stored in it
+     * @throws CorruptedStorageException if synced data is damaged or missing, or the files are from two directories
+     * @throws UnsupportedFormatException if a newer release wrote the log
+     * @throws IllegalStateException if a file has another owner
+     */
+    public static WriteAheadLog read(Disk disk, long owner, Consumer<byte[]> replay) {
+        var log = new WriteAheadLog(disk, owner);
+        log.replaySegments(replay);
+        return log;
+    }
+
+    /** Makes the replayed records durable, and starts a segment. The manifest is in the current format afterwards. */
+    public void startWriting(int newSegmentBytes) {
         checkArgument(
-                segmentBytes >= 1 && segmentBytes <= MAX_SEGMENT_BYTES,
+                newSegmentBytes >= 1 && newSegmentBytes <= MAX_SEGMENT_BYTES,
                 "segmentBytes must be from 1 to %s, but is %s",
                 MAX_SEGMENT_BYTES,
-                segmentBytes);
-        var log = new WriteAheadLog(disk, segmentBytes);
-        log.recover(replay);
-        return log;
+                newSegmentBytes);
+        checkState(segmentBytes == 0, "startWriting was already called");
+        segmentBytes = Blocks.roundUp(newSegmentBytes, disk.getBlockBytes());
+        // After a process kill the last group may be readable but unsynced, and after a copy every file.
+        segments.stream().map(Segment::getFileName).distinct().forEach(disk::sync);
+        manifest.repairCopies();
+        pool.adoptFiles(segments);
+        // Writing under the previous ID could mix new sectors with those of a torn group or of another history.
+        Segment last = segments.peekLast();
+        if (last == null || last.getFreeBytes() == 0) {
+            startSegment(segmentBytes);
+        } else {
+            if (last.endOffset == last.startOffset) {
+                segments.removeLast();
+            }
+            segments.add(new Segment(last.fileIndex, Segment.generateId(disk), last.capacityBytes, last.endOffset));
+            writeManifest();
+        }
+        closed = false;
+    }
+
+    /** Returns the ID of the segment that is being written. Only logs that continue this history ever contain it. */
+    public long getSegmentId() {
+        return segments.getLast().id;
+    }
+
+    /** Whether a retained segment has {@code segmentId}. {@link #FORMAT_1_SEGMENT_ID} matches every segment of format 1. */
+    public boolean hasSegment(long segmentId) {
+        return segments.stream()
+                .anyMatch(segment -> segmentId == (segment.isFormat1() ? FORMAT_1_SEGMENT_ID : segment.id));
     }
 
     /**
@@ -103,44 +151,36 @@ public final class WriteAheadLog implements AutoCloseable {
         failureLatch.runGuarded(this::writeManifest);
     }
 
-    private void recover(Consumer<byte[]> replay) {
-        ByteBuffer entries = manifest.open();
-        Set<String> unusedNames = new HashSet<>(disk.listFiles());
+    private void replaySegments(Consumer<byte[]> replay) {
+        ByteBuffer entries = manifest.readContent();
+        Set<String> names = new HashSet<>(disk.listFiles());
         while (entries.hasRemaining()) {
-            Segment segment = Segment.decode(entries);
-            if (!unusedNames.remove(segment.getFileName())) {
+            Segment segment = Segment.decode(entries, manifest.getVersion());
+            if (!names.contains(segment.getFileName())) {
                 throw new CorruptedStorageException(disk + ": " + segment.getFileName() + " is missing");
             }
             new SegmentReader(disk, segment).replay(!entries.hasRemaining(), replay);
             segments.add(segment);
         }
-        pool.adoptFiles(segments, unusedNames);
-        if (!segments.isEmpty()) {
-            // After a process kill the last group may be readable but unsynced.
-            disk.sync(segments.getLast().getFileName());
-        }
-        // Writing over a torn group could mix its sectors with new ones of the same tag.
-        startSegment(segmentBytes);
     }
 
     private void writeGroup() {
         int size = group.getSizeOnDisk();
-        if (size > segments.getLast().capacityBytes - segments.getLast().usedBytes) {
+        if (size > segments.getLast().getFreeBytes()) {
             startSegment(Math.max(segmentBytes, size));
         }
         Segment segment = segments.getLast();
         String fileName = segment.getFileName();
-        disk.write(fileName, segment.usedBytes, group.seal(segment.tag, segment.usedBytes), size);
+        disk.write(fileName, segment.endOffset, group.seal(segment.id, segment.endOffset), size);
         disk.sync(fileName);
-        segment.usedBytes += size;
+        segment.endOffset += size;
         segment.retainUntil = Math.max(segment.retainUntil, group.getRetainUntil());
         group.clear();
         pool.shrinkSurplusFile();
     }
 
     private void startSegment(int capacityBytes) {
-        int tag = segments.isEmpty() ? 1 : segments.getLast().tag + 1;
-        segments.add(pool.acquireSegment(tag, capacityBytes));
+        segments.add(pool.acquireSegment(capacityBytes));
         writeManifest();
     }
 
@@ -149,12 +189,14 @@ public final class WriteAheadLog implements AutoCloseable {
     }
 
     private void releaseSegments(long position) {
-        var released = new ArrayDeque<Segment>();
+        var fileIndexes = new BitSet();
         while (canReleaseFirstSegment(position)) {
-            released.add(segments.removeFirst());
+            fileIndexes.set(segments.removeFirst().fileIndex);
         }
+        // The segments of one file are consecutive.
+        fileIndexes.clear(segments.getFirst().fileIndex);
         writeManifest();
-        pool.releaseSegments(released);
+        pool.releaseFiles(fileIndexes);
     }
 
     private void writeManifest() {

@@ -7,6 +7,7 @@ import static io.seatlog.storage.TestData.replayLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,7 +77,7 @@ class CorruptionTest {
         try (WriteAheadLog log = openLog(disk)) {
             log.append(new byte[1], 0);
         }
-        assertDetected(damaged -> damaged.write("wal-segment-3", 0, new byte[512], 512));
+        assertDetected(damaged -> damaged.write(LAST_SEGMENT, 2048, new byte[512], 512));
     }
 
     @ParameterizedTest
@@ -95,10 +96,10 @@ class CorruptionTest {
     @ParameterizedTest
     @ValueSource(strings = {StorageFiles.WAL_PREFIX, StorageFiles.SNAPSHOT_PREFIX})
     void reportsANewerFormatVersionAsSuch(String prefix) {
-        new Manifest(disk, prefix).write(2, new byte[3]);
+        new ManifestCopy(3, 0, 0, 0, ByteBuffer.allocate(3)).writeFile(disk, prefix + "manifest-0");
         assertThatThrownBy(() -> assertIntact(disk))
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContainingAll(prefix + "manifest-0", "format version 2");
+                .hasMessageContainingAll(prefix + "manifest-0", "format version 3");
     }
 
     @Test

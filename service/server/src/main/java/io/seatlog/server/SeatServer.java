@@ -6,6 +6,7 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.core.model.Lookahead;
+import io.seatlog.replica.MarkerFile;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
 import io.seatlog.seats.SeatInventory;
@@ -79,7 +80,9 @@ public final class SeatServer implements AutoCloseable {
     /** Implements {@link io.seatlog.server.warmup.ServerLauncher}. */
     public static Runnable startNewServer(ClusterConfig config, String name, Path dataDirectory) throws IOException {
         initializeDataDirectory(config, name, dataDirectory);
-        return start(config, name, dataDirectory)::close;
+        SeatServer server = start(config, name, dataDirectory);
+        MarkerFile.deleteMarker(createReplicaOptions(config, name, dataDirectory));
+        return server::close;
     }
 
     /** Like {@link #start}, and runs the {@link Warmup} in the background. */

@@ -3,7 +3,6 @@ package io.seatlog.simulator;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.model.DiskState;
-import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.replica.PositionMarker;
 import io.seatlog.replica.ReplicaStorage;
@@ -21,7 +20,7 @@ abstract class Machine implements PositionMarker {
     @Nullable
     Bottleneck bottleneck;
 
-    private @Nullable LogPosition marker;
+    private @Nullable Value marker;
 
     /** Whether the machine has rebooted since the log last said that the disk is current. */
     private boolean isUnverified;
@@ -53,13 +52,13 @@ abstract class Machine implements PositionMarker {
     }
 
     @Override
-    public @Nullable LogPosition readPosition() {
+    public @Nullable Value readValue() {
         return marker;
     }
 
     @Override
-    public void writePosition(LogPosition position) {
-        marker = position;
+    public void writeValue(Value value) {
+        marker = value;
     }
 
     boolean isUnverified() {

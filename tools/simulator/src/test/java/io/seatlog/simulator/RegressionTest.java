@@ -12,7 +12,7 @@ import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.SnapshotPart;
-import io.seatlog.core.model.LogPosition;
+import io.seatlog.replica.PositionMarker;
 import io.seatlog.simulator.Network.BandwidthLimit;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
@@ -93,11 +93,11 @@ class RegressionTest {
         var script = new ScriptedCluster(3);
         Host host = script.getHost(0);
         DiskLosses.Image image = script.cluster.checkers.diskLosses.captureImage(host);
-        LogPosition marker = host.readPosition();
+        PositionMarker.Value marker = host.readValue();
         script.scheduler.advanceTime(600 * MILLISECOND);
         assertThat(script.cluster.checkers.diskLosses.rollBackDisk(host, image)).isTrue();
         // The machine is restored with its memory, so only a peer can expose the rollback.
-        host.writePosition(marker);
+        host.writeValue(marker);
 
         // The replica logs its peers' proposals while its probes are lost, and so passes the position that they saw.
         script.dropMessages(0b001, 0b110, Message.class, 5 * SECOND);

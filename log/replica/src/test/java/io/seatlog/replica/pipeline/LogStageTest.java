@@ -106,13 +106,13 @@ class LogStageTest implements Environment, PositionMarker {
     }
 
     @Override
-    public LogPosition readPosition() {
+    public Value readValue() {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public void writePosition(LogPosition position) {
-        releasedEffects.add(position);
+    public void writeValue(Value value) {
+        releasedEffects.add(value.position());
     }
 
     private static Output createOutput(long position, boolean hasRecord) {
