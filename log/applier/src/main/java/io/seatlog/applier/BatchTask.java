@@ -54,13 +54,21 @@ final class BatchTask {
         }
     }
 
-    /** Adds one lookup per command, which is empty if the request ID has expired, or is in the future and has no bucket. */
+    /**
+     * Adds one lookup per command. It is empty if the request ID has expired, or is in the future and has no bucket, and
+     * {@link #outcomes} then says which.
+     */
     private void prefetchIndexSlots(DeduplicationTable table) {
-        for (int commandIndex : commandIndexes) {
+        for (int entry = 0; entry < commandIndexes.length; entry++) {
+            int commandIndex = commandIndexes[entry];
             long idHigh = commands.getRequestIdHigh(commandIndex);
+            boolean isExpired = getAgeMicros(idHigh) > retryWindowMicros || table.isExpiredByRewind(idHigh);
+            if (isExpired) {
+                table.recordExpiredId(idHigh);
+            }
+            outcomes[entry] = isExpired ? EXPIRED : IN_FUTURE;
             // Timestamps can decrease, so an ID that is in the future now may have executed.
-            boolean isEmpty =
-                    getAgeMicros(idHigh) > retryWindowMicros || (isInFuture(idHigh) && !table.hasBucket(idHigh));
+            boolean isEmpty = isExpired || (isInFuture(idHigh) && !table.hasBucket(idHigh));
             lookups.addLookup(
                     isEmpty ? null : table.getOrCreateBucket(idHigh).getOrCreateIndex(idHigh),
                     table.hashRequestId(idHigh, commands.getRequestIdLow(commandIndex)));
@@ -77,16 +85,15 @@ final class BatchTask {
     }
 
     private byte reserveRequestId(int entry) {
-        boolean isInFuture = isInFuture(commands.getRequestIdHigh(commandIndexes[entry]));
         if (lookups.isEmpty(entry)) {
-            return isInFuture ? IN_FUTURE : EXPIRED;
+            return outcomes[entry];
         }
         int position = findSlot(entry);
         IndexSegment segment = lookups.getSegment(entry);
         if (segment.getAddress(position) != 0) {
             return DUPLICATE;
         }
-        if (isInFuture) {
+        if (isInFuture(commands.getRequestIdHigh(commandIndexes[entry]))) {
             return IN_FUTURE;
         }
         segment.writeSlot(
@@ -175,8 +182,7 @@ final class BatchTask {
                 int position = findSlot(entry);
                 IndexSegment segment = lookups.getSegment(entry);
                 long address = segment.getAddress(position);
-                if (segment.arena.getFingerprint(address)
-                        == Hashes.computeFingerprint(commands, commandIndexes[entry])) {
+                if (segment.arena.matchesCommand(address, commands, commandIndexes[entry])) {
                     segment.arena.copyResult(address, allResults);
                 } else {
                     outcomes[entry] = CONFLICT;

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * commands while {@link #getTableBytes} is too large.
  */
 public final class CommandApplier {
-    private static final int FORMAT_VERSION = 1;
+    /** Version 1 has 32-bit fingerprints, and no record of the buckets that have expired. */
+    private static final int FORMAT_VERSION = 2;
 
     // Waking another thread takes as long as applying a few hundred commands; see journal/applier-speed.md.
     private static final int MIN_HANDOFF_BATCHES = 3;
@@ -61,7 +62,7 @@ public final class CommandApplier {
                 .mapToObj(index -> new BatchTask(pendingCommands, index, retryWindowMicros))
                 .toList();
         finder = new ResultFinder(pendingCommands, retryWindowMicros);
-        table = new DeduplicationTable(hashSeed, 0, List.of());
+        table = new DeduplicationTable(hashSeed, 0, BucketRanges.EMPTY, BucketRanges.EMPTY, List.of());
     }
 
     /** Applies the batches in order, and returns the results of each. Only the calling thread uses the state machine. */
@@ -157,11 +158,18 @@ public final class CommandApplier {
         }
     }
 
-    /** Allows timestamps below earlier watermarks. A request whose result has been dropped could then execute again. */
-    public void resetWatermark() {
+    /**
+     * Allows timestamps below earlier watermarks, and returns the times of the request IDs that stay expired.
+     *
+     * @param maxExpiredMillis a later request ID that has expired becomes valid again, and could execute twice
+     */
+    public List<RequestTimeRange> resetWatermark(long maxExpiredMillis) {
         List<byte[]> chunks = new ArrayList<>();
         table.captureChunks(chunks);
-        table = new DeduplicationTable(hashSeed, 0, chunks);
+        BucketRanges expiredBuckets =
+                table.getExpiredBuckets().selectBelow(maxExpiredMillis / (TimeBucket.DURATION_MICROS / 1000) + 1);
+        table = new DeduplicationTable(hashSeed, 0, expiredBuckets, expiredBuckets, chunks);
+        return expiredBuckets.listTimeRanges();
     }
 
     /** Returns the size of the deduplication table's arrays. Takes one step per 256 ms of the retry window. */
@@ -180,6 +188,8 @@ public final class CommandApplier {
         header.writeVarint(retryWindowMicros);
         header.writeVarint(table.getFirstRetainedNumber());
         header.writeVarint(stateMachineParts.size());
+        table.getExpiredBuckets().encodeRanges(header);
+        table.getRewoundBuckets().encodeRanges(header);
         List<byte[]> parts = new ArrayList<>();
         parts.add(header.toByteArray());
         parts.addAll(stateMachineParts);
@@ -197,7 +207,11 @@ public final class CommandApplier {
             throw new IllegalArgumentException("applier snapshot has no header");
         }
         ByteReader header = ByteReader.wrap(parts.getFirst());
-        header.expectVarint("applier snapshot format version", FORMAT_VERSION);
+        long version = header.readVarint();
+        if (version < 1 || version > FORMAT_VERSION) {
+            throw new IllegalArgumentException(
+                    "applier snapshot format version is " + version + "; expected 1 to " + FORMAT_VERSION);
+        }
         // Under a longer window, a request whose entry has expired would execute again.
         header.expectVarint("applier snapshot retryWindowMicros", retryWindowMicros);
         long firstRetainedNumber = header.readVarint();
@@ -207,8 +221,11 @@ public final class CommandApplier {
                     + stateMachinePartCount + " more for the state machine");
         }
         int firstChunk = 1 + (int) stateMachinePartCount;
-        var restoredTable =
-                new DeduplicationTable(hashSeed, firstRetainedNumber, parts.subList(firstChunk, parts.size()));
+        BucketRanges expiredBuckets =
+                version == 1 ? BucketRanges.createPrefix(firstRetainedNumber) : BucketRanges.decodeRanges(header);
+        BucketRanges rewoundBuckets = version == 1 ? BucketRanges.EMPTY : BucketRanges.decodeRanges(header);
+        var restoredTable = new DeduplicationTable(
+                hashSeed, firstRetainedNumber, expiredBuckets, rewoundBuckets, parts.subList(firstChunk, parts.size()));
         stateMachine.restoreSnapshot(parts.subList(1, firstChunk));
         table = restoredTable;
     }

@@ -17,10 +17,23 @@ final class DeduplicationTable {
     private long firstRetainedNumber;
     private long highestNumber;
 
+    /** The buckets with a request ID that has expired here. Affects no outcome until a rewind. */
+    private BucketRanges expiredBuckets;
+
+    /** The buckets that had expired before a rewind. Their request IDs stay expired, whatever the timestamp. */
+    private final BucketRanges rewoundBuckets;
+
     /** Creates a table that holds {@code chunks}, which come from {@link #captureChunks}. */
-    DeduplicationTable(long hashSeed, long firstRetainedNumber, List<byte[]> chunks) {
+    DeduplicationTable(
+            long hashSeed,
+            long firstRetainedNumber,
+            BucketRanges expiredBuckets,
+            BucketRanges rewoundBuckets,
+            List<byte[]> chunks) {
         this.hashSeed = hashSeed;
         this.firstRetainedNumber = firstRetainedNumber;
+        this.expiredBuckets = expiredBuckets;
+        this.rewoundBuckets = rewoundBuckets;
         var arenas = new TreeMap<Long, EntryArena>();
         for (byte[] chunk : chunks) {
             arenas.computeIfAbsent(EntryArena.readBucketNumber(chunk), EntryArena::new)
@@ -49,6 +62,14 @@ final class DeduplicationTable {
 
     long hashRequestId(long idHigh, long idLow) {
         return Hashes.hashRequestId(idHigh, idLow, hashSeed);
+    }
+
+    boolean isExpiredByRewind(long idHigh) {
+        return rewoundBuckets.containsNumber(TimeBucket.getNumberOfId(idHigh));
+    }
+
+    void recordExpiredId(long idHigh) {
+        expiredBuckets = expiredBuckets.addNumber(TimeBucket.getNumberOfId(idHigh));
     }
 
     boolean hasBucket(long idHigh) {
@@ -115,12 +136,22 @@ final class DeduplicationTable {
     void expireBuckets(long limitMicros) {
         firstRetainedNumber = Math.max(firstRetainedNumber, limitMicros / TimeBucket.DURATION_MICROS);
         while (!buckets.isEmpty() && buckets.firstKey() < firstRetainedNumber) {
-            bucketCache[getCacheIndex(buckets.pollFirstEntry().getKey())] = null;
+            long number = buckets.pollFirstEntry().getKey();
+            bucketCache[getCacheIndex(number)] = null;
+            expiredBuckets = expiredBuckets.addNumber(number);
         }
     }
 
     long getFirstRetainedNumber() {
         return firstRetainedNumber;
+    }
+
+    BucketRanges getExpiredBuckets() {
+        return expiredBuckets;
+    }
+
+    BucketRanges getRewoundBuckets() {
+        return rewoundBuckets;
     }
 
     long getAllocatedBytes() {

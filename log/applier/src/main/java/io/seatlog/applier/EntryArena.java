@@ -1,5 +1,6 @@
 package io.seatlog.applier;
 
+import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -10,9 +11,10 @@ import java.util.List;
 /**
  * The entries of one time bucket, in append-only chunks that are also the parts of a snapshot.
  *
- * <p>A chunk is the bucket number (8 bytes), the entry count (4) and the entries. An entry is the last 11 bytes of the
- * request ID, the fingerprint (4), the result length (1, or 255 and then 4) and the result. All are big-endian. The
- * bucket number supplies the first 5 bytes of the ID. An entry's address is its chunk's index and its offset there.
+ * <p>A chunk is its version (1 byte), the bucket number (7), the entry count (4) and the entries. An entry is the last 11
+ * bytes of the request ID, the fingerprint (8, or 4 in version 0), the result length (1, or 255 and then 4) and the result.
+ * All are big-endian. The bucket number supplies the first 5 bytes of the ID. An entry's address is its chunk's index and its
+ * offset there.
  */
 final class EntryArena {
     /** The bits of a request ID's high half that an entry stores: 8 of the timestamp, and the 16 below it. */
@@ -29,8 +31,8 @@ final class EntryArena {
     private static final int CHUNK_HEADER_BYTES = 12;
     private static final int ID_LOW_OFFSET = 3;
     private static final int FINGERPRINT_OFFSET = 11;
-    private static final int LENGTH_OFFSET = 15;
-    private static final int ENTRY_HEADER_BYTES = 16;
+    private static final int LENGTH_OFFSET = FINGERPRINT_OFFSET + Long.BYTES;
+    private static final byte CHUNK_VERSION = 1;
     private static final int EXTENDED_LENGTH = 255;
     private static final byte[] NO_CHUNK = {};
 
@@ -53,12 +55,12 @@ final class EntryArena {
             throw new IllegalArgumentException("deduplication chunk has " + chunk.length + " bytes; expected "
                     + CHUNK_HEADER_BYTES + " to " + MAX_CHUNK_BYTES);
         }
-        return (long) LONG_VIEW.get(chunk, 0);
+        return (long) LONG_VIEW.get(chunk, 0) << Byte.SIZE >>> Byte.SIZE;
     }
 
     /** Appends an entry whose result is a range of {@code results}, and returns its address. */
-    long appendEntry(long idHigh, long idLow, int fingerprint, byte[] results, int resultStart, int resultBytes) {
-        int headerBytes = getHeaderBytes(resultBytes);
+    long appendEntry(long idHigh, long idLow, long fingerprint, byte[] results, int resultStart, int resultBytes) {
+        int headerBytes = getHeaderBytes(LENGTH_OFFSET, resultBytes);
         if (openChunk.length - openOffset < headerBytes + resultBytes) {
             startChunk(headerBytes + resultBytes);
         }
@@ -66,10 +68,10 @@ final class EntryArena {
         int offset = openOffset;
         INT_VIEW.set(chunk, offset, (int) idHigh << (Integer.SIZE - STORED_ID_BITS));
         LONG_VIEW.set(chunk, offset + ID_LOW_OFFSET, idLow);
-        INT_VIEW.set(chunk, offset + FINGERPRINT_OFFSET, fingerprint);
+        LONG_VIEW.set(chunk, offset + FINGERPRINT_OFFSET, fingerprint);
         chunk[offset + LENGTH_OFFSET] = (byte) Math.min(resultBytes, EXTENDED_LENGTH);
         if (resultBytes >= EXTENDED_LENGTH) {
-            INT_VIEW.set(chunk, offset + ENTRY_HEADER_BYTES, resultBytes);
+            INT_VIEW.set(chunk, offset + LENGTH_OFFSET + 1, resultBytes);
         }
         copyBytes(results, resultStart, chunk, offset + headerBytes, resultBytes);
         openOffset = offset + headerBytes + resultBytes;
@@ -98,6 +100,7 @@ final class EntryArena {
         int chunkBytes = Math.clamp(allocatedBytes - allocatedBytesAtSnapshot, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
         openChunk = new byte[Math.max(chunkBytes, CHUNK_HEADER_BYTES + entryBytes)];
         LONG_VIEW.set(openChunk, 0, bucketNumber);
+        openChunk[0] = CHUNK_VERSION;
         openOffset = CHUNK_HEADER_BYTES;
         openChunkAddress = (long) chunks.size() << OFFSET_BITS;
         chunks.add(openChunk);
@@ -122,7 +125,7 @@ final class EntryArena {
 
     void restoreChunk(byte[] chunk) {
         int chunkEntryCount = readEntryCount(chunk);
-        if (chunkEntryCount < 0 || chunkEntryCount > chunk.length / ENTRY_HEADER_BYTES) {
+        if (chunkEntryCount < 0 || chunkEntryCount > chunk.length / getHeaderBytes(getLengthOffset(chunk), 0)) {
             throw new IllegalArgumentException(
                     "deduplication chunk of " + chunk.length + " bytes has the entry count " + chunkEntryCount);
         }
@@ -145,7 +148,7 @@ final class EntryArena {
         for (int entry = 0; entry < addresses.length; entry++) {
             addresses[entry] = (long) chunkIndex << OFFSET_BITS | offset;
             int resultBytes = readResultBytes(chunk, offset);
-            offset += getHeaderBytes(resultBytes) + resultBytes;
+            offset += getHeaderBytes(getLengthOffset(chunk), resultBytes) + resultBytes;
         }
         return addresses;
     }
@@ -159,14 +162,20 @@ final class EntryArena {
         return (long) LONG_VIEW.get(getChunk(address), getOffset(address) + ID_LOW_OFFSET);
     }
 
-    int getFingerprint(long address) {
-        return (int) INT_VIEW.get(getChunk(address), getOffset(address) + FINGERPRINT_OFFSET);
+    /** Whether the entry has the fingerprint of the command. */
+    boolean matchesCommand(long address, BatchReader commands, int commandIndex) {
+        byte[] chunk = getChunk(address);
+        int offset = getOffset(address) + FINGERPRINT_OFFSET;
+        return chunk[0] == CHUNK_VERSION
+                ? (long) LONG_VIEW.get(chunk, offset) == Hashes.computeFingerprint(commands, commandIndex)
+                : (int) INT_VIEW.get(chunk, offset) == Hashes.computeShortFingerprint(commands, commandIndex);
     }
 
     void copyResult(long address, ByteWriter results) {
         byte[] chunk = getChunk(address);
         int resultBytes = readResultBytes(chunk, getOffset(address));
-        results.writeBytes(chunk, getOffset(address) + getHeaderBytes(resultBytes), resultBytes);
+        results.writeBytes(
+                chunk, getOffset(address) + getHeaderBytes(getLengthOffset(chunk), resultBytes), resultBytes);
     }
 
     int getEntryCount() {
@@ -189,12 +198,17 @@ final class EntryArena {
         return (int) INT_VIEW.get(chunk, Long.BYTES);
     }
 
-    private static int readResultBytes(byte[] chunk, int offset) {
-        int length = chunk[offset + LENGTH_OFFSET] & 0xFF;
-        return length < EXTENDED_LENGTH ? length : (int) INT_VIEW.get(chunk, offset + ENTRY_HEADER_BYTES);
+    private static int getLengthOffset(byte[] chunk) {
+        return chunk[0] == CHUNK_VERSION ? LENGTH_OFFSET : FINGERPRINT_OFFSET + Integer.BYTES;
     }
 
-    private static int getHeaderBytes(int resultBytes) {
-        return resultBytes < EXTENDED_LENGTH ? ENTRY_HEADER_BYTES : ENTRY_HEADER_BYTES + Integer.BYTES;
+    private static int readResultBytes(byte[] chunk, int offset) {
+        int lengthOffset = offset + getLengthOffset(chunk);
+        int length = chunk[lengthOffset] & 0xFF;
+        return length < EXTENDED_LENGTH ? length : (int) INT_VIEW.get(chunk, lengthOffset + 1);
+    }
+
+    private static int getHeaderBytes(int lengthOffset, int resultBytes) {
+        return lengthOffset + 1 + (resultBytes < EXTENDED_LENGTH ? 0 : Integer.BYTES);
     }
 }

@@ -20,25 +20,30 @@ final class Hashes {
         return mixWords(mixWords(idHigh ^ seed, idLow ^ Long.rotateLeft(seed, 29) ^ CONSTANT_3), seed);
     }
 
-    static int computeFingerprint(BatchReader commands, int commandIndex) {
-        // The range starts inside the ID, which all attempts share, so that it has at least 8 bytes.
-        return computeFingerprint(
-                commands.getBatch().data(),
-                commands.getCommandOffset(commandIndex) + Long.BYTES,
-                commands.getCommandOffset(commandIndex + 1));
+    /** Snapshots store the value. The request ID is the salt, so that no two commands collide under every ID. */
+    static long computeFingerprint(BatchReader commands, int commandIndex) {
+        long salt = hashRequestId(commands.getRequestIdHigh(commandIndex), commands.getRequestIdLow(commandIndex), 0);
+        return hashCommand(commands, commandIndex, salt);
     }
 
-    /** Hashes {@code data} from {@code start} to {@code end}, at least 8 bytes. Snapshots store the value. */
-    static int computeFingerprint(byte[] data, int start, int end) {
-        long hash = (long) end - start;
+    /** Returns the fingerprint that snapshots of format 1 store. */
+    static int computeShortFingerprint(BatchReader commands, int commandIndex) {
+        return Long.hashCode(hashCommand(commands, commandIndex, 0));
+    }
+
+    private static long hashCommand(BatchReader commands, int commandIndex, long salt) {
+        byte[] data = commands.getBatch().data();
+        // The range starts inside the ID, which all attempts share, so that it has at least 8 bytes.
+        int start = commands.getCommandOffset(commandIndex) + Long.BYTES;
+        int offset = commands.getCommandOffset(commandIndex + 1);
+        long hash = (offset - start) ^ Long.rotateLeft(salt, 32);
         // Steps of 32 bytes from the end, clamped to the start: a typical command takes one step and no branch.
-        int offset = end;
         do {
-            hash = mixWords(readWord(data, start, offset - 8), readWord(data, start, offset - 16) ^ hash);
-            hash ^= mixWords(readWord(data, start, offset - 24) ^ hash, readWord(data, start, offset - 32));
+            hash = mixWords(readWord(data, start, offset - 8) ^ salt, readWord(data, start, offset - 16) ^ hash);
+            hash ^= mixWords(readWord(data, start, offset - 24) ^ hash, readWord(data, start, offset - 32) ^ salt);
             offset -= 32;
         } while (offset > start);
-        return (int) (hash ^ hash >>> 32);
+        return hash;
     }
 
     /**

@@ -21,7 +21,8 @@ final class ResultFinder {
         int[] commandIndexes = batch.listCommandIndexes();
         for (int commandIndex : commandIndexes) {
             long idHigh = commands.getRequestIdHigh(commandIndex);
-            boolean isExpired = OrderedBatch.computeAgeMicros(idHigh, batch.timestampMicros()) > retryWindowMicros;
+            boolean isExpired = OrderedBatch.computeAgeMicros(idHigh, batch.timestampMicros()) > retryWindowMicros
+                    || table.isExpiredByRewind(idHigh);
             lookups.addLookup(
                     isExpired ? null : table.findIndex(idHigh),
                     table.hashRequestId(idHigh, commands.getRequestIdLow(commandIndex)));
@@ -46,8 +47,7 @@ final class ResultFinder {
                 pendingCommands);
         IndexSegment segment = lookups.getSegment(lookup);
         long address = segment.getAddress(position);
-        if (address != 0
-                && segment.arena.getFingerprint(address) == Hashes.computeFingerprint(commands, commandIndex)) {
+        if (address != 0 && segment.arena.matchesCommand(address, commands, commandIndex)) {
             segment.arena.copyResult(address, duplicates.addEntry(commandIndex, Outcome.DUPLICATE));
         }
     }

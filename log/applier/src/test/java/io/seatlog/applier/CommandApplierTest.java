@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.seatlog.command.BatchReader;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.StateMachine;
 import java.util.ArrayList;
@@ -69,6 +70,26 @@ class CommandApplierTest {
                         .isEqualTo(REQUEST_ID_CONFLICT);
             }
         }
+    }
+
+    @Test
+    void detectsConflictWhoseFingerprintCollidesIn32Bits() {
+        Map<Integer, Request> requestsByFingerprint = new HashMap<>();
+        var reader = new BatchReader();
+        Request first = null;
+        Request second = REQUEST;
+        for (int index = 0; first == null; index++) {
+            second = new Request(REQUEST.id(), 4, "owner " + index);
+            reader.load(Request.createBatch(List.of(second)));
+            first = requestsByFingerprint.put(Hashes.computeShortFingerprint(reader, 0), second);
+        }
+
+        assertThat(applyRequest(NOW_MICROS, first)).isEqualTo(EXECUTED);
+        assertThat(applyRequest(NOW_MICROS, second)).isEqualTo(REQUEST_ID_CONFLICT);
+        restartFromSnapshot();
+        var retries = new OrderedBatch(Request.createBatch(List.of(second, first)), NOW_MICROS, null);
+        assertThat(Reply.listReplies(applier.findDuplicates(retries).results()))
+                .containsExactly(new Reply(1, DUPLICATE, "01000000"));
     }
 
     @Test
@@ -209,10 +230,27 @@ class CommandApplierTest {
     void writesGoldenSnapshot() {
         applyRequest(NOW_MICROS, REQUEST);
 
-        String chunkHeader = "00000001a3185c50" + "00000001";
-        String entry = "0070008000000000000001" + "d4de6f0a" + "04" + "01000000";
+        String chunkHeader = "01000001a3185c50" + "00000001";
+        String entry = "0070008000000000000001" + "28b36efc09e74976" + "04" + "01000000";
         assertThat(applier.captureSnapshot().stream().map(HexFormat.of()::formatHex))
-                .containsExactly("01808ece1c0001", "01", chunkHeader + entry + "00".repeat(96));
+                .containsExactly("02808ece1c00010000", "01", chunkHeader + entry + "00".repeat(92));
+    }
+
+    @Test
+    void answersRetriesFromSnapshotOfVersionOneAndAddsEntriesToItsBucket() {
+        String chunk = "00000001a3185c50" + "00000001" + "0070008000000000000001" + "d4de6f0a" + "04" + "01000000";
+        applier.restoreSnapshot(Stream.of("01808ece1c0001", "01", chunk + "00".repeat(96))
+                .map(HexFormat.of()::parseHex)
+                .toList());
+        Request later = Request.create(NOW_MILLIS, 2);
+        assertThat(applyRequest(NOW_MICROS, later)).isEqualTo(EXECUTED);
+        restartFromSnapshot();
+
+        assertThat(applyRequests(NOW_MICROS, List.of(REQUEST, later, new Request(REQUEST.id(), 4, "other"))))
+                .containsExactly(
+                        new Reply(0, DUPLICATE, "01000000"),
+                        new Reply(1, DUPLICATE, "02000000"),
+                        new Reply(2, REQUEST_ID_CONFLICT, ""));
     }
 
     @Test
@@ -223,7 +261,7 @@ class CommandApplierTest {
                 .isThrownBy(() -> applier.restoreSnapshot(otherWindow))
                 .withMessage("applier snapshot retryWindowMicros is 5; expected 60000000");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> applier.restoreSnapshot(List.of(new byte[] {2})))
-                .withMessage("applier snapshot format version is 2; expected 1");
+                .isThrownBy(() -> applier.restoreSnapshot(List.of(new byte[] {3})))
+                .withMessage("applier snapshot format version is 3; expected 1 to 2");
     }
 }

@@ -16,9 +16,7 @@ import io.seatlog.replica.Backup;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.backup.BackupFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -85,12 +83,14 @@ class ClockFaultTest {
     @Test
     void rewoundBackupRestoresClusterWhoseTimeIsAhead() throws Exception {
         Path backup = directory.resolve("ahead.backup");
+        String expiredId = "--request-id=" + RequestIds.createRequestId();
         try (TestDeployment ahead =
                 restoreCluster("ahead", writeEmptyBackup(Instant.now().plus(DAY)))) {
             ahead.startReplicas();
             Path config = ahead.configFile;
             waitForNotice(config, "tokyo: The stored cluster time is more than 1 s ahead");
-            assertThat(runClient(config, "hold", 4, "--owner", 7).output()).contains("REQUEST_EXPIRED");
+            assertThat(runClient(config, "hold", 4, "--owner", 7, expiredId).output())
+                    .contains("REQUEST_EXPIRED");
             submitFromFuture(config, "hold", 1, 2, "--owner", 7, "--ttl", "1h");
             submitFromFuture(config, "purchase", 1, "--owner", 7);
             submitFromFuture(config, "hold", 3, "--owner", 7, "--ttl", "1ms");
@@ -98,9 +98,6 @@ class ClockFaultTest {
         }
 
         Path rewound = directory.resolve("rewound.backup");
-        assertThat(CliResult.runCommand("rewind-backup", backup, rewound).errors())
-                .contains("could execute twice");
-        Files.setLastModifiedTime(backup, FileTime.from(Instant.now().minusSeconds(71)));
         requireSuccess(CliResult.runCommand("rewind-backup", backup, rewound));
         assertThat(CliResult.runCommand("rewind-backup", rewound, directory.resolve("unused"))
                         .errors())
@@ -115,6 +112,8 @@ class ClockFaultTest {
                     .isBetween(
                             Instant.now().plus(Duration.ofMinutes(55)),
                             Instant.now().plus(Duration.ofHours(1)));
+            assertThat(runClient(config, "hold", 4, "--owner", 7, expiredId).output())
+                    .contains("REQUEST_EXPIRED");
             requireSuccess(runClient(config, "hold", 3, 4, "--owner", 8));
             assertThat(runClient(config, "status").output()).doesNotContain("ahead");
         }

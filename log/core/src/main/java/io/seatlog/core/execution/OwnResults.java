@@ -28,7 +28,8 @@ final class OwnResults {
 
     void reportResults(long timestamp, Batch batch, Results results, long watermark) {
         var executed = new ExecutorOutput.Executed(timestamp, results);
-        long finalAt = timestamp <= watermark ? 0 : findLatestExpiry(batch, results);
+        // After a rewind, a request can be expired long before the end of its window.
+        long finalAt = timestamp <= watermark ? 0 : Math.min(timestamp, findLatestExpiry(batch, results));
         if (finalAt <= watermark) {
             output.accept(executed);
         } else {

@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.applier.RequestTimeRange;
 import io.seatlog.command.FutureRequestId;
 import io.seatlog.replica.Backup;
 import io.seatlog.seats.SeatInventory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,10 +18,21 @@ import java.util.List;
 
 /** Moves a backup from the future to the present. A log cannot reuse timestamps, but a new cluster can. */
 public final class BackupRewinder {
+    /** A rewind that leaves a longer outage has missed its purpose. */
+    private static final Duration MAX_INITIAL_OUTAGE = Duration.ofMinutes(1);
+
     private BackupRewinder() {}
 
-    /** Writes a copy of {@code source} whose time is {@code now}. Each hold keeps its remaining duration. */
-    public static BackupFile rewindBackup(Path source, Path target, Instant now) throws IOException {
+    /** @param expiredRanges the times after the rewind whose request IDs the restored cluster answers with REQUEST_EXPIRED */
+    public record RewoundBackup(BackupFile file, List<RequestTimeRange> expiredRanges) {}
+
+    /**
+     * Writes a copy of {@code source} whose time is {@code now}. Each hold keeps its remaining duration.
+     *
+     * @param trustsClients whether no client will retry a request ID whose time is ahead of {@code now}
+     */
+    public static RewoundBackup rewindBackup(Path source, Path target, Instant now, boolean trustsClients)
+            throws IOException {
         List<byte[]> parts = new ArrayList<>();
         BackupHeader header = BackupFile.readFile(
                         source, chunk -> parts.add(chunk.getPart().toByteArray()))
@@ -33,25 +44,29 @@ public final class BackupRewinder {
                 source,
                 backupTime,
                 now);
-        // The jump of cluster time has dropped the results of earlier requests, so their IDs must have expired.
-        Instant retriesEndAt = Files.getLastModifiedTime(source)
-                .toInstant()
-                .plusMillis(header.getRetryWindowMs())
-                .plus(FutureRequestId.MAX_LEAD_MICROS, ChronoUnit.MICROS);
-        checkArgument(
-                now.isAfter(retriesEndAt),
-                "%s was written within the retry window, so a retried request could execute twice: repeat this command after %s",
-                source,
-                retriesEndAt);
-
         var inventory = new SeatInventory(header.getSeatCount());
         var applier = new CommandApplier(inventory, header.getRetryWindowMs() * 1000);
         applier.restoreSnapshot(parts);
-        applier.resetWatermark();
+        long nowMillis = now.toEpochMilli();
+        List<RequestTimeRange> expiredRanges = applier
+                .resetWatermark(trustsClients ? nowMillis + FutureRequestId.MAX_LEAD_MICROS / 1000 : Long.MAX_VALUE)
+                .stream()
+                .filter(range -> range.endMillis() > nowMillis)
+                .toList();
+        for (RequestTimeRange range : expiredRanges) {
+            checkArgument(
+                    range.startMillis() > nowMillis || range.endMillis() <= nowMillis + MAX_INITIAL_OUTAGE.toMillis(),
+                    "requests with any time until %s may have executed before %s, so the restored cluster would execute"
+                            + " none until then. If no client will retry a request ID from a fast clock, add --trust-clients",
+                    Instant.ofEpochMilli(range.endMillis()),
+                    source);
+        }
         inventory.rewindExpiries(
                 Duration.between(now.truncatedTo(ChronoUnit.MILLIS), backupTime).toMillis());
-        return BackupFile.writeFile(
-                target,
-                BackupFile.createChunks(header, new Backup(now.toEpochMilli() * 1000, applier.captureSnapshot())));
+        return new RewoundBackup(
+                BackupFile.writeFile(
+                        target,
+                        BackupFile.createChunks(header, new Backup(nowMillis * 1000, applier.captureSnapshot()))),
+                expiredRanges);
     }
 }
