@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The virtual time that the machine's {@link Bottleneck} adds in one process. */
@@ -86,7 +87,9 @@ final class BottleneckCosts {
 
     private static long countCommands(Envelope envelope) {
         return envelope.messages().stream()
-                .map(BottleneckCosts::findProposal)
+                .flatMap(message -> message instanceof Message.RecoverOk ok
+                        ? ok.instances().stream().map(Message.InstanceReport::proposal)
+                        : Stream.ofNullable(findProposal(message)))
                 .filter(Objects::nonNull)
                 .mapToLong(proposal -> proposal.batch().commandCount())
                 .sum();
@@ -96,6 +99,7 @@ final class BottleneckCosts {
         return switch (message) {
             case Message.Payload payload -> payload.proposal();
             case Message.PreAccept preAccept -> preAccept.proposal();
+            case Message.Validate validate -> validate.proposal();
             case Message.Accept accept -> accept.proposal();
             default -> null;
         };

@@ -157,6 +157,7 @@ final class BugInjector {
     private static RecoverOk raiseAcceptedBallots(RecoverOk ok, long promisedBallot) {
         List<InstanceReport> reports = ok.instances().stream()
                 .map(report -> new InstanceReport(
+                        report.id(),
                         report.proposal(),
                         report.hasMatchingVote(),
                         Math.max(report.acceptedBallot(), promisedBallot),

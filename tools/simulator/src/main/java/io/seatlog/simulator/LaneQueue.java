@@ -35,6 +35,11 @@ final class LaneQueue {
         entries.add(new Entry(scheduler.getTime(), byteCount, transmission));
     }
 
+    /** Returns the age of the oldest message that has not left, or 0. */
+    long getDelayMicros() {
+        return entries.isEmpty() ? 0 : scheduler.getTime() - entries.element().queuedAt;
+    }
+
     private void sendBytes() {
         sentBytes += (double) bytesPerSecond.getAsLong() * STEP_MICROS / SECOND;
         while (!entries.isEmpty() && entries.element().byteCount <= sentBytes) {

@@ -45,7 +45,7 @@ final class LatencySimulation {
     private static final long RESULT_TIMEOUT = 11 * SECOND;
 
     /** Lookahead is on, as at the peak of a sale. The random load and faults that the other values describe do not run. */
-    private static final Scenario SCENARIO = new Scenario(
+    static final Scenario SCENARIO = new Scenario(
             Thresholds.createDefault(Regions.COUNT),
             SaleWorkload.SEAT_COUNT,
             /* maxBatchCommands= */ 8192,

@@ -133,6 +133,12 @@ final class Network {
                 .addMessage(packet.length, () -> applyImpairments(sender, destination, packet));
     }
 
+    /** Returns how long the oldest consensus message from {@code sender} to {@code destination} has waited for bandwidth. */
+    long getQueueDelayMicros(int sender, int destination) {
+        LaneQueue queue = laneQueues.get(new Lane(sender, destination, false));
+        return queue == null ? 0 : queue.getDelayMicros();
+    }
+
     void printPacket(int sender, int destination, String event, byte[] packet) {
         if (Relay.isRelayFrame(packet)) {
             context.trace().printEvent(() -> "R" + sender + "->R" + destination + " " + event + " relay frame");

@@ -10,6 +10,7 @@ import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
@@ -34,6 +35,7 @@ final class ReplicaProcess implements Environment, History.Target {
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
     private final Context context;
     private final Machine machine;
+    private final Network network;
     private final BottleneckCosts bottleneckCosts;
     private final ReplicaCore core;
     private final Pipeline pipeline;
@@ -47,6 +49,7 @@ final class ReplicaProcess implements Environment, History.Target {
         this.checkers = checkers;
         this.context = machine.context;
         this.machine = machine;
+        this.network = network;
         bottleneckCosts = new BottleneckCosts(machine);
         Scenario scenario = context.scenario();
         SeededRandom random = context.random();
@@ -58,7 +61,7 @@ final class ReplicaProcess implements Environment, History.Target {
         inventory = new SeatInventory(scenario.seatCount());
         executionView = checkers.executions.createView(machine.index);
         monotonicOriginMicros = machine.getWallMicros() - context.getTime();
-        transport = createTransport(network);
+        transport = createTransport();
         pipeline = new Pipeline(
                 this, config, core, new ObservedStore(checkers, machine, storage), inventory, executionView);
         threads.forEach(SimulatedThread::wakeUp);
@@ -159,7 +162,7 @@ final class ReplicaProcess implements Environment, History.Target {
 
     @Override
     public long getLinkDelayMicros(int peer) {
-        return bottleneckCosts.getLinkDelayMicros(peer);
+        return bottleneckCosts.getLinkDelayMicros(peer) + network.getQueueDelayMicros(machine.index, peer);
     }
 
     @Override
@@ -178,7 +181,11 @@ final class ReplicaProcess implements Environment, History.Target {
     @Override
     public void observeOutput(Output output) {
         checkers.times.checkOutput(machine.index, output);
-        ResultComparisonChecker.checkNoAlarm(machine.index, pipeline.getStatus());
+        // A diverged replica may have no further output by the time its status is published.
+        boolean hasDiverged = output.records().stream()
+                .flatMap(record -> record.envelope().messages().stream())
+                .anyMatch(Diverged.class::isInstance);
+        ResultComparisonChecker.checkNoAlarm(machine.index, hasDiverged ? core.getStatus() : pipeline.getStatus());
     }
 
     @Override
@@ -191,7 +198,7 @@ final class ReplicaProcess implements Environment, History.Target {
         }
     }
 
-    private SimulatedTransport createTransport(Network network) {
+    private SimulatedTransport createTransport() {
         var decoder = new EnvelopeDecoder(context.scenario().getReplicaCount());
         return new SimulatedTransport(
                 context,

@@ -104,7 +104,13 @@ public final class EnvelopeDecoder {
             }
             case 6 -> new Payload(readProposal());
             case 7 -> new Abstain(readReplica(), readInterval());
-            case 8 -> new Recover(readReplica(), readValue(), readIntervals(), readFlag() ? readVector(0) : null);
+            case 8 ->
+                new Recover(
+                        readReplica(),
+                        readValue(),
+                        readIntervals(),
+                        readIntervals(),
+                        readFlag() ? readVector(0) : null);
             case 9 ->
                 new RecoverOk(
                         readReplica(),
@@ -116,14 +122,14 @@ public final class EnvelopeDecoder {
                         readFlag() ? readVector(0) : null,
                         readDiskState());
             case 10 -> new Promise(readReplica(), readValue(), readValue());
-            case 11 -> new Validate(readProposal(), readValue());
+            case 11 -> new Validate(readId(), readValue(), readFlag() ? readProposal() : null);
             case 12 -> new ValidateOk(readId(), readValue(), readFlag(), readList(this::readId), readFlag());
             case 13 -> new Waiting(readId(), readInt(replicaCount));
             case 14 -> new AcceptNop(readReplica(), readValue(), readIntervals());
             case 15 -> new AcceptNopOk(readReplica(), readValue(), readIntervals());
             case 16 -> new CommitNop(readReplica(), readIntervals());
-            case 17 -> new Pull(readReplica(), readIntervals(), readIntervals());
-            case 18 -> new PullDone(readReplica());
+            case 17 -> new Pull(readReplica(), readValue(), readValue(), readIntervals(), readIntervals());
+            case 18 -> new PullDone(readReplica(), readValue());
             case 19 -> new Truncated(readValue());
             case 20 -> new SnapshotRequest(input.readVarint(), readInt(MAX_SNAPSHOT_PART_COUNT));
             case 21 ->
@@ -186,9 +192,11 @@ public final class EnvelopeDecoder {
     }
 
     private InstanceReport readReport() {
-        Proposal proposal = readProposal();
-        long timestamp = proposal.id().timestamp();
+        Proposal proposal = readFlag() ? readProposal() : null;
+        InstanceId id = proposal == null ? readId() : proposal.id();
+        long timestamp = id.timestamp();
         return new InstanceReport(
+                id,
                 proposal,
                 readFlag(),
                 readValue(),

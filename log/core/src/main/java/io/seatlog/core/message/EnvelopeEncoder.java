@@ -73,6 +73,7 @@ public final class EnvelopeEncoder {
             case Recover recover ->
                 writeValues(8, recover.coordinator(), recover.ballot())
                         .writeIntervals(recover.intervals())
+                        .writeIntervals(recover.unknown())
                         .writeIncarnations(recover.incarnations());
             case RecoverOk ok ->
                 writeValues(9, ok.coordinator(), ok.ballot(), ok.through())
@@ -85,7 +86,10 @@ public final class EnvelopeEncoder {
                         .writeValues(ok.diskState().ordinal());
             case Promise promise -> writeValues(10, promise.coordinator(), promise.ballot(), promise.through());
             case Validate validate ->
-                writeValues(11).writeProposal(validate.proposal()).writeValues(validate.ballot());
+                writeValues(11)
+                        .writeId(validate.id())
+                        .writeValues(validate.ballot())
+                        .writeOptional(validate.proposal(), this::writeProposal);
             case ValidateOk ok ->
                 writeValues(12)
                         .writeId(ok.id())
@@ -100,10 +104,10 @@ public final class EnvelopeEncoder {
                 writeValues(15, ok.coordinator(), ok.ballot()).writeIntervals(ok.intervals());
             case CommitNop commit -> writeValues(16, commit.coordinator()).writeIntervals(commit.intervals());
             case Pull pull ->
-                writeValues(17, pull.coordinator())
+                writeValues(17, pull.coordinator(), pull.id(), pull.maxBytes())
                         .writeIntervals(pull.unknown())
                         .writeIntervals(pull.undecided());
-            case PullDone(int coordinator) -> writeValues(18, coordinator);
+            case PullDone done -> writeValues(18, done.coordinator(), done.pullId());
             case Truncated(long through) -> writeValues(19, through);
             case SnapshotRequest request -> writeValues(20, request.snapshotId(), request.partIndex());
             case SnapshotPart part ->
@@ -166,8 +170,10 @@ public final class EnvelopeEncoder {
     }
 
     private void writeReport(InstanceReport report) {
-        long timestamp = report.proposal().id().timestamp();
-        writeProposal(report.proposal())
+        long timestamp = report.id().timestamp();
+        Proposal proposal = report.proposal();
+        writeFlag(proposal != null);
+        (proposal == null ? writeId(report.id()) : writeProposal(proposal))
                 .writeFlag(report.hasMatchingVote())
                 .writeValues(report.acceptedBallot())
                 .writeOptional(report.acceptedDeps(), deps -> writeVector(deps, timestamp))

@@ -50,6 +50,7 @@ public sealed interface Message {
     record Abstain(int coordinator, Interval interval) implements Message {}
 
     /**
+     * @param unknown the timestamps whose proposals the sender lacks
      * @param incarnations null in an ordinary ballot. In a unanimous one, which needs the reply of every replica whether
      *     it votes or not, the incarnations at its start.
      */
@@ -57,7 +58,9 @@ public sealed interface Message {
             int coordinator,
             long ballot,
             List<Interval> intervals,
-            @Nullable TimestampVector incarnations) implements Message {}
+            List<Interval> unknown,
+            @Nullable TimestampVector incarnations)
+            implements Message {}
 
     /**
      * Describes the requested intervals completely up to {@code through}, which may be below their end.
@@ -75,9 +78,10 @@ public sealed interface Message {
             DiskState diskState)
             implements Message {}
 
-    /** {@code acceptedBallot} belongs to {@code acceptedDeps}. */
+    /** {@code acceptedBallot} belongs to {@code acceptedDeps}. {@code proposal} is null if the requester has it. */
     record InstanceReport(
-            Proposal proposal,
+            InstanceId id,
+            @Nullable Proposal proposal,
             boolean hasMatchingVote,
             long acceptedBallot,
             @Nullable TimestampVector acceptedDeps,
@@ -88,7 +92,8 @@ public sealed interface Message {
     /** A promise of {@code ballot} for all timestamps up to {@code through}. As a reply, it rejects a request. */
     record Promise(int coordinator, long ballot, long through) implements Message {}
 
-    record Validate(Proposal proposal, long ballot) implements Message {}
+    /** {@code proposal} is null if the receiver has it already. */
+    record Validate(InstanceId id, long ballot, @Nullable Proposal proposal) implements Message {}
 
     /** @param excludesForgottenMatch whether the sender's log shows that it cannot have lost a matching vote */
     record ValidateOk(
@@ -110,14 +115,19 @@ public sealed interface Message {
 
     // Catching up.
 
-    /** Asks for the proposals in {@code unknown} and the decisions in {@code undecided}, which encloses it. */
-    record Pull(int coordinator, List<Interval> unknown, List<Interval> undecided) implements Message {}
+    /**
+     * Asks for the proposals in {@code unknown} and the decisions in {@code undecided}, which encloses it.
+     *
+     * @param maxBytes the answer ends with the proposal that exceeds this
+     */
+    record Pull(int coordinator, long id, long maxBytes, List<Interval> unknown, List<Interval> undecided)
+            implements Message {}
 
     /** The sender will not use these timestamps. It replaces the {@link Announcement} of a heartbeat that waits for a sync. */
     record Unused(Interval interval) implements Message {}
 
     /** Ends the answer to a {@link Pull}. */
-    record PullDone(int coordinator) implements Message {}
+    record PullDone(int coordinator, long pullId) implements Message {}
 
     /** The sender has executed and dropped all instances up to {@code through}. */
     record Truncated(long through) implements Message {}

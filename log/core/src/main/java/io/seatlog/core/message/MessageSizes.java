@@ -48,7 +48,8 @@ public final class MessageSizes {
                 + switch (message) {
                     case Message.PreAccept preAccept -> estimateBytes(preAccept.proposal());
                     case Message.Payload payload -> estimateBytes(payload.proposal());
-                    case Message.Validate validate -> estimateBytes(validate.proposal());
+                    case Message.Validate validate ->
+                        validate.proposal() == null ? 0 : estimateBytes(validate.proposal());
                     case Message.Accept accept -> accept.proposal() == null ? 0 : estimateBytes(accept.proposal());
                     case Message.SnapshotPart part -> part.data().length;
                     case Message.ValidateOk ok -> INTERVAL_BYTES * ok.suspects().size();

@@ -133,15 +133,20 @@ record MessageDispatcher(
                 onPeerClosed(sender, abstain.coordinator(), abstain.interval().through());
                 abstentions.onAbstain(sender, abstain);
             }
-            case Recover recover -> recovery.onRecover(recover, acceptor.onRecover(sender, recover));
+            case Recover recover -> {
+                acceptor.onRecover(sender, recover);
+                recovery.onRecover(recover);
+            }
             case RecoverOk reply -> onRecoverOk(sender, reply);
             case Promise promise -> {
                 onPeerClosed(sender, promise.coordinator(), promise.through());
                 recovery.onRejection(promise);
             }
             case Validate validate -> {
-                recovery.onBallotSeen(validate.proposal().id().coordinator(), validate.ballot());
-                storeProposal(validate.proposal());
+                recovery.onBallotSeen(validate.id().coordinator(), validate.ballot());
+                if (validate.proposal() != null) {
+                    storeProposal(validate.proposal());
+                }
                 acceptor.onValidate(sender, validate);
             }
             case ValidateOk reply -> recovery.onValidateOk(sender, reply);
@@ -153,7 +158,7 @@ record MessageDispatcher(
             case AcceptNopOk ok -> learner.onAcceptNopOk(sender, ok);
             case CommitNop commit -> store.commitNops(commit.coordinator(), commit.intervals());
             case Pull pull -> catchUp.onPull(sender, pull);
-            case PullDone(int coordinator) -> catchUp.onPullDone(sender, coordinator);
+            case PullDone done -> catchUp.onPullDone(sender, done);
             case Truncated(long through) -> {
                 if (sender != self) {
                     detector.getPeer(sender).truncatedThrough = through;
@@ -205,9 +210,11 @@ record MessageDispatcher(
 
     private void onRecoverOk(int sender, RecoverOk reply) {
         reply.instances().forEach(report -> {
-            storeProposal(report.proposal());
+            if (report.proposal() != null) {
+                storeProposal(report.proposal());
+            }
             if (report.committedDeps() != null) {
-                learner.onCommit(report.proposal().id(), report.committedDeps());
+                learner.onCommit(report.id(), report.committedDeps());
             }
         });
         store.commitNops(reply.coordinator(), reply.committedNops());

@@ -131,7 +131,7 @@ public final class ReplicaCore {
         detector = new FailureDetector(config, clock, counters);
         announcementDeadline = new AnnouncementDeadline(config, detector, clock);
         rejoin = new Rejoin(config, store, clock, outbox, random);
-        var acceptor = new Acceptor(store, rejoin, outbox);
+        var acceptor = new Acceptor(store, rejoin, detector, clock, outbox);
         learner = new Learner(config.thresholds(), store, counters);
         policy = new LookaheadPolicy(config.lookahead(), clock);
         earlyMessages = new EarlyMessages(clock, outbox);
@@ -153,7 +153,7 @@ public final class ReplicaCore {
         comparison = new ResultComparison(config, feed, rejoin, clock, outbox, this::onComparisonChanged);
         readiness =
                 new Readiness(config, rejoin, detector, announcementDeadline, allocator, feed, comparison, load, clock);
-        admission = new AdmissionController(config, readiness, load, submissions, clock);
+        admission = new AdmissionController(config, readiness, load, submissions, proposer, clock);
         heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, clock, outbox);
         dispatcher = new MessageDispatcher(
                 self,

@@ -11,6 +11,7 @@ import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -103,6 +104,26 @@ class CatchUpTest extends Scenario {
                 "last part", packet -> packet.message() instanceof SnapshotPart part && part.partIndex() == lastIndex);
         runUntil(() -> getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) > 0);
         assertThat(listRequestedParts()).doesNotContain(0);
+        settleCluster();
+    }
+
+    @Test
+    void installsSnapshotWhosePartsEachTakeLongerThanTheTimeout() {
+        startSnapshotTransfer();
+        for (int count = 0; count < 40 && getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) == 0; count++) {
+            runFor(3 * SECOND, IS_PART);
+            // The link carries the oldest part of the current source, and drops the repetitions behind it.
+            int source = listSnapshotSources().getLast();
+            cluster.heldPackets.stream()
+                    .filter(IS_PART)
+                    .min(Comparator.comparing(packet -> packet.sender() != source))
+                    .ifPresent(part -> cluster.deliverPackets(
+                            "part",
+                            packet -> packet.message() instanceof SnapshotPart held
+                                    && packet.sender() == part.sender()
+                                    && held.partIndex() == ((SnapshotPart) part.message()).partIndex()));
+        }
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isPositive();
         settleCluster();
     }
 

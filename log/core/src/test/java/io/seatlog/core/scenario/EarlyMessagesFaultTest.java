@@ -128,7 +128,7 @@ class EarlyMessagesFaultTest extends Scenario {
         startCluster(new Settings().setLookahead(Lookahead.ON));
         cluster.enableLatency();
         var range = new Interval(cluster.getTime() - 1, cluster.getTime() + leadSeconds * SECOND);
-        cluster.deliverPacket(new Packet(R4, R0, 0, 1, new Recover(R0, 9, List.of(range), null)));
+        cluster.deliverPacket(new Packet(R4, R0, 0, 1, new Recover(R0, 9, List.of(range), List.of(range), null)));
         runFor(5 * SECOND);
         startBallot(R0, R0, cluster.getTime() + 10 * MILLISECOND);
         cluster.heldPackets.forEach(cluster::transmitPacket);

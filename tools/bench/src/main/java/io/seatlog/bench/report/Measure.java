@@ -2,6 +2,7 @@ package io.seatlog.bench.report;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ public enum Measure {
     EXECUTED_PER_SECOND,
     ATTEMPTS,
     SETTLING_MS,
+    EXECUTING_AGAIN_MS,
     SERVING_AGAIN_MS,
     DECIDED_AFTER_KILL_MS,
     RECOVERED_COMMANDS,
@@ -55,6 +57,7 @@ public enum Measure {
             case EXECUTED_PER_SECOND -> report.executedPerSecond();
             case ATTEMPTS -> report.attempts();
             case SETTLING_MS -> measureSettlingMillis(report);
+            case EXECUTING_AGAIN_MS -> measureExecutingAgainMillis(report);
             case SERVING_AGAIN_MS -> findMaximum(scope.replicas, BenchReport.Replica::servingAgainMs);
             case DECIDED_AFTER_KILL_MS -> findMaximum(scope.replicas, BenchReport.Replica::decidedAfterKillMs);
             case RECOVERED_COMMANDS ->
@@ -87,8 +90,20 @@ public enum Measure {
     }
 
     private static double measureSettlingMillis(BenchReport report) {
+        return measureDisturbedMillis(
+                report, second -> second.refused() + second.unknown() > 0 || second.p99Ms() > MAX_SETTLED_P99_MILLIS);
+    }
+
+    /** Refusals are answers too, so the limits on answers alone would pass a cluster that executes nothing. */
+    private static double measureExecutingAgainMillis(BenchReport report) {
+        double minExecutedCount = report.offered() / report.durationSeconds() / 2;
+        return measureDisturbedMillis(
+                report, second -> second.second() <= report.durationSeconds() && second.executed() < minExecutedCount);
+    }
+
+    private static double measureDisturbedMillis(BenchReport report, Predicate<TimelineSecond> isDisturbed) {
         int lastDisturbedSecond = report.timeline().stream()
-                .filter(second -> second.refused() + second.unknown() > 0 || second.p99Ms() > MAX_SETTLED_P99_MILLIS)
+                .filter(isDisturbed)
                 .mapToInt(TimelineSecond::second)
                 .max()
                 .orElse(0);

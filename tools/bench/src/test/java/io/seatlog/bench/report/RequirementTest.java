@@ -21,7 +21,7 @@ class RequirementTest {
         List<TimelineSecond> timeline = IntStream.rangeClosed(1, 9)
                 .mapToObj(second -> new TimelineSecond(
                         second,
-                        10,
+                        second <= 5 ? 10 : 20,
                         second <= lastRefusalSecond ? 1 : 0,
                         0,
                         0,
@@ -106,6 +106,7 @@ class RequirementTest {
             case EXECUTED_PER_SECOND -> 21;
             case ATTEMPTS -> 200;
             case SETTLING_MS -> 2_000;
+            case EXECUTING_AGAIN_MS -> 3_000;
             case SERVING_AGAIN_MS -> 1_500;
             case DECIDED_AFTER_KILL_MS -> 1_200;
             case RECOVERED_COMMANDS -> 55;

@@ -9,6 +9,7 @@ import io.seatlog.command.Results;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.admission.PacedQueue.Entry;
 import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.commit.Proposer;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.function.Consumer;
 
@@ -25,6 +26,7 @@ public final class AdmissionController {
     private final Readiness readiness;
     private final ClusterLoad load;
     private final Submissions submissions;
+    private final Proposer proposer;
     private final ClusterClock clock;
     private final RateLimit limit;
     private final PacedQueue newCommands = new PacedQueue();
@@ -39,10 +41,16 @@ public final class AdmissionController {
     private boolean isShedding;
 
     public AdmissionController(
-            CoreConfig config, Readiness readiness, ClusterLoad load, Submissions submissions, ClusterClock clock) {
+            CoreConfig config,
+            Readiness readiness,
+            ClusterLoad load,
+            Submissions submissions,
+            Proposer proposer,
+            ClusterClock clock) {
         this.readiness = readiness;
         this.load = load;
         this.submissions = submissions;
+        this.proposer = proposer;
         this.clock = clock;
         limit = new RateLimit(config.admissionHeadroom());
     }
@@ -94,7 +102,7 @@ public final class AdmissionController {
         }
         PacedQueue queue = hasPriority ? retries : newCommands;
         queue.addEntry(entry);
-        queue.releaseEntries(this::proposeEntry);
+        queue.releaseEntries(this::hasRoom, this::proposeEntry);
     }
 
     public void runChecks() {
@@ -103,6 +111,8 @@ public final class AdmissionController {
         long elapsedMicros = Math.min(now - updatedAt, Timeouts.IDLE_HEARTBEAT_INTERVAL);
         load.updateEstimates(Math.round(newCommands.getAverageRate() + retries.getAverageRate()), elapsedMicros);
         updatedAt = now;
+        proposer.updateWindow();
+        submissions.setDeadlineMicros(Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros());
         readiness.updateState();
         limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
 
@@ -126,7 +136,7 @@ public final class AdmissionController {
 
     private void releaseEntries(PacedQueue queue, long elapsedMicros) {
         queue.addTokens(limit.computeRate(getRecentRate(queue)), elapsedMicros);
-        queue.releaseEntries(this::proposeEntry);
+        queue.releaseEntries(this::hasRoom, this::proposeEntry);
     }
 
     /** Each replica is entitled to an equal share for new commands, and to half of the cluster's rate for retries. */
@@ -155,6 +165,10 @@ public final class AdmissionController {
 
     private long getRetryCutoffMillis() {
         return (clock.getClusterMicros() - Timeouts.PRIORITY_REQUEST_AGE) / 1000;
+    }
+
+    private boolean hasRoom() {
+        return submissions.getQueuedByteCount() < proposer.getAvailableBytes();
     }
 
     private void proposeEntry(Entry entry) {

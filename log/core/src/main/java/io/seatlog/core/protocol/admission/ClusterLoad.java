@@ -56,6 +56,11 @@ public final class ClusterLoad {
         return Math.max(0, quorumDelayMicros - Timeouts.HEARTBEAT_INTERVAL);
     }
 
+    /** See {@link FailureDetector#getSyncDelayMicros}. */
+    long getSyncDelayMicros() {
+        return detector.getSyncDelayMicros();
+    }
+
     /** Returns the longest queueing delay among the replicas that are not faulty. */
     long getQueueingMicros() {
         return queueingMicros;
@@ -91,13 +96,37 @@ public final class ClusterLoad {
         delays.sort(Comparator.comparingLong(StageDelay::totalMicros));
         quorumDelayMicros = Math.min(
                 delays.get(Math.min(quorumSize, delays.size()) - 1).totalMicros(), quorumDelayMicros + elapsedMicros);
+        long[] syncLatencies = delays.stream()
+                .mapToLong(delay -> delay.totalMicros() - delay.queueingMicros())
+                .sorted()
+                .toArray();
+        detector.recordSyncLatency(syncLatencies[Math.min(quorumSize, delays.size()) - 1], elapsedMicros);
         long longestMicros = 0;
         for (int index = 0; index < delays.size(); index++) {
             if (index < quorumSize || delays.get(index).totalMicros() < getOutlierMicros()) {
                 longestMicros = Math.max(longestMicros, delays.get(index).queueingMicros());
             }
         }
+        if (isQuorumLagging()) {
+            // Each sender may have a different congested link. None of them is then a fault of a minority.
+            for (Peer peer : detector.getPeers()) {
+                longestMicros = Math.max(longestMicros, getLinkDelayMicros(peer));
+            }
+        }
         queueingMicros = Math.min(longestMicros, queueingMicros + elapsedMicros);
+    }
+
+    private long getLinkDelayMicros(Peer peer) {
+        return peer.isInContact(clock.getMonotonicMicros()) ? linkDelayMicros.applyAsLong(peer.index) : 0;
+    }
+
+    /** Whether every quorum of peers has one whose decisions are overdue. */
+    private boolean isQuorumLagging() {
+        long timeoutMicros = detector.getCommitTimeout();
+        int punctualMask = detector.getPeerMask(peer -> peer.heartbeat != null
+                && peer.isHeard(clock.getMonotonicMicros())
+                && peer.heartbeat.clock().clusterMicros() - peer.getDecidedWatermark() <= timeoutMicros);
+        return Integer.bitCount(punctualMask) + 1 < quorumSize;
     }
 
     private StageDelay estimatePeerDelay(Peer peer, Heartbeat heartbeat) {

@@ -5,6 +5,7 @@ import io.seatlog.command.Results;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Submissions that wait for a token bucket. Until they leave, they have cost the cluster nothing and can be refused. */
@@ -42,8 +43,8 @@ final class PacedQueue {
     }
 
     /** The last entry may overdraw the bucket, so that no submission is too large for it. */
-    void releaseEntries(Consumer<Entry> target) {
-        while (tokens > 0 && !entries.isEmpty()) {
+    void releaseEntries(BooleanSupplier hasRoom, Consumer<Entry> target) {
+        while (tokens > 0 && !entries.isEmpty() && hasRoom.getAsBoolean()) {
             Entry entry = removeEntry();
             tokens -= entry.commands.commandCount();
             averageRate += entry.commands.commandCount() * SECOND / AVERAGING_MICROS;

@@ -105,8 +105,8 @@ public final class Readiness {
             state = State.NO_QUORUM;
         } else if (!canPropose(allocator.getNextTimestamp())) {
             state = State.CATCHING_UP;
-        } else if (load.getOwnDelayMicros() > Timeouts.MAX_QUEUE_DELAY
-                || getExecutionLagMicros() > Timeouts.REQUEST_DEADLINE) {
+        } else if (load.getOwnDelayMicros() > Timeouts.MAX_QUEUE_DELAY + load.getSyncDelayMicros()
+                || getExecutionLagMicros() > Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros()) {
             state = isClusterStalled() ? State.OVERLOADED : State.CATCHING_UP;
         } else {
             boolean isTableFull = feed.getProgress().deduplicationBytes() > config.maxDeduplicationBytes();

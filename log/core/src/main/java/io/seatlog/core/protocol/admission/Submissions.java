@@ -34,7 +34,9 @@ public final class Submissions {
     private final BatchReader reader = new BatchReader();
     private final Deque<Part> queue = new ArrayDeque<>();
     private final Map<Long, Flight> flightsByTimestamp = new LinkedHashMap<>();
+    private long deadlineMicros = Timeouts.REQUEST_DEADLINE;
     private long queuedCommandCount;
+    private long queuedByteCount;
     private long inFlightCommandCount;
     private long executedCommandCount;
 
@@ -54,6 +56,15 @@ public final class Submissions {
         return executedCommandCount;
     }
 
+    long getQueuedByteCount() {
+        return queuedByteCount;
+    }
+
+    /** Sets the time within which the commands that are admitted from now on are reported. */
+    void setDeadlineMicros(long newDeadlineMicros) {
+        deadlineMicros = newDeadlineMicros;
+    }
+
     public boolean hasQueuedCommands() {
         return !queue.isEmpty();
     }
@@ -64,9 +75,10 @@ public final class Submissions {
 
     public void admit(Batch commands, Consumer<Results> submitter) {
         var listener = new JoinableListener(submitter);
-        long deadline = clock.getMonotonicMicros() + Timeouts.REQUEST_DEADLINE;
+        long deadline = clock.getMonotonicMicros() + deadlineMicros;
         int count = commands.commandCount();
         queuedCommandCount += count;
+        queuedByteCount += commands.getByteCount();
         inFlightCommandCount += count;
         if (fitsInBatch(count, commands.getByteCount())) {
             queue.add(new Part(commands, 0, listener, deadline));
@@ -98,6 +110,7 @@ public final class Submissions {
                     Results.createUniform(IntStream.range(part.firstIndex, part.firstIndex + count), outcome));
         }
         queuedCommandCount = 0;
+        queuedByteCount = 0;
     }
 
     /** Removes the next batch from the queue, which must not be empty, for the instance at {@code timestamp}. */
@@ -116,6 +129,7 @@ public final class Submissions {
             deadline = Math.min(deadline, part.deadline);
         }
         queuedCommandCount -= commandCount;
+        queuedByteCount -= byteCount;
         flightsByTimestamp.put(timestamp, new Flight(parts, commandCount, deadline, new BitSet()));
         return Batch.concatenate(parts.stream().map(Part::commands).toList());
     }
@@ -155,6 +169,7 @@ public final class Submissions {
         if (flight != null) {
             flight.parts.reversed().forEach(queue::addFirst);
             queuedCommandCount += flight.commandCount;
+            flight.parts.forEach(part -> queuedByteCount += part.commands.getByteCount());
         }
     }
 

@@ -14,12 +14,14 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.liveness.RepairWindow;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.CoordinatorLog;
 import io.seatlog.core.protocol.store.Instance;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -35,6 +37,8 @@ public final class CatchUp {
 
     /** A gap of more bytes is pulled in slices of about this size, from all peers at once. */
     private static final long SLICE_BYTES = 3 << 20;
+
+    private static final long MIN_ANSWER_BYTES = 16 << 10;
 
     /** The span of timestamps from which the bytes of a gap are estimated. */
     private static final long RATE_SAMPLE = 1_000_000;
@@ -68,6 +72,9 @@ public final class CatchUp {
         boolean isLarge;
         long pulledAt;
 
+        /** The proposals that the source has delivered since, for any pull. */
+        long receivedBytes;
+
         /** When the pull was sent, or its source last delivered a proposal. */
         long progressAt;
 
@@ -85,7 +92,7 @@ public final class CatchUp {
         final Target known = new Target();
         final Target decided = new Target();
 
-        /** At most one per source, because the end of an answer names only the coordinator. */
+        /** At most one per source. */
         final List<OpenPull> pulls = new ArrayList<>();
     }
 
@@ -97,6 +104,9 @@ public final class CatchUp {
     private final Outbox outbox;
     private final List<Cursor> cursors = new ArrayList<>();
     private final long[] slicesPausedUntil;
+
+    /** Per source, the size of an answer that arrives within the timeout. The rest of a late one would be requested twice. */
+    private final long[] maxAnswerBytes;
 
     public CatchUp(
             InstanceStore store,
@@ -112,6 +122,8 @@ public final class CatchUp {
         this.clock = clock;
         this.outbox = outbox;
         slicesPausedUntil = new long[store.getReplicaCount()];
+        maxAnswerBytes = new long[store.getReplicaCount()];
+        Arrays.fill(maxAnswerBytes, MessageSizes.MAX_ANSWER_BYTES);
         for (int coordinator = 0; coordinator < store.getReplicaCount(); coordinator++) {
             cursors.add(new Cursor());
         }
@@ -130,7 +142,8 @@ public final class CatchUp {
     public void onPayload(int sender, int byteCount) {
         for (Cursor cursor : cursors) {
             for (OpenPull pull : cursor.pulls) {
-                if (pull.isLarge && pull.source.index == sender) {
+                if (pull.source.index == sender) {
+                    pull.receivedBytes += byteCount;
                     long latest = Math.min(clock.getMonotonicMicros(), pull.pulledAt + MAX_PULL_DURATION);
                     pull.progressAt = Math.min(latest, pull.progressAt + byteCount * Timeouts.TRANSFER_PER_BYTE);
                 }
@@ -138,9 +151,9 @@ public final class CatchUp {
         }
     }
 
-    public void onPullDone(int sender, int coordinator) {
-        for (OpenPull pull : cursors.get(coordinator).pulls) {
-            pull.isAnswered |= pull.source.index == sender;
+    public void onPullDone(int sender, PullDone done) {
+        for (OpenPull pull : cursors.get(done.coordinator()).pulls) {
+            pull.isAnswered |= pull.source.index == sender && pull.pulledAt == done.pullId();
         }
     }
 
@@ -163,7 +176,8 @@ public final class CatchUp {
                 if (instance.committedDeps != null) {
                     answer.add(new Commit(instance.id, instance.committedDeps));
                 }
-                if (byteCount > MessageSizes.MAX_ANSWER_BYTES || answer.size() > MessageSizes.MAX_INTERVAL_COUNT) {
+                if (byteCount > Math.min(pull.maxBytes(), MessageSizes.MAX_ANSWER_BYTES)
+                        || answer.size() > MessageSizes.MAX_INTERVAL_COUNT) {
                     through = instance.timestamp;
                     break;
                 }
@@ -172,9 +186,15 @@ public final class CatchUp {
         }
         answer.add(new CommitNop(coordinator, nops));
         answer.add(new Truncated(store.getTruncatedThrough()));
-        answer.add(new PullDone(coordinator));
+        answer.add(new PullDone(coordinator, pull.id()));
+        RepairWindow window = detector.getPeer(sender).repairWindow;
+        long cost = RepairWindow.computeCost(byteCount, (long) RepairWindow.INSTANCE_HEADER_BYTES * answer.size());
+        boolean isBulk = cost > window.getAvailableBytes();
+        if (!isBulk) {
+            window.addBytes(cost, clock.getMonotonicMicros());
+        }
         for (Message message : answer) {
-            if (byteCount > MessageSizes.MAX_BATCH_BYTES) {
+            if (isBulk) {
                 outbox.sendBulk(sender, message);
             } else {
                 outbox.send(sender, message);
@@ -287,11 +307,13 @@ public final class CatchUp {
         List<Interval> undecided = limitIntervals(log.decided.listGaps(pull.bounds));
         List<Interval> unknown =
                 limitIntervals(log.known.listGaps(pull.bounds.intersect(0, InstanceStore.getEnd(undecided))));
-        outbox.send(pull.source.index, new Pull(coordinator, unknown, undecided));
+        pull.pulledAt = clock.getMonotonicMicros();
+        outbox.send(
+                pull.source.index,
+                new Pull(coordinator, pull.pulledAt, maxAnswerBytes[pull.source.index], unknown, undecided));
         // New proposals advance the known prefix too, which must not hide that a source delivers no decision.
         pull.pulledKnownThrough = unknown.isEmpty() ? Long.MAX_VALUE : findFirstGap(log.known, pull.bounds.after());
         pull.pulledDecidedThrough = findFirstGap(log.decided, pull.bounds.after());
-        pull.pulledAt = clock.getMonotonicMicros();
         pull.progressAt = pull.pulledAt;
         cursors.get(coordinator).pulls.add(pull);
     }
@@ -301,6 +323,13 @@ public final class CatchUp {
         if (!pull.isAnswered && !isTimedOut(pull)) {
             return false;
         }
+        long maxBytes = maxAnswerBytes[pull.source.index];
+        if (pull.isAnswered) {
+            maxBytes = Math.max(maxBytes, 2 * pull.receivedBytes);
+        } else if (pull.receivedBytes > 0) {
+            maxBytes = Math.min(maxBytes, pull.receivedBytes / 4);
+        }
+        maxAnswerBytes[pull.source.index] = Math.clamp(maxBytes, MIN_ANSWER_BYTES, MessageSizes.MAX_ANSWER_BYTES);
         boolean hasAdvanced = findFirstGap(log.known, pull.bounds.after()) > pull.pulledKnownThrough
                 || findFirstGap(log.decided, pull.bounds.after()) > pull.pulledDecidedThrough;
         if (!pull.isAnswered || !hasAdvanced) {
@@ -322,6 +351,10 @@ public final class CatchUp {
 
     /** Uses the current round trips, since those at the time of the pull may reflect a fault that has ended. */
     private boolean isTimedOut(OpenPull pull) {
+        Peer source = pull.source;
+        if (!source.hasEchoed(pull.pulledAt) && !source.isSuspected && source.isInContact(clock.getMonotonicMicros())) {
+            return false;
+        }
         long timeout = Math.min(pull.source.getRetransmissionTimeout(), detector.getRetransmissionTimeout());
         boolean mayBeSending = pull.isSlice || (pull.isLarge && pull.source.failedAt <= pull.pulledAt);
         return clock.getMonotonicMicros() - pull.progressAt >= timeout * (mayBeSending ? 3 : 1);

@@ -44,6 +44,9 @@ public final class SnapshotFetcher {
 
     private static final long MAX_TIMEOUT_PER_PART = 250_000;
 
+    /** Allows 19 s for the first pack. A link that needs longer has hardly the bandwidth for heartbeats. */
+    private static final long MAX_TIMEOUT_FACTOR = 16;
+
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
@@ -62,6 +65,13 @@ public final class SnapshotFetcher {
     private long progressAt;
     private long receivedBytes;
     private long watermark;
+
+    /** The sources whose transfers have timed out. A late part from one of them shows that it was only slow. */
+    private int timedOutMask;
+
+    /** Doubles with each transfer that timed out although its parts were on their way. A complete transfer resets it. */
+    private long timeoutFactor = 1;
+
     private boolean hasStalledLocally;
     private boolean isInstalling;
 
@@ -123,7 +133,7 @@ public final class SnapshotFetcher {
      * If all sources are merely slow, all soon count as failed, and the full timeout applies.
      */
     void replaceOverdueSource(int candidateMask) {
-        if (source < 0 || hasStalledLocally || receivedBytes >= CHEAP_RESTART_BYTES) {
+        if (source < 0 || hasStalledLocally || timeoutFactor > 1 || receivedBytes >= CHEAP_RESTART_BYTES) {
             return;
         }
         // A local stall that delays the answer must be detected before the source is blamed.
@@ -152,6 +162,10 @@ public final class SnapshotFetcher {
         // them.
         if (part.data().length >= SMALL_PART_BYTES) {
             progressAt = clock.getMonotonicMicros();
+            if ((timedOutMask >> sender & 1) != 0) {
+                timedOutMask = 0;
+                timeoutFactor = Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR);
+            }
         }
         // Any first part will do, so that sources that all need longer than the timeout for it still succeed.
         if (source >= 0 && snapshotId == 0 && part.partIndex() == 0) {
@@ -184,6 +198,8 @@ public final class SnapshotFetcher {
                 parts.values().stream().flatMap(List::stream).toList());
         endTransfer();
         failureTimes.clear();
+        timeoutFactor = 1;
+        timedOutMask = 0;
         isInstalling = true;
         return snapshot;
     }
@@ -200,9 +216,11 @@ public final class SnapshotFetcher {
         hasStalledLocally |= detector.getPeerMask(peer -> now - peer.heartbeatReceivedAt < LOCAL_STALL) == 0;
         long extension = Math.min(Timeouts.TRANSFER_PER_BYTE * receivedBytes, MAX_TIMEOUT_PER_PART * parts.size());
         long timeout = detector.getPeer(source).isInContact(now)
-                ? Math.min(TRANSFER_TIMEOUT + extension, MAX_TRANSFER_TIMEOUT)
+                ? Math.min(TRANSFER_TIMEOUT + extension, MAX_TRANSFER_TIMEOUT) * timeoutFactor
+                        + 2 * detector.getSyncDelayMicros()
                 : TRANSFER_TIMEOUT;
         if (now - progressAt > timeout) {
+            timedOutMask |= 1 << source;
             abandonTransfer();
             return;
         }

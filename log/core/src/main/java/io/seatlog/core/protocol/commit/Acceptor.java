@@ -17,6 +17,9 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.RepairWindow;
 import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.Ballots;
@@ -35,15 +38,19 @@ public final class Acceptor {
     private final InstanceStore store;
     private final ConflictFinder conflictFinder;
     private final Rejoin rejoin;
+    private final FailureDetector detector;
+    private final ClusterClock clock;
     private final Outbox outbox;
 
     /** Per coordinator, the last unanimous ballot that this process has promised. */
     private final Map<Integer, UnanimousBallot> unanimousBallots = new HashMap<>();
 
-    public Acceptor(InstanceStore store, Rejoin rejoin, Outbox outbox) {
+    public Acceptor(InstanceStore store, Rejoin rejoin, FailureDetector detector, ClusterClock clock, Outbox outbox) {
         this.store = store;
         this.conflictFinder = new ConflictFinder(store);
         this.rejoin = rejoin;
+        this.detector = detector;
+        this.clock = clock;
         this.outbox = outbox;
     }
 
@@ -114,23 +121,29 @@ public final class Acceptor {
         return true;
     }
 
-    /** Returns the size in bytes of the proposals in the answer. */
-    public long onRecover(int sender, Recover recover) {
+    public void onRecover(int sender, Recover recover) {
         long through = InstanceStore.getEnd(recover.intervals());
         // An answer that decides the whole range needs no promise, which would preempt a ballot on later timestamps.
         boolean isDecided = through <= store.getDecidedThrough(recover.coordinator());
         if (replyIfTruncated(sender, recover.intervals())
                 || !(isDecided || promiseRecovery(sender, recover, through))) {
-            return 0;
+            return;
         }
-        var answer = new RecoverAnswer(recover, store.getLog(recover.coordinator()));
+        RepairWindow window = detector.findRepairWindow(sender);
+        var answer = new RecoverAnswer(
+                recover,
+                store.getLog(recover.coordinator()),
+                window == null ? Long.MAX_VALUE : window.getAnswerLimit());
         outbox.send(sender, answer.createReply(rejoin.getDiskState()));
-        return answer.getByteCount();
+        if (window != null) {
+            window.addBytes(answer.getCost(), clock.getMonotonicMicros());
+        }
     }
 
+    /** The caller has stored the proposal, if the request has one. */
     public void onValidate(int sender, Validate validate) {
-        InstanceId id = validate.proposal().id();
-        Instance instance = store.storeProposal(validate.proposal());
+        InstanceId id = validate.id();
+        Instance instance = store.getInstance(id);
         if (!admitRequest(sender, id, validate.ballot()) || instance == null) {
             return;
         }

@@ -1,27 +1,27 @@
 package io.seatlog.core.protocol.commit;
 
 import io.seatlog.command.Metric;
-import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.Accept;
 import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Vote;
-import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Thresholds;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.Ballots;
 import io.seatlog.core.protocol.store.Instance;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class Proposer {
     private static final class Round {
         final Proposal proposal;
+        final long proposedAt;
         TimestampVector voteUnion;
         int voterMask;
         int matchMask;
@@ -43,7 +44,11 @@ public final class Proposer {
         @Nullable
         TimestampVector acceptDeps;
 
-        Round(Proposal proposal) {
+        /** Per peer, when the current request was last sent to it. Null until the request is overdue. */
+        long @Nullable [] transmittedAt;
+
+        Round(Proposal proposal, long proposedAt) {
+            this.proposedAt = proposedAt;
             this.proposal = proposal;
             this.voteUnion = proposal.initialDeps();
         }
@@ -64,9 +69,10 @@ public final class Proposer {
     private final ClusterClock clock;
     private final Outbox outbox;
     private final Counters counters;
+    private final ProposalWindow window = new ProposalWindow();
 
     /** The undecided instances by timestamp, oldest first. */
-    private final Map<Long, Round> rounds = new LinkedHashMap<>();
+    private final SequencedMap<Long, Round> rounds = new LinkedHashMap<>();
 
     /** Oldest first, so that a check visits only the overdue ones. */
     private final Queue<SentRequest> sentRequests = new ArrayDeque<>();
@@ -94,7 +100,8 @@ public final class Proposer {
     /** A leased proposal has all votes in advance, so it is also its own Accept. */
     public void propose(Proposal proposal, boolean isLeased, boolean canSendEarly) {
         counters.add(Metric.PROPOSED_INSTANCES_TOTAL, 1);
-        var round = new Round(proposal);
+        var round = new Round(proposal, clock.getMonotonicMicros());
+        window.onProposed(proposal.batch().getByteCount());
         rounds.put(proposal.id().timestamp(), round);
         if (isLeased) {
             round.isFast = true;
@@ -126,6 +133,7 @@ public final class Proposer {
     public void onDecided(Instance instance) {
         Round round = rounds.remove(instance.timestamp);
         if (round != null) {
+            window.onDecided(instance.proposal.batch().getByteCount(), !instance.isNop);
             boolean isFast = !instance.isNop && round.isFast;
             counters.add(
                     isFast ? Metric.FAST_PATH_COMMANDS_TOTAL : Metric.SLOW_PATH_COMMANDS_TOTAL,
@@ -135,7 +143,21 @@ public final class Proposer {
 
     /** Drops the rounds that a snapshot has made obsolete. */
     public void removeRounds(long through) {
-        rounds.keySet().removeIf(timestamp -> timestamp <= through);
+        while (!rounds.isEmpty() && getOldestTimestamp() <= through) {
+            Round round = rounds.pollFirstEntry().getValue();
+            window.onDecided(round.proposal.batch().getByteCount(), false);
+        }
+    }
+
+    /** Returns the bytes of commands that may be proposed now. */
+    public long getAvailableBytes() {
+        return window.getAvailableBytes();
+    }
+
+    public void updateWindow() {
+        long now = clock.getMonotonicMicros();
+        long oldestAgeMicros = rounds.isEmpty() ? 0 : now - rounds.firstEntry().getValue().proposedAt;
+        window.updateLimit(oldestAgeMicros, detector.getCommitTimeout(), now);
     }
 
     /** Returns the timestamp of the oldest undecided instance, or Long.MAX_VALUE. */
@@ -164,12 +186,10 @@ public final class Proposer {
             return;
         }
         long overdueThrough = clock.getMonotonicMicros() - detector.getRetransmissionTimeout();
-        long byteCount = 0;
         int count = 0;
         while (!sentRequests.isEmpty()
                 && sentRequests.element().sentAt <= overdueThrough
-                && count < MAX_RETRANSMISSION_COUNT
-                && byteCount <= MessageSizes.MAX_BATCH_BYTES / 4) {
+                && count < MAX_RETRANSMISSION_COUNT) {
             SentRequest request = sentRequests.remove();
             Round round = request.round;
             if (request.sentAt != round.sentAt
@@ -177,26 +197,45 @@ public final class Proposer {
                 continue;
             }
             round.isOverdue = true;
+            if (round.transmittedAt == null) {
+                round.transmittedAt = new long[thresholds.replicaCount()];
+                Arrays.fill(round.transmittedAt, round.sentAt);
+            }
+            long[] transmittedAt = round.transmittedAt;
             recordRequest(round);
             if (!acceptor.isOpenAtBallotZero(round.proposal.id())) {
                 continue;
             }
             if (round.acceptDeps == null && thresholds.isQuorum(round.voterMask)) {
                 advanceRound(round, false);
-            } else {
-                retransmitRequest(round);
-                byteCount += MessageSizes.estimateBytes(round.proposal);
+            } else if (retransmitRequest(round, transmittedAt)) {
                 count++;
             }
         }
     }
 
-    private void retransmitRequest(Round round) {
+    /** Returns whether any peer has lost the request or its reply, and has room for another copy. */
+    private boolean retransmitRequest(Round round, long[] transmittedAt) {
         Proposal proposal = round.proposal;
         TimestampVector deps = round.acceptDeps;
-        Message request =
-                deps == null ? new PreAccept(proposal) : new Accept(proposal.id(), Ballots.COORDINATOR, deps, proposal);
-        outbox.sendToEach(detector.getContactMask() & ~(deps == null ? round.voterMask : round.acceptorMask), request);
+        int missingMask = detector.getContactMask() & ~(deps == null ? round.voterMask : round.acceptorMask);
+        boolean isSent = false;
+        for (Peer peer : detector.getPeers()) {
+            if ((missingMask >> peer.index & 1) != 0
+                    && peer.hasEchoed(transmittedAt[peer.index])
+                    && peer.repairWindow.getAvailableBytes() > 0) {
+                Proposal payload = deps != null && peer.hasProposal(proposal.id()) ? null : proposal;
+                outbox.send(
+                        peer.index,
+                        deps == null
+                                ? new PreAccept(proposal)
+                                : new Accept(proposal.id(), Ballots.COORDINATOR, deps, payload));
+                transmittedAt[peer.index] = clock.getMonotonicMicros();
+                peer.repairWindow.addRequest(payload, transmittedAt[peer.index]);
+                isSent = true;
+            }
+        }
+        return isSent;
     }
 
     private void recordRequest(Round round) {
@@ -226,6 +265,7 @@ public final class Proposer {
 
     private void sendAccept(Round round, TimestampVector deps, @Nullable Proposal payload, boolean canSendEarly) {
         round.acceptDeps = deps;
+        round.transmittedAt = null;
         recordRequest(round);
         var accept = new Accept(round.proposal.id(), Ballots.COORDINATOR, deps, payload);
         if (canSendEarly) {

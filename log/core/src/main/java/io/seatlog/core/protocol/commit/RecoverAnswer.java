@@ -7,6 +7,8 @@ import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.IntervalSet;
+import io.seatlog.core.protocol.liveness.RepairWindow;
 import io.seatlog.core.protocol.store.CoordinatorLog;
 import io.seatlog.core.protocol.store.Instance;
 import io.seatlog.core.protocol.store.InstanceStore;
@@ -27,16 +29,22 @@ final class RecoverAnswer {
 
     private final Recover request;
     private final CoordinatorLog log;
+    private final long maxCost;
+    private final IntervalSet unknown = new IntervalSet();
     private final List<InstanceReport> reports = new ArrayList<>();
     private final List<Interval> committedNops = new ArrayList<>();
     private final List<AcceptedNop> acceptedNops = new ArrayList<>();
     private long through;
-    private long byteCount;
+    private long batchBytes;
+    private long headerBytes;
 
     /** Within the current interval, the timestamp through which the committed Nops are listed. */
     private long listedThrough;
 
-    RecoverAnswer(Recover request, CoordinatorLog log) {
+    /** @param maxCost the answer ends with the instance that exceeds this share of a {@link RepairWindow} */
+    RecoverAnswer(Recover request, CoordinatorLog log, long maxCost) {
+        this.maxCost = maxCost;
+        request.unknown().forEach(unknown::add);
         this.request = request;
         this.log = log;
         through = InstanceStore.getEnd(request.intervals());
@@ -55,8 +63,8 @@ final class RecoverAnswer {
                 diskState);
     }
 
-    long getByteCount() {
-        return byteCount;
+    long getCost() {
+        return RepairWindow.computeCost(batchBytes, headerBytes);
     }
 
     private void addInterval(Interval interval) {
@@ -80,17 +88,19 @@ final class RecoverAnswer {
             committedNops.addAll(log.listNopIntervals(new Interval(listedThrough, instance.timestamp)));
         }
         listedThrough = instance.timestamp;
+        boolean isUnknown = unknown.contains(instance.timestamp);
         reports.add(new InstanceReport(
-                instance.proposal,
+                instance.id,
+                isUnknown ? instance.proposal : null,
                 instance.proposal.initialDeps().equals(instance.vote),
                 instance.acceptedBallot,
                 instance.acceptedDeps,
                 instance.committedDeps));
         int vectorCount = 1 + (instance.acceptedDeps == null ? 0 : 1) + (instance.committedDeps == null ? 0 : 1);
-        byteCount += REPORT_HEADER_BYTES
-                + (long) vectorCount * instance.proposal.initialDeps().getSize() * VECTOR_ENTRY_BYTES
-                + instance.proposal.batch().getByteCount();
-        if (byteCount > MessageSizes.MAX_ANSWER_BYTES) {
+        headerBytes += REPORT_HEADER_BYTES
+                + (long) vectorCount * instance.proposal.initialDeps().getSize() * VECTOR_ENTRY_BYTES;
+        batchBytes += isUnknown ? instance.proposal.batch().getByteCount() : 0;
+        if (batchBytes + headerBytes > MessageSizes.MAX_ANSWER_BYTES || getCost() > maxCost) {
             through = instance.timestamp;
         }
     }

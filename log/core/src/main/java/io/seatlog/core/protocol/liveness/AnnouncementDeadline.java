@@ -60,7 +60,8 @@ public final class AnnouncementDeadline {
             steadySince = now;
         }
         boolean isSteady = now - steadySince >= Timeouts.CONTACT;
-        long timeout = Math.max(Timeouts.ANNOUNCEMENT_DEADLINE, updateSharedGap(isSteady) * 3 / 2);
+        long timeout = Math.max(Timeouts.ANNOUNCEMENT_DEADLINE, updateSharedGap(isSteady) * 3 / 2)
+                + detector.getSyncDelayMicros();
         checkedAt = now;
         wasUnderLoad = isUnderLoad;
         boolean isOneSilent = Integer.bitCount(findSilentMask(timeout / 2)) == 1;

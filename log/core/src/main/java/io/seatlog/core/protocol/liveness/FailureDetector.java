@@ -11,6 +11,7 @@ import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Tracks which peers are reachable, and which are suspected because their timestamps do not advance. */
 public final class FailureDetector {
@@ -20,6 +21,7 @@ public final class FailureDetector {
     private final List<Peer> peers = new ArrayList<>();
     private long startedAt;
     private long lastCheckAt;
+    private long syncDelayMicros;
 
     /** Since when this replica has been running and connected, and so able to judge the silence of others. */
     private long observingSince;
@@ -47,6 +49,27 @@ public final class FailureDetector {
         return peers.get(index < config.self() ? index : index - 1);
     }
 
+    /** Returns null for this replica. */
+    public @Nullable RepairWindow findRepairWindow(int index) {
+        return index == config.self() ? null : getPeer(index).repairWindow;
+    }
+
+    /**
+     * Returns what slow syncs in every quorum add to each message, and so to every timeout that awaits one. It is 0 for
+     * healthy disks, and for slow disks of a minority, which counts as faulty instead.
+     */
+    public long getSyncDelayMicros() {
+        return syncDelayMicros;
+    }
+
+    /** @param latencyMicros the duration of a sync in the fastest quorum */
+    public void recordSyncLatency(long latencyMicros, long elapsedMicros) {
+        // A message waits for the running sync and then for its own. The decay bridges the moments between two syncs.
+        syncDelayMicros =
+                Math.max(2 * Math.max(0, latencyMicros - Timeouts.HEALTHY_SYNC), syncDelayMicros - elapsedMicros);
+        peers.forEach(peer -> peer.syncDelayMicros = syncDelayMicros);
+    }
+
     public void onHeartbeat(int sender, Heartbeat heartbeat) {
         long now = clock.getMonotonicMicros();
         Peer peer = getPeer(sender);
@@ -65,11 +88,9 @@ public final class FailureDetector {
         clock.recordReport(sender, sample.clusterMicros());
         long roundTrip = now - sample.echoedMicros() - sample.echoDelayMicros();
         if (sample.echoedMicros() >= Math.max(startedAt, peer.echoSentAt) && roundTrip >= 0) {
-            long bounded = Math.min(roundTrip, 2 * Timeouts.CONTACT);
-            peer.roundTripMicros = peer.echoSentAt == 0 ? bounded : (7 * peer.roundTripMicros + bounded) / 8;
-            peer.echoSentAt = sample.echoedMicros();
+            peer.recordEcho(sample.echoedMicros(), roundTrip, now);
             // After a pause on either side the delay is in one direction only, which would distort the estimate.
-            if (roundTrip == bounded && clock.hasSentSample(sample.echoedMicros())) {
+            if (roundTrip <= 2 * Timeouts.CONTACT && clock.hasSentSample(sample.echoedMicros())) {
                 clock.addSample(sender, sample, roundTrip);
             }
         }
@@ -84,7 +105,7 @@ public final class FailureDetector {
     }
 
     public void onTimestampAnnounced(int sender, long timestamp) {
-        if (timestamp > clock.getClusterMicros() - Timeouts.STUCK_LAG) {
+        if (timestamp > clock.getClusterMicros() - Timeouts.STUCK_LAG - syncDelayMicros) {
             getPeer(sender).recordAnnouncement(clock.getMonotonicMicros());
         }
     }
@@ -102,6 +123,7 @@ public final class FailureDetector {
         lastCheckAt = now;
         for (Peer peer : peers) {
             long timeout = peer.getSuspicionTimeout()
+                    + syncDelayMicros
                     + (peer.isSuspected ? 0 : Math.min(extensionMicros, Timeouts.MAX_SUSPICION_EXTENSION));
             // A peer that was never heard may still be starting.
             long observationTime = peer.announcedAt == 0 ? Timeouts.CONTACT : timeout;
@@ -141,6 +163,20 @@ public final class FailureDetector {
     /** Returns the longest round trip to a peer in contact, except one far slower than a quorum. */
     public long getRoundTripMicros() {
         return getRetransmissionTimeout() - Timeouts.RETRANSMISSION_MARGIN;
+    }
+
+    /** Returns the time within which an instance commits, on either path, unless the links are congested. */
+    public long getCommitTimeout() {
+        long now = clock.getMonotonicMicros();
+        long roundTrip = peers.stream()
+                .filter(peer -> peer.isInContact(now))
+                .mapToLong(Peer::getMinRoundTripMicros)
+                .sorted()
+                .limit(config.thresholds().getQuorumSize() - 1L)
+                .max()
+                .orElse(0);
+        return Math.max(Timeouts.COMMIT, Timeouts.COMMIT * roundTrip / Timeouts.REFERENCE_ROUND_TRIP)
+                + 2 * syncDelayMicros;
     }
 
     /** Extends a timeout that stands for a number of round trips. */

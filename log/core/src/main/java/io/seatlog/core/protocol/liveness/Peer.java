@@ -1,6 +1,7 @@
 package io.seatlog.core.protocol.liveness;
 
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ public final class Peer {
     private static final long FAILURE_MEMORY = 5_000_000;
 
     public final int index;
+    public final RepairWindow repairWindow = new RepairWindow();
 
     public @Nullable Heartbeat heartbeat;
 
@@ -41,6 +43,12 @@ public final class Peer {
     /** When the peer was last suspected, lagging, or failed to deliver what it had reported. */
     public long failedAt;
 
+    /** See {@link FailureDetector#getSyncDelayMicros}. */
+    long syncDelayMicros;
+
+    private long minRoundTrip = roundTripMicros;
+    private long previousMinRoundTrip = roundTripMicros;
+    private long roundTripWindowStartedAt;
     private long longestGap;
     private long previousLongestGap;
     private long gapWindowStartedAt;
@@ -63,6 +71,38 @@ public final class Peer {
         announcedAt = now;
     }
 
+    /** Takes the echo of the heartbeat that this replica sent at {@code sentAt}. */
+    void recordEcho(long sentAt, long roundTrip, long now) {
+        long bounded = Math.min(roundTrip, 2 * (Timeouts.CONTACT + syncDelayMicros));
+        roundTripMicros = echoSentAt == 0 ? bounded : (7 * roundTripMicros + bounded) / 8;
+        echoSentAt = sentAt;
+        if (now - roundTripWindowStartedAt > GAP_WINDOW) {
+            roundTripWindowStartedAt = now;
+            previousMinRoundTrip = minRoundTrip;
+            minRoundTrip = bounded;
+        }
+        minRoundTrip = Math.min(minRoundTrip, bounded);
+        repairWindow.onEcho(sentAt, roundTrip, syncDelayMicros, now);
+    }
+
+    /** Returns the shortest recent round trip, which omits a passing queue. */
+    long getMinRoundTripMicros() {
+        return Math.min(minRoundTrip, previousMinRoundTrip);
+    }
+
+    /**
+     * Whether a reply to a request from {@code sentAt} has arrived or is lost. Heartbeats wait in the same queues and for the
+     * same syncs as both, so that holds once the peer has echoed a later one, however slow its link or disk is.
+     */
+    public boolean hasEchoed(long sentAt) {
+        return echoSentAt >= sentAt;
+    }
+
+    /** Whether the peer has reported that it needs no copy of the proposal. */
+    public boolean hasProposal(InstanceId id) {
+        return heartbeat != null && heartbeat.knownThrough().get(id.coordinator()) >= id.timestamp();
+    }
+
     public long getSuspicionTimeout() {
         return Math.clamp(
                 Math.max(longestGap, previousLongestGap) * 3 / 2, Timeouts.MIN_SUSPICION, Timeouts.MAX_SUSPICION);
@@ -73,12 +113,12 @@ public final class Peer {
     }
 
     public boolean isHeard(long now) {
-        return heartbeat != null && now - heartbeatReceivedAt <= Timeouts.CONTACT;
+        return heartbeat != null && now - heartbeatReceivedAt <= Timeouts.CONTACT + syncDelayMicros;
     }
 
     /** Whether messages pass in both directions. */
     public boolean isInContact(long now) {
-        return echoSentAt != 0 && isHeard(now) && now - echoSentAt <= 3 * Timeouts.CONTACT;
+        return echoSentAt != 0 && isHeard(now) && now - echoSentAt <= 3 * Timeouts.CONTACT + 2 * syncDelayMicros;
     }
 
     /** Returns {@link #failedAt}, or 0 if that is long ago. */

@@ -11,6 +11,7 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Thresholds;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts, repeats and abandons this replica's recovery ballots, at most one per coordinator. */
 public final class Recovery {
-    private static final long LARGE_ANSWER_BYTES = 64 << 10;
+    /** A ballot is replaced only after a quorum has failed to answer this many retransmissions. */
+    private static final int MAX_RETRANSMISSION_COUNT = 2;
 
     private static final class Slot {
         @Nullable
@@ -50,8 +52,20 @@ public final class Recovery {
         long requestedThrough;
 
         long backoffMicros;
+
+        /** When the own ballot last got a reply or sent new requests. */
         long progressAt;
+
+        /** Per replica, when the own ballot last sent it a retransmission. */
+        final long[] retransmittedAt = new long[Thresholds.MAX_REPLICA_COUNT];
+
+        /** When the own ballot last sent requests. */
         long sentAt;
+
+        /** The retransmissions since the own ballot last got a reply or extended {@link #ownDecidedThrough}. */
+        int retransmissionCount;
+
+        long ownDecidedThrough;
 
         /** This replica starts no ballot before this time. */
         long pausedUntil;
@@ -106,14 +120,20 @@ public final class Recovery {
                 coordinator,
                 slot.highestBallot,
                 List.copyOf(gaps.subList(0, Math.min(gaps.size(), MessageSizes.MAX_INTERVAL_COUNT))),
+                List.of(),
                 isUnanimous ? rejoin.getRecords().getIncarnations() : null);
-        var ballot = new RecoveryBallot(request, config.thresholds(), store, outbox, counters);
+        var ballot = new RecoveryBallot(
+                request,
+                config.thresholds(),
+                store,
+                new BallotSender(config.self(), detector, clock, outbox),
+                outbox,
+                counters);
         slot.ballot = ballot;
         recordRequestedRange(slot, InstanceStore.getEnd(request.intervals()));
-        slot.progressAt = clock.getMonotonicMicros();
-        slot.sentAt = slot.progressAt;
+        recordProgress(slot);
         counters.add(Metric.RECOVERIES_TOTAL, 1);
-        ballot.sendRequests();
+        ballot.sendRequests(config.thresholds().getAllMask());
     }
 
     /** Notes a request or rejection in {@code ballot}, and yields to it if it is higher than the own one. */
@@ -165,13 +185,12 @@ public final class Recovery {
         }
     }
 
-    /** A repeated Recover shows that its ballot has stalled, unless a large answer may still be on its way. */
-    public void onRecover(Recover recover, long answerBytes) {
+    /** A repeated Recover shows that its ballot has stalled. */
+    public void onRecover(Recover recover) {
         Slot slot = slots.get(recover.coordinator());
         recordRequestedRange(slot, InstanceStore.getEnd(recover.intervals()));
         boolean isNew = recover.ballot() > slot.highestBallot;
-        if (InstanceStore.getEnd(recover.intervals()) > store.getDecidedThrough(recover.coordinator())
-                && (isNew || answerBytes > LARGE_ANSWER_BYTES)) {
+        if (InstanceStore.getEnd(recover.intervals()) > store.getDecidedThrough(recover.coordinator()) && isNew) {
             onBallotSeen(recover.coordinator(), recover.ballot());
         }
     }
@@ -216,7 +235,7 @@ public final class Recovery {
                 // A preempted ballot may have reached further, and its promises block ballots 0 and 1 (seed 1012177).
                 startBallot(coordinator, slot.requestedThrough, false);
             }
-            continueBallot(slot);
+            continueBallot(slot, coordinator);
             long through =
                     isUnanimous ? trigger.findUnanimousRecoveryEnd(coordinator) : trigger.findRecoveryEnd(coordinator);
             if (through > 0
@@ -249,7 +268,7 @@ public final class Recovery {
         for (Slot slot : slots) {
             if (slot.ballot != null && slot.ballot.hasUnsentAccepts()) {
                 slot.ballot.sendAccepts();
-                slot.sentAt = clock.getMonotonicMicros();
+                recordProgress(slot);
             }
         }
     }
@@ -292,7 +311,7 @@ public final class Recovery {
         return incarnations == null ? !rejoin.isVoting() : !rejoin.hasIncarnations(incarnations);
     }
 
-    private void continueBallot(Slot slot) {
+    private void continueBallot(Slot slot, int coordinator) {
         RecoveryBallot ballot = slot.ballot;
         if (ballot == null) {
             return;
@@ -306,15 +325,43 @@ public final class Recovery {
                 || (ballot.getIncarnations() == null
                         && (ballot.getRequiredMask() & detector.getSuspectedMask()) != 0)) {
             slot.ballot = null;
-        } else if (now - slot.progressAt > Math.max(Timeouts.RECOVERY_BALLOT, 3 * retransmissionTimeout)) {
+        } else if (now - slot.sentAt > retransmissionTimeout) {
+            retransmitRequests(slot, ballot, coordinator);
+        }
+    }
+
+    /** Until a quorum has echoed a later heartbeat, the requests or their replies may only be waiting for a link or a disk. */
+    private void retransmitRequests(Slot slot, RecoveryBallot ballot, int coordinator) {
+        long now = clock.getMonotonicMicros();
+        int echoMask = 1 << config.self()
+                | detector.getPeerMask(
+                        peer -> peer.hasEchoed(Math.max(slot.progressAt, slot.retransmittedAt[peer.index])));
+        if (!config.thresholds().isQuorum(echoMask)) {
+            return;
+        }
+        if (store.getDecidedThrough(coordinator) > slot.ownDecidedThrough) {
+            slot.ownDecidedThrough = store.getDecidedThrough(coordinator);
+            slot.retransmissionCount = 0;
+        }
+        if (slot.retransmissionCount >= MAX_RETRANSMISSION_COUNT && now - slot.progressAt > Timeouts.RECOVERY_BALLOT) {
             slot.ballot = null;
             // If the requests arrive and only the replies are lost, each new ballot would preempt the other recoverers.
             slot.pausedUntil =
                     ballot.hasQuorum() || ballot.getIncarnations() != null ? 0 : now + Timeouts.RECOVERY_PAUSE;
-        } else if (now - Math.max(slot.sentAt, slot.progressAt) > retransmissionTimeout) {
-            slot.sentAt = now;
-            ballot.sendRequests();
+            return;
         }
+        slot.retransmissionCount++;
+        slot.sentAt = now;
+        for (int replica = 0; replica < slots.size(); replica++) {
+            slot.retransmittedAt[replica] = (echoMask >> replica & 1) != 0 ? now : slot.retransmittedAt[replica];
+        }
+        ballot.sendRequests(echoMask);
+    }
+
+    private void recordProgress(Slot slot) {
+        slot.progressAt = clock.getMonotonicMicros();
+        slot.sentAt = slot.progressAt;
+        slot.retransmissionCount = 0;
     }
 
     private boolean isRivalActive(Slot slot, int laggingMask) {
@@ -332,7 +379,7 @@ public final class Recovery {
         if (slot.ballot == null || slot.ballot.getBallot() != number || isSuperseded(slot.ballot)) {
             return null;
         }
-        slot.progressAt = clock.getMonotonicMicros();
+        recordProgress(slot);
         return slot.ballot;
     }
 }

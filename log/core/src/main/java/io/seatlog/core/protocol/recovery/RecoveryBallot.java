@@ -1,12 +1,11 @@
 package io.seatlog.core.protocol.recovery;
 
 import com.google.common.collect.Lists;
-import io.seatlog.core.message.Message.Accept;
 import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.InstanceReport;
 import io.seatlog.core.message.Message.Pull;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
-import io.seatlog.core.message.Message.Validate;
 import io.seatlog.core.message.Message.ValidateOk;
 import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.message.MessageSizes;
@@ -40,16 +39,19 @@ import org.jspecify.annotations.Nullable;
  * <p>The quorum of a unanimous ballot is all replicas, of which up to f may have forgotten votes and accepted values.
  */
 final class RecoveryBallot {
-    /** @param holderMask the replicas that need no copy of the proposal */
-    private record UnsentAccept(Accept accept, int holderMask) {}
+    private record Chosen(Candidate candidate, TimestampVector deps) {}
 
     /** A storm is sent in several turns, so that heartbeats continue and the acceptors work in parallel. */
     private static final int MAX_ACCEPTS_PER_TURN = 2_000;
+
+    /** Every peer answers the pull of the suspects. */
+    private static final int SUSPECT_PULL_BYTES = 64 << 10;
 
     private final Recover request;
     private final int coordinator;
     private final Thresholds thresholds;
     private final InstanceStore store;
+    private final BallotSender requestSender;
     private final Outbox outbox;
     private final Counters counters;
     private final RecoveryEvidence evidence = new RecoveryEvidence();
@@ -57,18 +59,25 @@ final class RecoveryBallot {
     /** The instances for which no value has been proposed yet, by timestamp. */
     private final Map<Long, Validation> validations = new TreeMap<>();
 
-    private final Queue<UnsentAccept> unsentAccepts = new ArrayDeque<>();
-    private final List<Accept> sentAccepts = new ArrayList<>();
+    private final Queue<Chosen> unsentAccepts = new ArrayDeque<>();
+    private final List<Chosen> sentAccepts = new ArrayList<>();
     private final IntervalSet sentNops = new IntervalSet();
     private final List<Interval> unsentNops = new ArrayList<>();
     private int quorumMask;
     private long through;
 
-    RecoveryBallot(Recover request, Thresholds thresholds, InstanceStore store, Outbox outbox, Counters counters) {
+    RecoveryBallot(
+            Recover request,
+            Thresholds thresholds,
+            InstanceStore store,
+            BallotSender requestSender,
+            Outbox outbox,
+            Counters counters) {
         this.request = request;
         this.coordinator = request.coordinator();
         this.thresholds = thresholds;
         this.store = store;
+        this.requestSender = requestSender;
         this.outbox = outbox;
         this.counters = counters;
         through = InstanceStore.getEnd(request.intervals());
@@ -104,10 +113,11 @@ final class RecoveryBallot {
     void onRecoverOk(int sender, RecoverOk reply) {
         if ((evidence.getReplierMask() >> sender & 1) != 0
                 || !Objects.equals(reply.incarnations(), getIncarnations())
-                || reply.through() <= request.intervals().getFirst().after()) {
+                || reply.through() <= request.intervals().getFirst().after()
+                || !reply.instances().stream().allMatch(this::isKnown)) {
             return;
         }
-        evidence.addReply(sender, reply);
+        evidence.addReply(sender, reply, store);
         if (quorumMask != 0) {
             applyLateReply(sender);
         } else if (hasEnoughReplies()) {
@@ -168,26 +178,50 @@ final class RecoveryBallot {
         sendNops();
     }
 
-    /** Sends every request that is still unanswered. */
-    void sendRequests() {
+    /** Sends the requests that are still unanswered to the replicas of {@code replicaMask}, as far as their links allow. */
+    void sendRequests(int replicaMask) {
+        requestSender.startRound();
         if (quorumMask == 0 || !validations.isEmpty()) {
-            outbox.sendToEach(~evidence.getReplierMask(), request);
+            outbox.sendToEach(replicaMask & ~evidence.getReplierMask(), createRequest());
         }
         Set<InstanceId> suspects = new TreeSet<>();
         for (Validation validation : validations.values()) {
-            outbox.sendToEach(validation.getMissingMask(), new Validate(validation.proposal, getBallot()));
+            requestSender.sendValidate(
+                    replicaMask & validation.getMissingMask(), getCandidate(validation), getBallot());
             if (validation.getMissingMask() == 0) {
                 outbox.sendToPeers(new Waiting(validation.proposal.id(), validation.getMatchCount()));
                 suspects.addAll(validation.getSuspects());
             }
         }
         pullSuspects(suspects);
-        sentAccepts.removeIf(accept -> store.isDecided(accept.id()));
-        sentAccepts.forEach(outbox::sendToAll);
+        sentAccepts.removeIf(chosen -> store.isDecided(chosen.candidate.proposal.id()));
+        sentAccepts.forEach(
+                chosen -> requestSender.resendAccept(replicaMask, chosen.candidate, getBallot(), chosen.deps));
         for (Interval interval : sentNops.listIntervals()) {
             unsentNops.addAll(store.getLog(coordinator).decided.listGaps(interval));
         }
         sendNops();
+    }
+
+    /** Proposals that have arrived since an earlier request, even of an earlier ballot, are not requested again. */
+    private Recover createRequest() {
+        List<Interval> intervals = request.intervals();
+        var bounds = new Interval(intervals.getFirst().after(), InstanceStore.getEnd(intervals));
+        List<Interval> unknown = store.getLog(coordinator).known.listGaps(bounds);
+        return new Recover(
+                coordinator,
+                getBallot(),
+                intervals,
+                unknown.size() > MessageSizes.MAX_INTERVAL_COUNT ? List.of(bounds) : unknown,
+                getIncarnations());
+    }
+
+    /**
+     * A reply to an earlier incarnation, which used the same ballot, may omit a proposal that this one lacks. The instance
+     * would pass for an unused timestamp.
+     */
+    private boolean isKnown(InstanceReport report) {
+        return store.getLog(coordinator).known.contains(report.id().timestamp());
     }
 
     private boolean hasEnoughReplies() {
@@ -232,7 +266,7 @@ final class RecoveryBallot {
             proposeDeps(candidate, candidate.proposal.initialDeps(), RecoveryBranch.MATCHING_QUORUM);
         } else {
             validations.put(id.timestamp(), new Validation(candidate.proposal, candidate.matchMask, quorumMask));
-            outbox.sendToEach(quorumMask, new Validate(candidate.proposal, getBallot()));
+            requestSender.sendValidate(quorumMask, candidate, getBallot());
         }
     }
 
@@ -243,7 +277,7 @@ final class RecoveryBallot {
             if (id.timestamp() > evidence.getThrough() || store.isDecided(id)) {
                 continue;
             }
-            Candidate candidate = Objects.requireNonNull(evidence.getCandidate(id));
+            Candidate candidate = getCandidate(validation);
             if (evidence.isNopAccepted(candidate)) {
                 proposeNop(id, RecoveryBranch.LATE_ACCEPTED);
             } else if (candidate.acceptedDeps != null) {
@@ -264,12 +298,13 @@ final class RecoveryBallot {
         return Integer.bitCount(candidate.matchMask) + 1 >= thresholds.getQuorumSize();
     }
 
+    private Candidate getCandidate(Validation validation) {
+        return Objects.requireNonNull(evidence.getCandidate(validation.proposal.id()));
+    }
+
     private void concludeValidation(Validation validation, RecoveryBranch outcome) {
         if (Validation.isValid(outcome)) {
-            proposeDeps(
-                    Objects.requireNonNull(evidence.getCandidate(validation.proposal.id())),
-                    validation.proposal.initialDeps(),
-                    outcome);
+            proposeDeps(getCandidate(validation), validation.proposal.initialDeps(), outcome);
         } else {
             proposeNop(validation.proposal.id(), outcome);
         }
@@ -279,15 +314,12 @@ final class RecoveryBallot {
         counters.countBranch(branch);
         InstanceId id = candidate.proposal.id();
         validations.remove(id.timestamp());
-        unsentAccepts.add(
-                new UnsentAccept(new Accept(id, getBallot(), deps, candidate.proposal), candidate.holderMask));
+        unsentAccepts.add(new Chosen(candidate, deps));
     }
 
-    private void sendAccept(UnsentAccept unsent) {
-        Accept accept = unsent.accept;
-        sentAccepts.add(accept);
-        outbox.sendToEach(unsent.holderMask, new Accept(accept.id(), accept.ballot(), accept.deps(), null));
-        outbox.sendToEach(~unsent.holderMask, accept);
+    private void sendAccept(Chosen chosen) {
+        sentAccepts.add(chosen);
+        requestSender.sendAccept(chosen.candidate, getBallot(), chosen.deps);
     }
 
     private void proposeNop(InstanceId id, RecoveryBranch branch) {
@@ -318,7 +350,7 @@ final class RecoveryBallot {
                 List<Interval> unknown = undecided.stream()
                         .filter(interval -> !known.encloses(interval))
                         .toList();
-                outbox.sendToPeers(new Pull(index, unknown, undecided));
+                outbox.sendToPeers(new Pull(index, 0, SUSPECT_PULL_BYTES, unknown, undecided));
             }
         }
     }

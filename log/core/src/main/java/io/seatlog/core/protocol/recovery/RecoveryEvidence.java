@@ -10,6 +10,8 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.SortedLongMap;
 import io.seatlog.core.model.Thresholds;
 import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.store.Instance;
+import io.seatlog.core.protocol.store.InstanceStore;
 import org.jspecify.annotations.Nullable;
 
 /** The votes and accepted values in the replies to one Recover. */
@@ -41,12 +43,13 @@ final class RecoveryEvidence {
     private int unverifiedMask;
     private long through = Long.MAX_VALUE;
 
-    void addReply(int sender, RecoverOk reply) {
+    /** The instance store must hold each reported instance that is undecided. */
+    void addReply(int sender, RecoverOk reply, InstanceStore store) {
         replierMask |= 1 << sender;
         lostMask |= reply.diskState() == DiskState.LOST ? 1 << sender : 0;
         unverifiedMask |= reply.diskState() == DiskState.UNVERIFIED ? 1 << sender : 0;
         through = Math.min(through, reply.through());
-        reply.instances().forEach(report -> addReport(sender, report));
+        reply.instances().forEach(report -> addReport(sender, report, store.getInstance(report.id())));
         for (AcceptedNop nop : reply.acceptedNops()) {
             nopBallots.merge(nop.interval(), nop.ballot(), Math::max);
         }
@@ -81,16 +84,18 @@ final class RecoveryEvidence {
         return ballot != null && ballot > candidate.acceptedBallot;
     }
 
-    private void addReport(int sender, InstanceReport report) {
-        long timestamp = report.proposal().id().timestamp();
+    private void addReport(int sender, InstanceReport report, @Nullable Instance instance) {
+        if (instance == null) {
+            return;
+        }
+        long timestamp = instance.timestamp;
         Candidate candidate = candidates.get(timestamp);
         if (candidate == null) {
-            candidate = new Candidate(report.proposal());
+            candidate = new Candidate(instance.proposal);
             candidates.put(timestamp, candidate);
         }
         candidate.holderMask |= 1 << sender;
-        candidate.matchMask |=
-                report.hasMatchingVote() && sender != report.proposal().id().coordinator() ? 1 << sender : 0;
+        candidate.matchMask |= report.hasMatchingVote() && sender != report.id().coordinator() ? 1 << sender : 0;
         if (report.acceptedDeps() != null && report.acceptedBallot() > candidate.acceptedBallot) {
             candidate.acceptedBallot = report.acceptedBallot();
             candidate.acceptedDeps = report.acceptedDeps();

@@ -64,6 +64,9 @@ public final class RecoveryTrigger {
      */
     public void updateStuckMask(boolean isOwnInstanceBlocked, boolean isOwnInstanceRejected) {
         long now = clock.getMonotonicMicros();
+        // On the slow path, a decision takes four messages.
+        long syncMicros = 4 * detector.getSyncDelayMicros();
+        long maxLag = Timeouts.STUCK_LAG + syncMicros;
         stuckMask = isOwnInstanceBlocked ? 1 << config.self() : 0;
         long quorumThrough = Math.min(clock.getClusterMicros(), findQuorumDecidedThrough());
         for (int coordinator = 0; coordinator < decidedThrough.length; coordinator++) {
@@ -79,13 +82,13 @@ public final class RecoveryTrigger {
             long lag = clock.getClusterMicros() - through;
             boolean hasFailedRecently = coordinator != config.self()
                     && detector.getPeer(coordinator).getRecentFailureTime(now) > 0;
-            long stuckLag = hasFailedRecently ? Timeouts.REPEATED_STUCK_LAG : Timeouts.STUCK_LAG;
+            long stuckLag = hasFailedRecently ? Timeouts.REPEATED_STUCK_LAG + syncMicros : maxLag;
             boolean hasStopped = now - advancedAt[coordinator] > stuckLag / 2;
             // Overload delays all prefixes alike, so one that trails the others is stuck even while it advances.
-            boolean isFarBehind = lag > 2 * Timeouts.STUCK_LAG || quorumThrough - through > Timeouts.STUCK_LAG;
+            boolean isFarBehind = lag > Timeouts.STUCK_LAG + maxLag || quorumThrough - through > maxLag;
             // A peer may report a longer prefix and never deliver it. The own range is left to the others in that case.
             boolean hasPullFailed =
-                    coordinator != config.self() && (now - advancedAt[coordinator] > Timeouts.STUCK_LAG || isFarBehind);
+                    coordinator != config.self() && (now - advancedAt[coordinator] > maxLag || isFarBehind);
             // An instance that is stamped ahead can be overdue before its timestamp has any lag.
             if ((isFarBehind || (hasStopped && Math.max(lag, now - openSince[coordinator]) > stuckLag))
                     && (hasPullFailed || !isPeerAhead(coordinator, through))) {
@@ -93,7 +96,7 @@ public final class RecoveryTrigger {
             }
         }
         // Under overload instances are overdue too, but the prefix keeps advancing.
-        if (isOwnInstanceRejected && now - advancedAt[config.self()] > Timeouts.REPEATED_STUCK_LAG / 2) {
+        if (isOwnInstanceRejected && now - advancedAt[config.self()] > (Timeouts.REPEATED_STUCK_LAG + syncMicros) / 2) {
             stuckMask |= 1 << config.self();
         }
         updateLaggingMask();
@@ -209,7 +212,7 @@ public final class RecoveryTrigger {
                 prefixEnds[peer.index] = peer.heartbeat.decidedThrough().get(coordinator);
             }
         }
-        long threshold = Longs.max(prefixEnds) - Timeouts.STUCK_LAG;
+        long threshold = Longs.max(prefixEnds) - Timeouts.STUCK_LAG - detector.getSyncDelayMicros();
         int mask = 0;
         for (int replica = 0; replica < prefixEnds.length; replica++) {
             mask |= prefixEnds[replica] < threshold ? 1 << replica : 0;

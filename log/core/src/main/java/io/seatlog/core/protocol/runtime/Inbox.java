@@ -94,7 +94,9 @@ public final class Inbox {
         long byteCount = MessageSizes.estimateBytes(message);
         if (message instanceof RecoverOk ok) {
             for (InstanceReport report : ok.instances()) {
-                byteCount += report.proposal().batch().getByteCount();
+                byteCount += report.proposal() == null
+                        ? 0
+                        : report.proposal().batch().getByteCount();
             }
         }
         return byteCount;

@@ -37,6 +37,12 @@ public final class Timeouts {
     /** The timeouts of recovery suit round trips up to this, and grow in proportion on a longer, relayed route. */
     public static final long REFERENCE_ROUND_TRIP = 260_000;
 
+    /** An instance that is undecided for this long shows congestion. The slow path takes two round trips. */
+    public static final long COMMIT = 600_000;
+
+    /** The timeouts allow for syncs up to this duration, and grow if every quorum has a slower one. */
+    public static final long HEALTHY_SYNC = 100_000;
+
     /** Added to a round trip before a request is sent again. */
     public static final long RETRANSMISSION_MARGIN = 150_000;
 

@@ -61,7 +61,7 @@ class InboxTest {
                 0,
                 TimestampVector.createZero(3),
                 Request.createBatch(List.of(new Request("x", 0, 32 << 10, 1))));
-        var reports = Collections.nCopies(256, new InstanceReport(proposal, true, 0, null, null));
+        var reports = Collections.nCopies(256, new InstanceReport(proposal.id(), proposal, true, 0, null, null));
         Message answer =
                 new RecoverOk(0, 2, 1, reports, List.of(), List.of(), TimestampVector.createZero(3), DiskState.CURRENT);
         for (long position = 1; position <= 9; position++) {

@@ -1,0 +1,48 @@
+package io.seatlog.core.protocol.commit;
+
+/**
+ * Bounds the bytes of this replica's undecided instances by what the cluster has just committed. Unlike a measured delay,
+ * that acts before a burst has filled the links.
+ */
+final class ProposalWindow {
+    /** What a load can add within one round trip. It covers a step to 300,000 commands/s on one replica. */
+    private static final double MAX_STEP_BYTES = 2 << 20;
+
+    /** The step while an instance is overdue. It then doubles once per {@link #DOUBLING_MICROS}. */
+    private static final double MIN_STEP_BYTES = 64 << 10;
+
+    private static final double DOUBLING_MICROS = 600_000;
+
+    /** The size of the transport's queue. */
+    private static final long MAX_BYTES = 32 << 20;
+
+    private long undecidedBytes;
+
+    /** Decays with the commit timeout as its time constant, so it equals the bytes that commit in that time. */
+    private double committedBytes;
+
+    private long decayedAt;
+    private double stepBytes = MAX_STEP_BYTES;
+
+    void onProposed(int byteCount) {
+        undecidedBytes += byteCount;
+    }
+
+    void onDecided(int byteCount, boolean isCommitted) {
+        undecidedBytes -= byteCount;
+        committedBytes += isCommitted ? byteCount : 0;
+    }
+
+    long getAvailableBytes() {
+        return Math.min(Math.round(committedBytes + stepBytes), MAX_BYTES) - undecidedBytes;
+    }
+
+    /** @param oldestAgeMicros the age of the oldest undecided instance, or 0 */
+    void updateLimit(long oldestAgeMicros, long commitTimeoutMicros, long now) {
+        committedBytes *= StrictMath.exp((double) (decayedAt - now) / commitTimeoutMicros);
+        stepBytes = oldestAgeMicros > commitTimeoutMicros
+                ? MIN_STEP_BYTES
+                : Math.min(MAX_STEP_BYTES, stepBytes * StrictMath.pow(2, (now - decayedAt) / DOUBLING_MICROS));
+        decayedAt = now;
+    }
+}
