@@ -1,5 +1,6 @@
 package io.seatlog.cli;
 
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,7 +27,8 @@ abstract class ClientCommand implements Callable<Integer> {
             printer.accept(read.join());
             return ExitCode.OK;
         } catch (CompletionException exception) {
-            if (!(exception.getCause() instanceof StatusRuntimeException failure)) {
+            if (!(exception.getCause() instanceof StatusRuntimeException failure)
+                    || failure.getStatus().getCode() == Status.Code.UNAUTHENTICATED) {
                 throw exception;
             }
             output.printError("the read failed: " + ReplicaProbe.describeFailure(failure.getStatus()));
@@ -35,7 +37,7 @@ abstract class ClientCommand implements Callable<Integer> {
         }
     }
 
-    /** A stopped cluster, a lost quorum and a wrong token end a request alike, but need different remedies. */
+    /** A stopped cluster and a lost quorum end a request alike, but need different remedies. */
     void printUnavailableReplicas() throws IOException {
         for (ReplicaProbe probe : ReplicaProbe.probeReplicas(connection, DIAGNOSIS_TIMEOUT)) {
             if (!probe.status().getReady()) {

@@ -78,7 +78,13 @@ class SecureClusterTest {
         assertThat(watch.exitCode()).isEqualTo(ExitCode.ERROR);
         assertThat(watch.output()).isEmpty();
         assertThat(watch.errors()).contains("UNAUTHENTICATED", "client-token");
-        waitForDiagnosis("is UNAUTHENTICATED: authorization is missing or wrong", configFile, "hold", 5, "--owner=1");
+        for (CliResult result : List.of(
+                CliResult.runCommand("hold", 5, "--owner=1", "--config", configFile),
+                CliResult.runCommand("get", 5, "--config", configFile))) {
+            assertThat(result.exitCode()).isEqualTo(ExitCode.ERROR);
+            assertThat(result.output()).isEmpty();
+            assertThat(result.errors()).contains("UNAUTHENTICATED", "authorization is missing or wrong");
+        }
     }
 
     @Test

@@ -113,7 +113,8 @@ public final class BatchClient implements AutoCloseable {
             // The quiet period lets the channels run their last callbacks.
             Future<?> unused = loopGroup.shutdownGracefully(500, 5_000, TimeUnit.MILLISECONDS);
         });
-        if (!loop.inEventLoop()) {
+        // The stop task calls the handler, so it waits for a handler call on the submitting thread.
+        if (!loop.inEventLoop() && !core.isCalledFromHandler()) {
             Future<?> unused = stopped.syncUninterruptibly();
         }
     }

@@ -14,7 +14,6 @@ import io.netty.channel.EventLoop;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.client.internal.ReplicaChannel;
 import java.lang.System.Logger.Level;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +63,12 @@ final class GrpcChannel implements ReplicaChannel {
         channel.shutdownNow();
     }
 
-    <Q, R> void callUnary(
+    /** Returns a task that cancels the call. {@code onBytes} runs whenever a part of the response arrives. */
+    <Q, R> Runnable callUnary(
             MethodDescriptor<Q, R> method,
             Q request,
             long timeoutNanos,
+            Runnable onBytes,
             Consumer<R> onResponse,
             Consumer<Status> onFailure) {
         StreamObserver<R> observer = new StreamObserver<>() {
@@ -93,21 +94,25 @@ final class GrpcChannel implements ReplicaChannel {
                 }
             }
         };
-        runAfterOneWayDelay(() -> ClientCalls.asyncUnaryCall(
-                channel.newCall(method, CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)),
-                request,
-                observer));
+        ClientCall<Q, R> call = channel.newCall(
+                method,
+                CallOptions.DEFAULT
+                        .withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS)
+                        .withStreamTracerFactory(new ByteObserver(onBytes)));
+        runAfterOneWayDelay(() -> ClientCalls.asyncUnaryCall(call, request, observer));
+        return () -> runAfterOneWayDelay(() -> call.cancel("the read has ended", null));
     }
 
-    private void logCredentialFailure(Status status) {
-        if (!credentialFailureLogged && ClientCredentials.isCredentialFailure(status)) {
+    private String reportCredentialFailure(Status status) {
+        String message = "authentication with " + endpoint.host() + ":" + endpoint.port() + " failed: "
+                + (status.getCause() == null
+                        ? status.getDescription()
+                        : "the TLS handshake failed (" + status.getCause() + "); check ca.pem and the replica's host");
+        if (!credentialFailureLogged) {
             credentialFailureLogged = true;
-            LOGGER.log(
-                    Level.WARNING,
-                    "Authentication with {0} failed: {1}",
-                    endpoint.host() + ":" + endpoint.port(),
-                    Objects.requireNonNullElse(status.getCause(), status.getDescription()));
+            LOGGER.log(Level.WARNING, message);
         }
+        return message;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -159,8 +164,12 @@ final class GrpcChannel implements ReplicaChannel {
 
         @Override
         public void onClose(Status status, Metadata trailers) {
-            logCredentialFailure(status);
-            runUnlessCancelled(() -> listener.onClosed(status.toString()));
+            if (ClientCredentials.isCredentialFailure(status)) {
+                String message = reportCredentialFailure(status);
+                runUnlessCancelled(() -> listener.onAccessDenied(message));
+            } else {
+                runUnlessCancelled(() -> listener.onClosed(status.toString()));
+            }
         }
 
         private void runUnlessCancelled(Runnable task) {

@@ -26,4 +26,9 @@ public interface ResultHandler {
     default void onInvalid(long tag, String message, int attemptCount) {
         onResult(tag, Status.INVALID, 0, attemptCount);
     }
+
+    /** Reports a command that was never sent, because a replica rejects the credentials and no other is reachable. */
+    default void onAccessDenied(long tag, String message) {
+        onInvalid(tag, message, 0);
+    }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Supplier;
 
 /**
  * The client for applications. It is thread-safe; share one per process.
@@ -26,11 +27,13 @@ import java.util.concurrent.ForkJoinPool;
  * command is sent at once, together with any others that arrived while the I/O thread was busy. Commands that are in
  * flight together may execute in any order.
  *
- * <p>At {@link ClientOptions#maxInFlight}, a call blocks until there is capacity. If there is none within {@link
- * ClientOptions#requestTimeout}, or the thread is interrupted, the result is {@link SeatResult.Refused}.
+ * <p>At {@link ClientOptions#maxInFlight}, a call blocks until there is capacity. If there is none within half of
+ * {@link ClientOptions#requestTimeout}, or the thread is interrupted, the result is {@link SeatResult.Refused}. The wait
+ * counts against that timeout.
  *
  * <p>Futures complete on the common {@link ForkJoinPool}, never on the I/O thread. For invalid input they fail with an
- * {@link IllegalArgumentException} that names the field and the value. Cancelling a future does not stop its command.
+ * {@link IllegalArgumentException} that names the field and the value, and for wrong credentials with an {@link
+ * io.grpc.StatusRuntimeException} with the code UNAUTHENTICATED. Cancelling a future does not stop its command.
  */
 public final class SeatClient implements AutoCloseable {
     private record PendingCall(UUID requestId, Operation operation, CompletableFuture<SeatResult> future) {}
@@ -38,7 +41,9 @@ public final class SeatClient implements AutoCloseable {
     private static final Executor COMPLETION_EXECUTOR = ForkJoinPool.commonPool();
 
     private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
-    private final Duration requestTimeout;
+    /** The other half of the request timeout is left to the command, which would otherwise end as unknown. */
+    private final Duration capacityTimeout;
+
     private final BatchClient batchClient;
     private final SeatReader reader;
     /** Guards the single-threaded methods of {@link #batchClient} and {@link #reader}, and the fields below. */
@@ -50,7 +55,7 @@ public final class SeatClient implements AutoCloseable {
 
     /** Starts to connect to all endpoints and returns at once. Their order only decides between equally near ones. */
     public SeatClient(ClientOptions options) {
-        requestTimeout = options.requestTimeout();
+        capacityTimeout = options.requestTimeout().dividedBy(2);
         batchClient = new BatchClient(options, new FutureCompleter(), ReplicaSet.Order.MEASURED_ROUND_TRIP);
         reader = new SeatReader(options, batchClient.getCore(), batchClient.getChannels(), batchClient.getEventLoop());
     }
@@ -109,8 +114,8 @@ public final class SeatClient implements AutoCloseable {
         int[] seats = command.seats().stream().mapToInt(Integer::intValue).toArray();
         long ttlMillis = command.ttl().toMillis();
         long startNanos = System.nanoTime();
-        while (!trySubmit(call, seats, command.owner(), ttlMillis)) {
-            if (!awaitCapacity(requestTimeout.minusNanos(System.nanoTime() - startNanos))) {
+        while (!trySubmit(call, seats, command.owner(), ttlMillis, startNanos)) {
+            if (!awaitCapacity(capacityTimeout.minusNanos(System.nanoTime() - startNanos))) {
                 return CompletableFuture.completedFuture(
                         createResult(call, Status.OVERLOADED, PendingBatch.LOCAL_RETRY_DELAY_MILLIS));
             }
@@ -167,7 +172,7 @@ public final class SeatClient implements AutoCloseable {
         batchClient.close();
     }
 
-    private boolean trySubmit(PendingCall call, int[] seats, long owner, long ttlMillis) {
+    private boolean trySubmit(PendingCall call, int[] seats, long owner, long ttlMillis, long startNanos) {
         synchronized (lock) {
             checkOpen();
             if (!batchClient.hasCapacity()) {
@@ -175,6 +180,7 @@ public final class SeatClient implements AutoCloseable {
             }
             long tag = nextTag++;
             pendingCalls.put(tag, call);
+            batchClient.getCore().startTimeout(startNanos);
             batchClient.submit(
                     tag,
                     call.requestId().getMostSignificantBits(),
@@ -235,9 +241,21 @@ public final class SeatClient implements AutoCloseable {
 
         @Override
         public void onInvalid(long tag, String message, int attemptCount) {
+            failCall(tag, () -> new IllegalArgumentException(message));
+        }
+
+        @Override
+        public void onAccessDenied(long tag, String message) {
+            failCall(
+                    tag,
+                    () -> io.grpc.Status.UNAUTHENTICATED
+                            .withDescription(message)
+                            .asRuntimeException());
+        }
+
+        private void failCall(long tag, Supplier<RuntimeException> createException) {
             PendingCall call = Objects.requireNonNull(pendingCalls.remove(tag));
-            COMPLETION_EXECUTOR.execute(
-                    () -> call.future().completeExceptionally(new IllegalArgumentException(message)));
+            COMPLETION_EXECUTOR.execute(() -> call.future().completeExceptionally(createException.get()));
         }
     }
 }

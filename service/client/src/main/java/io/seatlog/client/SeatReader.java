@@ -7,14 +7,20 @@ import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.client.internal.Backoff;
 import io.seatlog.client.internal.ClientCore;
 import io.seatlog.client.internal.ReplicaConnection;
+import io.seatlog.client.internal.ReplicaSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
-/** Runs unary reads with failover. A read changes nothing, so any attempt can be repeated. */
+/**
+ * Runs unary reads with failover. A read changes nothing, so any attempt can be repeated. An overdue attempt stays open
+ * beside its successor, which may be just as slow.
+ */
 final class SeatReader {
     private static final int MAX_CONCURRENT_READS = 10_000;
     static final Set<Status.Code> PERMANENT_FAILURES =
@@ -61,10 +67,10 @@ final class SeatReader {
                 System.nanoTime() + options.requestTimeout().toNanos();
         private final MethodDescriptor<Q, R> method;
         private final Q request;
+        private final List<ReadAttempt> openAttempts = new ArrayList<>(1);
         private Status lastFailure = Status.UNAVAILABLE.withDescription("no replica is reachable");
         private long triedReplicas;
         private int attemptCount;
-        private int endedAttemptCount;
 
         Read(MethodDescriptor<Q, R> method, Q request) {
             this.method = method;
@@ -75,66 +81,117 @@ final class SeatReader {
             if (future.isDone()) {
                 return;
             }
+            ReplicaSet replicas = core.getReplicas();
             long remainingNanos = deadlineNanos - System.nanoTime();
-            ReplicaConnection replica = core.getReplicas().selectReplica(triedReplicas, System.nanoTime());
-            if (remainingNanos <= 0) {
-                future.completeExceptionally(lastFailure.asRuntimeException());
+            ReplicaConnection replica = replicas.selectReplica(triedReplicas, System.nanoTime());
+            if (remainingNanos <= 0 || (openAttempts.isEmpty() && replicas.isAccessDeniedEverywhere())) {
+                String accessDenial = replicas.findAccessDenial();
+                Status failure =
+                        accessDenial == null ? lastFailure : Status.UNAUTHENTICATED.withDescription(accessDenial);
+                failRead(failure.asRuntimeException());
             } else if (replica == null) {
-                scheduleAttempt(Backoff.computeDelayNanos(1, 0, ThreadLocalRandom.current()));
+                scheduleAttempt(1);
             } else {
                 attemptCount++;
                 triedReplicas |= replica.bit;
-                callReplica(
-                        replica,
-                        Math.min(remainingNanos, options.attemptTimeout().toNanos()));
-            }
-        }
-
-        private void callReplica(ReplicaConnection replica, long timeoutNanos) {
-            int attemptNumber = attemptCount;
-            // A seat map is large enough to delay the answer to a ping, so each of its hedges could cause the next.
-            boolean canHedge = method.equals(SeatLogGrpc.getGetSeatMethod()) && attemptCount < options.maxAttempts();
-            Runnable endWatch = canHedge
-                    ? core.watchUnaryCall(replica, () -> endAttempt(attemptNumber, this::sendAttempt))
-                    : () -> {};
-            GrpcChannel channel = channels.get(replica.index);
-            channel.callUnary(
-                    method,
-                    request,
-                    timeoutNanos,
-                    response -> {
-                        endWatch.run();
-                        future.complete(response);
-                    },
-                    status -> {
-                        endWatch.run();
-                        endAttempt(attemptNumber, () -> handleFailure(status));
-                    });
-        }
-
-        /** An attempt can be hedged and then fail, but has only one successor. */
-        private void endAttempt(int attemptNumber, Runnable continuation) {
-            if (endedAttemptCount < attemptNumber) {
-                endedAttemptCount = attemptNumber;
-                continuation.run();
-            }
-        }
-
-        private void handleFailure(Status status) {
-            lastFailure = status;
-            if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
-                future.completeExceptionally(new IllegalArgumentException(status.getDescription()));
-            } else if (PERMANENT_FAILURES.contains(status.getCode()) || attemptCount >= options.maxAttempts()) {
-                future.completeExceptionally(status.asRuntimeException());
-            } else {
-                scheduleAttempt(Backoff.computeDelayNanos(attemptCount, 0, ThreadLocalRandom.current()));
+                var attempt = new ReadAttempt();
+                openAttempts.add(attempt);
+                attempt.callReplica(replica, remainingNanos);
             }
         }
 
         @SuppressWarnings("FutureReturnValueIgnored")
-        private void scheduleAttempt(long delayNanos) {
+        private void scheduleAttempt(int backoffCount) {
+            long delayNanos = Backoff.computeDelayNanos(backoffCount, 0, ThreadLocalRandom.current());
             loop.schedule(
                     this::sendAttempt, Math.min(delayNanos, deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+        }
+
+        private void failRead(RuntimeException failure) {
+            future.completeExceptionally(failure);
+            cancelOpenAttempts();
+        }
+
+        private void cancelOpenAttempts() {
+            List.copyOf(openAttempts).forEach(attempt -> attempt.cancelCall.run());
+        }
+
+        private final class ReadAttempt {
+            private Runnable cancelCall = () -> {};
+            private Runnable endWatch = () -> {};
+            private Runnable cancelTimer = () -> {};
+            private long lastByteNanos = System.nanoTime();
+            /** An attempt can be hedged and then fail, but has only one successor. */
+            private boolean mayHaveSuccessor = attemptCount < options.maxAttempts();
+
+            void callReplica(ReplicaConnection replica, long timeoutNanos) {
+                // A seat map is large enough to delay the answer to a ping, so each of its hedges could cause the next.
+                if (mayHaveSuccessor && method.equals(SeatLogGrpc.getGetSeatMethod())) {
+                    endWatch = core.watchUnaryCall(replica, this::sendHedge);
+                }
+                // A transfer leaves half of the time to the other replicas, in case only this one's link is slow.
+                long transferNanos = channels.size() > 1 ? timeoutNanos / 2 : timeoutNanos;
+                hedgeIfOverdue(lastByteNanos
+                        + Math.max(transferNanos, options.attemptTimeout().toNanos()));
+                cancelCall = channels.get(replica.index)
+                        .callUnary(
+                                method,
+                                request,
+                                timeoutNanos,
+                                () -> lastByteNanos = System.nanoTime(),
+                                this::handleResponse,
+                                this::handleFailure);
+            }
+
+            /** Hedges after {@code attemptTimeout} without a byte, or if a transfer lasts until {@code transferEndNanos}. */
+            private void hedgeIfOverdue(long transferEndNanos) {
+                long delayNanos = Math.min(
+                        lastByteNanos + options.attemptTimeout().toNanos() - System.nanoTime(),
+                        transferEndNanos - System.nanoTime());
+                if (delayNanos <= 0) {
+                    sendHedge();
+                } else {
+                    Future<?> timer =
+                            loop.schedule(() -> hedgeIfOverdue(transferEndNanos), delayNanos, TimeUnit.NANOSECONDS);
+                    cancelTimer = () -> timer.cancel(false);
+                }
+            }
+
+            private void sendHedge() {
+                if (mayHaveSuccessor) {
+                    mayHaveSuccessor = false;
+                    loop.execute(Read.this::sendAttempt);
+                }
+            }
+
+            private void closeAttempt() {
+                endWatch.run();
+                cancelTimer.run();
+                openAttempts.remove(this);
+            }
+
+            private void handleResponse(R response) {
+                closeAttempt();
+                future.complete(response);
+                cancelOpenAttempts();
+            }
+
+            private void handleFailure(Status status) {
+                closeAttempt();
+                if (future.isDone()) {
+                    return;
+                }
+                lastFailure = status;
+                if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
+                    failRead(new IllegalArgumentException(status.getDescription()));
+                } else if (PERMANENT_FAILURES.contains(status.getCode())
+                        || (attemptCount >= options.maxAttempts() && openAttempts.isEmpty())) {
+                    failRead(status.asRuntimeException());
+                } else if (mayHaveSuccessor) {
+                    mayHaveSuccessor = false;
+                    scheduleAttempt(attemptCount);
+                }
+            }
         }
     }
 }

@@ -120,6 +120,39 @@ class BatchClientTest {
     }
 
     @Test
+    void continuesAfterAHandlerError() throws Exception {
+        fixture.replicas.forEach(ScriptedReplica::pauseServer);
+        fixture.client = new BatchClient(
+                fixture.createOptions().withRequestTimeout(ClientFixture.SHORT_TIMEOUT),
+                (tag, status, detail, attemptCount) -> {
+                    fixture.onResult(tag, status, detail, attemptCount);
+                    if (tag == 1) {
+                        throw new AssertionError("expected by the test");
+                    }
+                });
+
+        assertThat(fixture.awaitResult(fixture.sendCommands(3)).status()).isEqualTo(Status.NO_QUORUM);
+    }
+
+    @Test
+    void handlerCanCloseTheClientWhenSubmitRejectsACommand() throws Exception {
+        fixture.replicas.forEach(replica -> replica.script = ScriptedReplica.IGNORE);
+        fixture.client = new BatchClient(fixture.createOptions(), (tag, status, detail, attemptCount) -> {
+            fixture.onResult(tag, status, detail, attemptCount);
+            fixture.client.close();
+        });
+        fixture.sendCommands(3);
+        long tag = fixture.allocateTag();
+        var submitter =
+                new Thread(() -> fixture.client.submit(tag, tag, tag, Operation.RELEASE, new int[65], 65, 1, 0));
+        submitter.setDaemon(true);
+        submitter.start();
+
+        fixture.awaitAllResults();
+        ClientFixture.waitUntil(() -> fixture.client.getInFlightCount() == 0);
+    }
+
+    @Test
     void delaysEachDirectionByHalfTheEmulatedRoundTrip() throws Exception {
         Endpoint endpoint =
                 new Endpoint("127.0.0.1", fixture.first.getEndpoint().port(), Duration.ofMillis(200));

@@ -1,15 +1,19 @@
 package io.seatlog.client;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.CommandBatch;
+import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.GetSeatRequest;
 import io.seatlog.api.Operation;
+import io.seatlog.api.PackedSeatMap;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Seat;
 import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.SeatMapsGrpc;
 import io.seatlog.api.SeatState;
 import io.seatlog.api.Status;
 import io.seatlog.api.StreamState;
@@ -70,6 +74,7 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
     volatile long commitLatencyMicros;
     volatile boolean ready = true;
     volatile boolean answersPings = true;
+    volatile boolean acceptsToken = true;
 
     private final int port;
     private Server server;
@@ -124,9 +129,18 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
             ((ServerCallStreamObserver<ResultBatch>) results).request(1);
         }
         streamCount.incrementAndGet();
+        boolean isAccepted = acceptsToken;
+        if (!isAccepted) {
+            results.onError(io.grpc.Status.UNAUTHENTICATED
+                    .withDescription("wrong token")
+                    .asException());
+        }
         return new StreamObserver<>() {
             @Override
             public void onNext(CommandBatch batch) {
+                if (!isAccepted) {
+                    return;
+                }
                 if (batch.getPing() != 0) {
                     answerPing(batch.getPing(), results);
                     return;
@@ -161,7 +175,7 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
         if (answersPings) {
             var state = StreamState.newBuilder()
                     .setPong(ping)
-                    .setCreditLimit(Long.MAX_VALUE)
+                    .setCreditLimit(ready ? Long.MAX_VALUE : 0)
                     .setHedgingAdvised(!ready)
                     .setCommitLatencyUs(commitLatencyMicros);
             synchronized (results) {
@@ -175,6 +189,16 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
         try {
             return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), requestedPort))
                     .addService(this)
+                    .addService(new SeatMapsGrpc.SeatMapsImplBase() {
+                        @Override
+                        public void getSeatMap(GetSeatMapRequest request, StreamObserver<PackedSeatMap> response) {
+                            response.onNext(PackedSeatMap.newBuilder()
+                                    .setSeatCount(request.getSeatCount())
+                                    .setStates(ByteString.copyFrom(new byte[request.getSeatCount() / 4]))
+                                    .build());
+                            response.onCompleted();
+                        }
+                    })
                     .build()
                     .start();
         } catch (IOException e) {

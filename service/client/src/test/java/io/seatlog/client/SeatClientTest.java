@@ -129,6 +129,71 @@ class SeatClientTest {
     }
 
     @Test
+    void requestTimeoutIncludesTheWaitForCapacity() throws Exception {
+        Duration requestTimeout = Duration.ofSeconds(6);
+        fixture.first.script = ScriptedReplica.IGNORE;
+        connectToFirstReplica(fixture.createOptions().withMaxInFlight(1).withRequestTimeout(requestTimeout));
+        CompletableFuture<SeatResult> admitted = client.release(1, 1);
+        waitUntil(() -> fixture.first.requests.size() == 1);
+        CompletableFuture.delayedExecutor(2_500, TimeUnit.MILLISECONDS)
+                .execute(() -> fixture.first.requests.element().sendResult(Status.OK, 0));
+
+        long startNanos = System.nanoTime();
+        SeatResult result = client.release(2, 2).join();
+
+        // The second is for a slow machine. A timeout that started after the wait would end at 8.5 s.
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(requestTimeout.plusSeconds(1));
+        assertThat(result).isNotInstanceOf(Executed.class);
+        assertThat(admitted.join()).isInstanceOf(Executed.class);
+    }
+
+    @Test
+    void failsCommandsAndReadsWithUnauthenticatedIfEveryReplicaRejectsTheToken() {
+        fixture.replicas.forEach(replica -> replica.acceptsToken = false);
+        client = new SeatClient(fixture.createOptions().withRequestTimeout(Duration.ofSeconds(4)));
+
+        for (CompletableFuture<?> future : List.of(client.release(1, 1), client.getSeat(1))) {
+            assertThatThrownBy(future::join)
+                    .cause()
+                    .isInstanceOf(StatusRuntimeException.class)
+                    .hasMessageContainingAll("UNAUTHENTICATED", "wrong token");
+        }
+    }
+
+    @Test
+    void usesTheOnlyReplicaThatAcceptsTheToken() {
+        fixture.first.acceptsToken = false;
+        fixture.second.acceptsToken = false;
+        client = new SeatClient(fixture.createOptions());
+
+        assertThat(client.release(1, 1).join()).isInstanceOf(Executed.class);
+        assertThat(client.getSeat(9).join().getSeat()).isEqualTo(9);
+    }
+
+    @Test
+    void acceptsReadThatTakesLongerThanAttemptTimeoutOnEveryReplica() throws Exception {
+        for (ScriptedReplica replica : fixture.replicas) {
+            var answer = replica.readScript;
+            replica.readScript = (seat, response) ->
+                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> answer.accept(seat, response));
+        }
+        client = new SeatClient(fixture.createOptions().withAttemptTimeout(Duration.ofMillis(100)));
+
+        assertThat(client.getSeat(9).join().getSeat()).isEqualTo(9);
+    }
+
+    @Test
+    void receivesSeatMapWhoseTransferTakesLongerThanAttemptTimeout() throws Exception {
+        try (var proxy = new ThrottledProxy(fixture.first.getEndpoint().port(), 100_000)) {
+            client = new SeatClient(new ClientOptions(List.of(proxy.getEndpoint()))
+                    .withRequestTimeout(TIMEOUT)
+                    .withAttemptTimeout(Duration.ofMillis(600)));
+
+            assertThat(client.getSeatMap(0, 400_000).join().getSeatCount()).isEqualTo(400_000);
+        }
+    }
+
+    @Test
     void selectsTheReplicaWithTheShortestRoundTrip() throws Exception {
         Endpoint distant = new Endpoint("127.0.0.1", fixture.first.getEndpoint().port(), Duration.ofMillis(250));
         client = new SeatClient(new ClientOptions(List.of(distant, fixture.second.getEndpoint())));

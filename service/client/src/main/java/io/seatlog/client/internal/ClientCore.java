@@ -13,12 +13,17 @@ import java.util.random.RandomGenerator;
 
 /** {@code BatchClient} without its thread, clock and sockets. That class documents the methods and their thread safety. */
 public final class ClientCore {
-    private final ClientOptions options;
+    /** Commands expire this fraction of the request timeout early, because reporting a backlog takes time too. */
+    private static final int TIMEOUT_PER_MARGIN = 20;
+
+    private final long expiryDelayNanos;
     private final TaskScheduler scheduler;
     private final ResultHandler handler;
     private final InFlightLimit inFlightLimit;
     private final CommandBuffer buffer = new CommandBuffer();
     private final Dispatcher dispatcher;
+    private boolean hasTimeoutStarted;
+    private long timeoutStartNanos;
 
     /**
      * Starts to connect to all replicas.
@@ -33,7 +38,8 @@ public final class ClientCore {
             RandomGenerator random,
             List<? extends ReplicaChannel> channels,
             ResultHandler handler) {
-        this.options = options;
+        long requestTimeoutNanos = options.requestTimeout().toNanos();
+        expiryDelayNanos = requestTimeoutNanos - requestTimeoutNanos / TIMEOUT_PER_MARGIN;
         this.scheduler = scheduler;
         this.handler = new GuardedHandler(handler);
         inFlightLimit = new InFlightLimit(options.maxInFlight());
@@ -68,6 +74,18 @@ public final class ClientCore {
      */
     public Runnable watchUnaryCall(ReplicaConnection replica, Runnable hedge) {
         return dispatcher.watchUnaryCall(replica, hedge);
+    }
+
+    public boolean isCalledFromHandler() {
+        return Thread.holdsLock(handler);
+    }
+
+    /** Makes the request timeout of the next flush count from {@code startNanos} at the latest. */
+    public void startTimeout(long startNanos) {
+        if (!hasTimeoutStarted || startNanos - timeoutStartNanos < 0) {
+            timeoutStartNanos = startNanos;
+        }
+        hasTimeoutStarted = true;
     }
 
     public void submitCommand(
@@ -109,6 +127,7 @@ public final class ClientCore {
             PendingBatch batch = takeBatch();
             scheduler.executeTask(() -> dispatcher.submitBatch(batch));
         }
+        hasTimeoutStarted = false;
     }
 
     /** Empties the buffer, and returns a task for the event loop that fails every incomplete command and ends the ticks. */
@@ -121,7 +140,7 @@ public final class ClientCore {
     }
 
     private PendingBatch takeBatch() {
-        return buffer.takeBatch(
-                scheduler.getTimeNanos(), options.requestTimeout().toNanos());
+        long nowNanos = scheduler.getTimeNanos();
+        return buffer.takeBatch(nowNanos, expiryDelayNanos - (hasTimeoutStarted ? nowNanos - timeoutStartNanos : 0));
     }
 }

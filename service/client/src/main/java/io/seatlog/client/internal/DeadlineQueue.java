@@ -1,8 +1,9 @@
 package io.seatlog.client.internal;
 
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -11,7 +12,13 @@ final class DeadlineQueue {
     private static final long LOCAL_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long SUSPENSION_NANOS = SilenceDetector.MIN_TICK_COUNT * SilenceDetector.TICK_NANOS;
 
-    private final Set<PendingBatch> batches = new LinkedHashSet<>();
+    private static final Comparator<PendingBatch> EARLIEST_DEADLINE_FIRST = (left, right) -> Long.signum(
+            left.deadlineNanos != right.deadlineNanos
+                    ? left.deadlineNanos - right.deadlineNanos
+                    : left.queueSequence - right.queueSequence);
+
+    private final NavigableSet<PendingBatch> batches = new TreeSet<>(EARLIEST_DEADLINE_FIRST);
+    private long lastSequence;
     private long lastCheckNanos;
     private long suspendedUntilNanos;
 
@@ -21,6 +28,7 @@ final class DeadlineQueue {
     }
 
     void addBatch(PendingBatch batch) {
+        batch.queueSequence = ++lastSequence;
         batches.add(batch);
     }
 
@@ -50,7 +58,7 @@ final class DeadlineQueue {
             return;
         }
         while (!batches.isEmpty()) {
-            PendingBatch oldest = batches.iterator().next();
+            PendingBatch oldest = batches.first();
             if (!oldest.isExpired(nowNanos)) {
                 return;
             }

@@ -65,6 +65,11 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     void submitBatch(PendingBatch batch) {
+        // A handler can close the client while another thread flushes.
+        if (isStopped) {
+            failBatch(batch);
+            return;
+        }
         long nowNanos = scheduler.getTimeNanos();
         deadlines.addBatch(batch);
         var transmission = new Transmission(batch, /* mayHaveExecuted= */ false, 0, nowNanos);
@@ -128,7 +133,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     }
 
     private void publishReadiness(long nowNanos) {
-        anyReplicaReady = replicas.hasReadyUntriedReplica(0);
+        anyReplicaReady = replicas.hasUsableReplica(nowNanos);
         if (connected.getCount() > 0 && replicas.isNearestReplicaKnown(nowNanos)) {
             connected.countDown();
         }
@@ -302,6 +307,11 @@ final class Dispatcher implements ReplicaConnection.Listener {
 
     private void failCommand(PendingBatch batch, int index) {
         completeCommand(batch, index);
+        String accessDenial = batch.getAttemptCount(index) == 0 ? replicas.findAccessDenial() : null;
+        if (accessDenial != null) {
+            handler.onAccessDenied(batch.getTag(index), accessDenial);
+            return;
+        }
         handler.onResult(
                 batch.getTag(index),
                 batch.getFailureStatus(index),

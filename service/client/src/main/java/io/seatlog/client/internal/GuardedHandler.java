@@ -4,7 +4,7 @@ import io.seatlog.api.Status;
 import io.seatlog.client.ResultHandler;
 import java.lang.System.Logger.Level;
 
-/** Keeps the application's exceptions from the client. Callers hold this monitor for a whole group of results. */
+/** Keeps the application's exceptions and errors from the client. Callers hold this monitor for a whole group of results. */
 final class GuardedHandler implements ResultHandler {
     private static final System.Logger LOGGER = System.getLogger("io.seatlog.client.BatchClient");
 
@@ -18,7 +18,7 @@ final class GuardedHandler implements ResultHandler {
     public void onResult(long tag, Status status, long detail, int attemptCount) {
         try {
             delegate.onResult(tag, status, detail, attemptCount);
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             LOGGER.log(Level.ERROR, "ResultHandler.onResult failed for tag " + tag, e);
         }
     }
@@ -27,7 +27,7 @@ final class GuardedHandler implements ResultHandler {
     public void onGroupStart() {
         try {
             delegate.onGroupStart();
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             LOGGER.log(Level.ERROR, "ResultHandler.onGroupStart failed", e);
         }
     }
@@ -36,8 +36,17 @@ final class GuardedHandler implements ResultHandler {
     public void onInvalid(long tag, String message, int attemptCount) {
         try {
             delegate.onInvalid(tag, message, attemptCount);
-        } catch (RuntimeException e) {
+        } catch (Throwable e) {
             LOGGER.log(Level.ERROR, "ResultHandler.onInvalid failed for tag " + tag, e);
+        }
+    }
+
+    @Override
+    public void onAccessDenied(long tag, String message) {
+        try {
+            delegate.onAccessDenied(tag, message);
+        } catch (Throwable e) {
+            LOGGER.log(Level.ERROR, "ResultHandler.onAccessDenied failed for tag " + tag, e);
         }
     }
 }

@@ -17,6 +17,8 @@ public final class PendingBatch {
     final long flushNanos;
     final long deadlineNanos;
     final List<Long> attemptIds = new ArrayList<>(1);
+    /** Orders equal deadlines in the {@link DeadlineQueue}. */
+    long queueSequence;
 
     /** A {@link CommandBatch} without its first sequence number. */
     private final ByteString encodedCommands;

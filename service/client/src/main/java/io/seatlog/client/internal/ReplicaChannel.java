@@ -21,6 +21,9 @@ public interface ReplicaChannel {
         void onResults(ByteString results);
 
         void onClosed(String reason);
+
+        /** Replaces {@link #onClosed} if the replica has rejected the token, or the TLS handshake has failed. */
+        void onAccessDenied(String reason);
     }
 
     Stream openStream(StreamListener listener);

@@ -54,6 +54,7 @@ public final class ReplicaConnection {
     private final long originNanos;
 
     private @Nullable Stream stream;
+    private @Nullable String accessDenial;
     private long reconnectNanos;
     private long usedCredits;
     private long creditLimit;
@@ -80,6 +81,17 @@ public final class ReplicaConnection {
         return stream != null && health.isReady() && stream.isWritable();
     }
 
+    /** A replica grants credits only while it serves, so one that also advises hedging is slow but works. */
+    boolean canSendDespiteAdvice() {
+        return stream != null && health.isReachable() && hasCredits() && stream.isWritable();
+    }
+
+    /** Returns null unless the last stream ended because of the credentials. */
+    @Nullable
+    String getAccessDenial() {
+        return accessDenial;
+    }
+
     boolean hasCredits() {
         return usedCredits < creditLimit;
     }
@@ -89,7 +101,7 @@ public final class ReplicaConnection {
         return commitLatencyNanos;
     }
 
-    /** Requires {@link #canSend}. */
+    /** Requires {@link #canSend} or {@link #canSendDespiteAdvice}. */
     void sendAttempt(Attempt attempt, boolean mayHaveExecuted) {
         attempts.addAttempt(attempt);
         if (!mayHaveExecuted) {
@@ -108,6 +120,7 @@ public final class ReplicaConnection {
     /** Records the arrival of a ResultBatch, and its state if it has one. */
     void recordMessage(@Nullable StreamState state, long nowNanos) {
         silence.recordMessage(nowNanos);
+        accessDenial = null;
         if (state == null) {
             return;
         }
@@ -187,6 +200,13 @@ public final class ReplicaConnection {
 
             @Override
             public void onClosed(String reason) {
+                accessDenial = null;
+                closeStream(reason);
+            }
+
+            @Override
+            public void onAccessDenied(String reason) {
+                accessDenial = reason;
                 closeStream(reason);
             }
         });

@@ -85,11 +85,39 @@ public final class ReplicaSet {
         return false;
     }
 
+    /** Returns a replica that serves although it advises hedging, or null if there is none, or another is ready. */
+    @Nullable
+    ReplicaConnection selectAdvisingReplica(long triedReplicas, long nowNanos) {
+        return hasReadyUntriedReplica(0)
+                ? null
+                : selectReplica(triedReplicas, nowNanos, ReplicaConnection::canSendDespiteAdvice);
+    }
+
+    boolean hasUsableReplica(long nowNanos) {
+        return hasReadyUntriedReplica(0) || selectAdvisingReplica(0, nowNanos) != null;
+    }
+
+    /** Returns a message if a replica rejects the credentials and no other is reachable, and otherwise null. */
+    public @Nullable String findAccessDenial() {
+        String denial = null;
+        for (ReplicaConnection replica : connections) {
+            if (replica.health.isReachable()) {
+                return null;
+            }
+            denial = denial != null ? denial : replica.getAccessDenial();
+        }
+        return denial;
+    }
+
+    public boolean isAccessDeniedEverywhere() {
+        return connections.stream().allMatch(replica -> replica.getAccessDenial() != null);
+    }
+
     boolean hasUnaryCalls() {
         return connections.stream().anyMatch(replica -> !replica.unaryHedges.isEmpty());
     }
 
-    /** Returns true if a replica is ready and the first pings can find no nearer one. */
+    /** Returns true if a replica is usable and the first pings can find no nearer one. */
     boolean isNearestReplicaKnown(long nowNanos) {
         for (ReplicaConnection replica : connections) {
             if (order == Order.LISTED && replica.health.isReady()) {
@@ -101,7 +129,7 @@ public final class ReplicaSet {
                 return false;
             }
         }
-        return hasReadyUntriedReplica(0);
+        return hasUsableReplica(nowNanos);
     }
 
     /** Commit latency is left out, so that load on a replica does not move its own region's clients away. */

@@ -83,6 +83,9 @@ final class SendQueue {
         }
         ReplicaConnection replica =
                 replicas.selectReplica(transmission.triedReplicas, nowNanos, ReplicaConnection::canSend);
+        if (replica == null) {
+            replica = replicas.selectAdvisingReplica(transmission.triedReplicas, nowNanos);
+        }
         if (replica != null) {
             sendAttempt(transmission, replica, nowNanos);
         }
@@ -96,17 +99,20 @@ final class SendQueue {
         }
         ReplicaConnection preferred = replicas.selectReplica(transmission.triedReplicas, nowNanos);
         if (preferred == null) {
-            return false;
+            return replicas.isAccessDeniedEverywhere() && refuseIfDue(transmission, Status.NO_QUORUM, nowNanos);
         }
         if (preferred.canSend() && preferred.hasCredits()) {
             sendAttempt(transmission, preferred, nowNanos);
             return true;
         }
-        Status refusal = preferred.health.isReady() ? Status.OVERLOADED : Status.NO_QUORUM;
-        shortages.recordShortage(nowNanos);
-        if (nowNanos - transmission.batch.flushNanos >= shortages.getMaxWaitNanos(refusal, nowNanos)) {
-            preferred.recordLocalRefusals(transmission.indexes.cardinality());
-            refuseCommands.accept(transmission, refusal);
+        ReplicaConnection advising = replicas.selectAdvisingReplica(transmission.triedReplicas, nowNanos);
+        if (advising != null) {
+            sendAttempt(transmission, advising, nowNanos);
+            return true;
+        }
+        int commandCount = transmission.indexes.cardinality();
+        if (refuseIfDue(transmission, preferred.health.isReady() ? Status.OVERLOADED : Status.NO_QUORUM, nowNanos)) {
+            preferred.recordLocalRefusals(commandCount);
             return true;
         }
         ReplicaConnection replica = ignoresCredits && preferred.canSend()
@@ -116,6 +122,16 @@ final class SendQueue {
             sendAttempt(transmission, replica, nowNanos);
         }
         return replica != null;
+    }
+
+    /** Returns false if the commands may wait longer. */
+    private boolean refuseIfDue(Transmission transmission, Status refusal, long nowNanos) {
+        shortages.recordShortage(nowNanos);
+        boolean isDue = nowNanos - transmission.batch.flushNanos >= shortages.getMaxWaitNanos(refusal, nowNanos);
+        if (isDue) {
+            refuseCommands.accept(transmission, refusal);
+        }
+        return isDue;
     }
 
     /** A replica with credits qualifies once the commands have waited for as long as it is slower. */

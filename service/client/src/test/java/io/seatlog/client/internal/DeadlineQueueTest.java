@@ -23,6 +23,16 @@ class DeadlineQueueTest {
     }
 
     @Test
+    void expiresBatchThatWasAddedAfterOneWithLaterDeadline() {
+        PendingBatch first = addBatch(200);
+        PendingBatch second = addBatch(100);
+        PendingBatch third = addBatch(200);
+
+        assertThat(expireBatches(100)).containsExactly(second);
+        assertThat(expireBatches(200)).containsExactly(first, third);
+    }
+
+    @Test
     void suspendsExpiryBrieflyAfterAPause() {
         PendingBatch batch = addBatch(100);
 

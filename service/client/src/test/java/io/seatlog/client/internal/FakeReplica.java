@@ -21,6 +21,9 @@ final class FakeReplica implements ReplicaChannel {
     long commitMillis = 200;
     long credits = 1_000_000;
     boolean advisesHedging;
+    /** Whether the replica serves, and so grants credits, while it advises hedging. */
+    boolean isOnlySlow;
+
     int pingCount;
     int resetCount;
     int reportedRefusalCount;
@@ -126,7 +129,7 @@ final class FakeReplica implements ReplicaChannel {
         private void sendMessage(ResultBatch.Builder results, long pong) {
             ByteString message = results.setState(StreamState.newBuilder()
                             .setPong(pong)
-                            .setCreditLimit(usedCredits + credits - pendingCount)
+                            .setCreditLimit(usedCredits + (advisesHedging && !isOnlySlow ? 0 : credits - pendingCount))
                             .setHedgingAdvised(advisesHedging)
                             .setCommitLatencyUs(TimeUnit.MILLISECONDS.toMicros(commitMillis)))
                     .build()

@@ -118,6 +118,36 @@ class HedgingTest {
     }
 
     @Test
+    void usesServingReplicaThatAdvisesHedgingIfNoneIsReady() {
+        client.replicas.forEach(replica -> replica.advisesHedging = true);
+        client.second.isOnlySlow = true;
+        client.refreshStates();
+
+        assertThat(client.runCommand()).isEqualTo(new Result(0, Status.OK, 1, 300));
+    }
+
+    @Test
+    void resolvesCommandOnServingReplicaThatAdvisesHedgingIfNoneIsReady() {
+        client.second.advisesHedging = true;
+        client.third.advisesHedging = true;
+        client.third.isOnlySlow = true;
+        client.refreshStates();
+        client.first.pauseProcess();
+
+        assertThat(client.runCommand().status()).isEqualTo(Status.OK);
+    }
+
+    @Test
+    void endsBacklogWithinTheRequestTimeout() {
+        client.replicas.forEach(FakeReplica::pauseProcess);
+        client.handlerMillis = 1;
+        IntStream.range(0, 400).forEach(index -> client.sendCommand());
+
+        assertThat(client.awaitResults())
+                .allMatch(result -> result.status() == Status.OUTCOME_UNKNOWN && result.latencyMillis() <= 10_000);
+    }
+
+    @Test
     void reachesTheThirdReplicaWhenTwoFallSilent() {
         client.first.pauseProcess();
         client.second.pauseProcess();

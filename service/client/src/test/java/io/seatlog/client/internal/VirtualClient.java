@@ -23,6 +23,8 @@ final class VirtualClient {
     final FakeReplica first;
     final FakeReplica second;
     final FakeReplica third;
+    /** The time that each call of the handler takes. */
+    long handlerMillis;
 
     private final List<Long> flushMillis = new ArrayList<>();
     private final ClientCore core;
@@ -44,8 +46,11 @@ final class VirtualClient {
                 scheduler,
                 new SplittableRandom(1),
                 replicas,
-                (tag, status, detail, attemptCount) -> results.add(new Result(
-                        tag, status, attemptCount, scheduler.getElapsedMillis() - flushMillis.get((int) tag))));
+                (tag, status, detail, attemptCount) -> {
+                    results.add(new Result(
+                            tag, status, attemptCount, scheduler.getElapsedMillis() - flushMillis.get((int) tag)));
+                    scheduler.pauseProcess(handlerMillis);
+                });
         refreshStates();
     }
 

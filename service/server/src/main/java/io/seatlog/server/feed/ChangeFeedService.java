@@ -91,9 +91,12 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
 
     private LogStatus checkNotDiverged() throws StatusException {
         LogStatus status = getStatus.get();
-        if (status == null || status.hasDiverged()) {
+        if (status == null || status.hasDisputedResults()) {
             throw Status.UNAVAILABLE
-                    .withDescription(status == null ? "the replica is starting" : "the replica has diverged")
+                    .withDescription(
+                            status == null
+                                    ? "the replica is starting"
+                                    : "the replica has diverged or its results are disputed")
                     .asException();
         }
         return status;

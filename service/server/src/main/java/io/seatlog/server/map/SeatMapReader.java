@@ -79,8 +79,9 @@ public final class SeatMapReader implements AutoCloseable {
     CompletableFuture<PackedSeatMap> readSeatMap(GetSeatMapRequest request) throws InvalidInputException {
         int seatCount = checkRequest(request);
         LogStatus status = getStatus.get();
-        if (status != null && (status.hasDiverged() || status.state() == LogStatus.State.REJOINING)) {
-            return createFailure(Status.UNAVAILABLE, "the replica has diverged or is rejoining");
+        if (status != null && (status.hasDisputedResults() || status.state() == LogStatus.State.REJOINING)) {
+            return createFailure(
+                    Status.UNAVAILABLE, "the replica has diverged or is rejoining, or its results are disputed");
         }
         // STOPPING replaces every other state, REJOINING too.
         if (status == null

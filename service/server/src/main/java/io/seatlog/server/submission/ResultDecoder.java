@@ -59,6 +59,13 @@ public final class ResultDecoder {
                 : null;
     }
 
+    /** Returns the time until the request ID is valid. Requires that the status is INVALID. */
+    long computeValidityDelayMillis() {
+        return futureRequestId.requestMillis()
+                - futureRequestId.clusterMillis()
+                - FutureRequestId.MAX_LEAD_MICROS / 1000;
+    }
+
     /** Returns the expiry, the failed seat, the retry delay or the cluster's time, whichever the status has, or 0. */
     public long getDetail() {
         return switch (status) {

@@ -195,18 +195,25 @@ public final class StreamSession {
         if (transport.isOpen()) {
             for (int entry = 0; entry < results.getCount(); entry++) {
                 decoder.decodeEntry(results, entry);
-                codec.addResult(
-                        firstSequence + messageIndexes[results.getCommandIndex(entry)],
-                        decoder.getStatus(),
-                        decoder.getDetail());
-                InvalidInputException error = decoder.createError();
-                if (error != null) {
-                    codec.addError(error.getProtoMessage());
-                }
+                addDecodedResult(firstSequence + messageIndexes[results.getCommandIndex(entry)]);
             }
             sendMessage(0);
         }
         transport.onPendingCountChanged(-results.getCount());
+    }
+
+    private void addDecodedResult(long sequence) {
+        InvalidInputException futureRequestIdError = decoder.createError();
+        if (futureRequestIdError == null) {
+            codec.addResult(sequence, decoder.getStatus(), decoder.getDetail());
+        } else if (reportsState) {
+            codec.addResult(sequence, Status.INVALID, decoder.getDetail());
+            codec.addError(futureRequestIdError.getProtoMessage());
+        } else {
+            // The client of 0.3.0 sends no ping. It takes INVALID as final, although an earlier attempt can execute
+            // once the ID is valid. A refusal covers only this attempt.
+            codec.addResult(sequence, Status.OVERLOADED, decoder.computeValidityDelayMillis());
+        }
     }
 
     private void sendMessage(long pong) {

@@ -55,6 +55,20 @@ class StreamSessionTest {
     }
 
     @Test
+    void futureRequestIdIsInvalidOnlyForCallerThatHasPinged() throws Exception {
+        caller.sendBatch(createBatchAt(REQUEST_MILLIS + 15_000));
+        log.executeOldestBatch();
+        assertThat(caller.messages.getLast().getStatusesList()).containsExactly(Status.OVERLOADED);
+        assertThat(caller.messages.getLast().getDetailsList()).containsExactly(5_000L);
+        assertThat(caller.messages.getLast().getErrorsList()).isEmpty();
+
+        caller.sendBatch(createBatchAt(REQUEST_MILLIS + 15_000).setPing(1));
+        log.executeOldestBatch();
+        assertThat(caller.messages.getLast().getStatusesList()).containsExactly(Status.INVALID);
+        assertThat(caller.messages.getLast().getDetailsList()).containsExactly(REQUEST_MILLIS);
+    }
+
+    @Test
     void everyMessageAfterAPingHasTheCurrentAdvice() throws Exception {
         caller.sendBatch(createBatch(1).setPing(-7));
         log.isHedgingAdvised = true;
