@@ -4,7 +4,9 @@ import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import java.util.BitSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -15,7 +17,25 @@ final class PendingSubmissions {
     private static final Logger LOGGER = LoggerFactory.getLogger(PendingSubmissions.class);
 
     private final Set<Submission> submissions = ConcurrentHashMap.newKeySet();
+    private final Set<CompletableFuture<Boolean>> retryTimers = ConcurrentHashMap.newKeySet();
     private volatile boolean isAborted;
+
+    boolean isAborted() {
+        return isAborted;
+    }
+
+    /** Runs {@code retry} on the common pool after {@code delayMillis}, or at the abort if that is earlier. */
+    void scheduleRetry(long delayMillis, Runnable retry) {
+        var timer = new CompletableFuture<Boolean>().completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS);
+        retryTimers.add(timer);
+        var _ = timer.thenRunAsync(() -> {
+            retryTimers.remove(timer);
+            retry.run();
+        });
+        if (isAborted) {
+            timer.complete(true);
+        }
+    }
 
     /** Returns the listener to give to the core. */
     Consumer<Results> addSubmission(int commandCount, Consumer<Results> listener) {
@@ -32,10 +52,11 @@ final class PendingSubmissions {
     /** Reports OUTCOME_UNKNOWN for every unreported command, also of submissions that are added later. */
     void abortSubmissions() {
         isAborted = true;
+        retryTimers.forEach(timer -> timer.complete(true));
         for (Submission submission : submissions) {
             try {
                 submission.reportUnknownOutcomes();
-            } catch (RuntimeException exception) {
+            } catch (Throwable exception) {
                 LOGGER.error("A listener threw while the replica was stopping", exception);
             }
         }

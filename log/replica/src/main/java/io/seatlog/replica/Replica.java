@@ -213,13 +213,13 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     /**
-     * Submits one request, and retries it here after a refusal or an unknown outcome until {@code timeout} has passed.
-     * The future completes on the common pool. It fails with an IllegalArgumentException for an ID from the future.
+     * Submits one request, and retries it here after a refusal or an unknown outcome until {@code timeout} has passed or
+     * the replica has stopped. The future completes on the common pool. It fails with an IllegalArgumentException for an ID from the future.
      *
      * @throws IllegalArgumentException if the request is larger than {@link Batch#MAX_COMMAND_BYTES}
      */
     public CompletableFuture<Reply> execute(Request request, Duration timeout) {
-        return RetryingCall.startCall(this, request, timeout);
+        return RetryingCall.startCall(this, pendingSubmissions, request, timeout);
     }
 
     /**

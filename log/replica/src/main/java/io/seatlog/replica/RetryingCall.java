@@ -11,26 +11,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
-/** Submits one request until it has executed or its timeout has passed. One attempt is outstanding at a time. */
+/** Submits one request until it has executed, its timeout has passed or the replica has stopped, one attempt at a time. */
 final class RetryingCall {
     private static final long MIN_BACKOFF_MILLIS = 20;
     private static final long MAX_BACKOFF_MILLIS = 500;
 
     private final CommandLog log;
+    private final PendingSubmissions submissions;
     private final Batch batch;
     private final long deadlineNanos;
     private final CompletableFuture<Reply> future = new CompletableFuture<>();
     private long backoffMillis = MIN_BACKOFF_MILLIS;
     private boolean mayExecute;
 
-    private RetryingCall(CommandLog log, Request request, Duration timeout) {
+    private RetryingCall(CommandLog log, PendingSubmissions submissions, Request request, Duration timeout) {
         this.log = log;
+        this.submissions = submissions;
         batch = request.encodeBatch();
         deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
     }
 
-    static CompletableFuture<Reply> startCall(CommandLog log, Request request, Duration timeout) {
-        var call = new RetryingCall(log, request, timeout);
+    static CompletableFuture<Reply> startCall(
+            CommandLog log, PendingSubmissions submissions, Request request, Duration timeout) {
+        var call = new RetryingCall(log, submissions, request, timeout);
         call.submitAttempt();
         return call.future;
     }
@@ -61,9 +64,9 @@ final class RetryingCall {
         mayExecute |= outcome == Outcome.OUTCOME_UNKNOWN;
         long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
-        if (deadlineNanos - System.nanoTime() > TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
-            CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS)
-                    .execute(this::submitAttempt);
+        if (!submissions.isAborted()
+                && deadlineNanos - System.nanoTime() > TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
+            submissions.scheduleRetry(delayMillis, this::submitAttempt);
         } else {
             completeCall(new Reply(mayExecute ? Outcome.OUTCOME_UNKNOWN : outcome, new byte[0]));
         }

@@ -47,6 +47,20 @@ class PendingSubmissionsTest {
         assertThat(reports).containsExactly("0 OUTCOME_UNKNOWN", "0 OUTCOME_UNKNOWN");
     }
 
+    @Test
+    void abortReachesEveryListenerAfterAnError() {
+        for (int index = 0; index < 2; index++) {
+            submissions.addSubmission(1, results -> {
+                recordResults(results);
+                throw new AssertionError("listener failure");
+            });
+        }
+
+        submissions.abortSubmissions();
+
+        assertThat(reports).hasSize(2);
+    }
+
     private void recordResults(Results results) {
         for (int entry = 0; entry < results.getCount(); entry++) {
             reports.add(results.getCommandIndex(entry) + " " + results.getOutcome(entry));

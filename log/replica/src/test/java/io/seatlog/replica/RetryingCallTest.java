@@ -33,7 +33,8 @@ class RetryingCallTest {
         var log = new ScriptedLog(List.of(Outcome.OUTCOME_UNKNOWN, Outcome.REQUEST_ID_IN_FUTURE, Outcome.DUPLICATE)
                 .iterator());
 
-        Reply reply = RetryingCall.startCall(log, Request.create(new byte[0], 1), Duration.ofMinutes(1))
+        Reply reply = RetryingCall.startCall(
+                        log, new PendingSubmissions(), Request.create(new byte[0], 1), Duration.ofMinutes(1))
                 .join();
 
         assertThat(reply.outcome()).isEqualTo(Outcome.DUPLICATE);
