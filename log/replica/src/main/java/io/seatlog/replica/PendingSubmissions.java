@@ -17,7 +17,7 @@ final class PendingSubmissions {
     private static final Logger LOGGER = LoggerFactory.getLogger(PendingSubmissions.class);
 
     private final Set<Submission> submissions = ConcurrentHashMap.newKeySet();
-    private final Set<CompletableFuture<Boolean>> retryTimers = ConcurrentHashMap.newKeySet();
+    private final Set<Runnable> retryTriggers = ConcurrentHashMap.newKeySet();
     private volatile boolean isAborted;
 
     boolean isAborted() {
@@ -27,13 +27,14 @@ final class PendingSubmissions {
     /** Runs {@code retry} on the common pool after {@code delayMillis}, or at the abort if that is earlier. */
     void scheduleRetry(long delayMillis, Runnable retry) {
         var timer = new CompletableFuture<Boolean>().completeOnTimeout(true, delayMillis, TimeUnit.MILLISECONDS);
-        retryTimers.add(timer);
+        Runnable trigger = () -> timer.complete(true);
+        retryTriggers.add(trigger);
         var _ = timer.thenRunAsync(() -> {
-            retryTimers.remove(timer);
+            retryTriggers.remove(trigger);
             retry.run();
         });
         if (isAborted) {
-            timer.complete(true);
+            trigger.run();
         }
     }
 
@@ -52,7 +53,7 @@ final class PendingSubmissions {
     /** Reports OUTCOME_UNKNOWN for every unreported command, also of submissions that are added later. */
     void abortSubmissions() {
         isAborted = true;
-        retryTimers.forEach(timer -> timer.complete(true));
+        retryTriggers.forEach(Runnable::run);
         for (Submission submission : submissions) {
             try {
                 submission.reportUnknownOutcomes();
