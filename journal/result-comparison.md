@@ -49,7 +49,7 @@ stop permanent. Otherwise a restart could replay a fault in memory away, althoug
 A replica that lacks a quorum on its side does not stop for good, but serves nothing while the dispute is open; see
 [wrong-replica-outvotes-correct-ones.md](wrong-replica-outvotes-correct-ones.md).
 
-A diverged replica gives no backup, yet the operator needs its seats. It saves a last snapshot, which `export-snapshot` reads offline.
+A diverged replica gives no backup, yet the operator needs its seats. It saves a last snapshot, which `export-snapshot` reads offline, together with the log.
 
 ## Cost
 

@@ -2,14 +2,27 @@ package io.seatlog.replica;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.StateMachine;
+import io.seatlog.core.execution.OfflineExecutor;
 import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.storage.CorruptedStorageException;
+import io.seatlog.storage.Disk;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.SnapshotStore;
+import io.seatlog.storage.WriteAheadLog;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
-/** Reads the state of a replica that is not running, such as one that has diverged and serves no backup. */
+/** Reads the state of a replica that is not running, even one that has diverged or counts as lost. Changes no stored data. */
 public final class SavedState {
     private SavedState() {}
 
@@ -19,12 +32,79 @@ public final class SavedState {
      * @throws IllegalArgumentException if there is none
      */
     public static Backup loadSnapshot(Path dataDirectory) {
-        checkArgument(Files.isDirectory(dataDirectory), "%s is not a directory", dataDirectory);
-        try (var disk = new FileDisk(dataDirectory)) {
-            List<byte[]> parts = new SnapshotStore(disk).load();
+        try (var disk = openDisk(dataDirectory)) {
+            List<byte[]> parts = new SnapshotStore(disk).read();
             checkArgument(parts != null, "%s holds no snapshot", dataDirectory);
             Snapshot snapshot = Snapshot.decodeParts(parts);
             return new Backup(snapshot.watermark(), snapshot.applierParts());
         }
+    }
+
+    /**
+     * Executes the committed commands in the directories on an empty {@code stateMachine}, and returns its state. That has
+     * every command that these replicas acknowledged. One above the watermark that none of them executed may lack a
+     * predecessor.
+     *
+     * @param options those of any replica of the cluster; its directory is read only if it is in {@code dataDirectories}
+     * @throws IllegalArgumentException if a directory belongs to another cluster
+     * @throws CorruptedStorageException if a directory is empty, damaged or incomplete
+     */
+    public static Backup replayLogs(ReplicaOptions options, List<Path> dataDirectories, StateMachine stateMachine) {
+        var executor = new OfflineExecutor(options.thresholds().replicaCount());
+        for (Path dataDirectory : dataDirectories) {
+            try (var disk = openDisk(dataDirectory)) {
+                readFiles(disk, options, executor);
+            }
+        }
+        var applier =
+                new CommandApplier(stateMachine, options.createCoreConfig().retryWindowMicros());
+        long watermark = executor.executeInstances(applier);
+        checkArgument(watermark > Proposal.STALENESS_BOUND_MICROS, "no replica has served from %s", dataDirectories);
+        return new Backup(watermark, applier.captureSnapshot());
+    }
+
+    private static FileDisk openDisk(Path dataDirectory) {
+        checkArgument(Files.isDirectory(dataDirectory), "%s is not a directory", dataDirectory);
+        return new FileDisk(dataDirectory);
+    }
+
+    /** Applies the checks of a start, except those of the position marker. */
+    private static void readFiles(Disk disk, ReplicaOptions options, OfflineExecutor executor) {
+        DiskInitializer.checkNotInterrupted(disk);
+        var decoder = new EnvelopeDecoder(options.thresholds().replicaCount());
+        List<Message> records = new ArrayList<>();
+        WriteAheadLog.read(disk, record -> records.addAll(decoder.decode(record).messages()));
+        CoreConfig config = findOwner(disk, options, records);
+        List<byte[]> parts = new SnapshotStore(disk, config.identity()).read();
+        Snapshot snapshot = parts == null ? null : Snapshot.decodeParts(parts);
+        var replay = new LogReplay(new ReplicaCore(config, snapshot, 0), config.getReplicaCount());
+        WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
+        replay.checkComplete(snapshot != null);
+
+        if (snapshot != null) {
+            executor.addSnapshot(snapshot);
+        }
+        records.forEach(executor::addRecord);
+    }
+
+    private static CoreConfig findOwner(Disk disk, ReplicaOptions options, List<Message> records) {
+        long identity = records.stream()
+                .filter(Message.MembershipState.class::isInstance)
+                .mapToLong(record -> ((Message.MembershipState) record).identity())
+                .findFirst()
+                .orElseThrow(() -> new CorruptedStorageException(disk + ": the log is missing or empty"));
+        return IntStream.range(0, options.thresholds().replicaCount())
+                .mapToObj(index -> new ReplicaOptions(
+                                options.clusterId(),
+                                options.thresholds(),
+                                index,
+                                options.dataDirectory(),
+                                options.retryWindow(),
+                                options.maxBatchCommands(),
+                                options.lookahead())
+                        .createCoreConfig())
+                .filter(config -> config.identity() == identity)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(disk + " belongs to another cluster or configuration"));
     }
 }

@@ -3,6 +3,7 @@ package io.seatlog.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
@@ -13,6 +14,7 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
+import io.seatlog.core.model.CoreConfig;
 import io.seatlog.storage.StorageException;
 import io.seatlog.transport.Transport;
 import io.seatlog.transport.TransportOptions;
@@ -67,6 +69,26 @@ class ReplicaTest {
         @Override
         public void restoreSnapshot(List<byte[]> parts) {
             value = ByteReader.wrap(parts.getFirst()).readLong();
+        }
+    }
+
+    /** Answers every command with the only byte of its only part. */
+    private static final class ConstantValue implements StateMachine {
+        private volatile byte[] part = {0};
+
+        @Override
+        public void execute(Command command, long timestampMicros, ByteWriter result) {
+            result.writeVarint(part[0]);
+        }
+
+        @Override
+        public List<byte[]> captureSnapshot() {
+            return List.of(part);
+        }
+
+        @Override
+        public void restoreSnapshot(List<byte[]> parts) {
+            part = parts.getFirst();
         }
     }
 
@@ -194,6 +216,54 @@ class ReplicaTest {
     }
 
     @Test
+    void replayOfLogHasEveryAcknowledgedCommand() throws Exception {
+        addToCounter(0, 5);
+        addToCounter(1, 7);
+        replicas[1].close();
+
+        var counter = new Counter();
+        SavedState.replayLogs(createOptions(0, "unused"), List.of(directory.resolve("replica-1")), counter);
+
+        assertThat(counter.value).isEqualTo(12);
+    }
+
+    @Test
+    void finalSnapshotOfDivergedReplicaHasPartThatChangedInMemory() throws Exception {
+        stopCluster();
+        var backup = new Backup(
+                System.currentTimeMillis() * 1000,
+                new CommandApplier(new ConstantValue(), 60_000_000).captureSnapshot());
+        var state = new ConstantValue();
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            var options = new ReplicaOptions(
+                    new UUID(0, clusterId.hashCode()), REPLICA_COUNT, index, directory.resolve("restored-" + index));
+            Replica.restoreDataDirectory(options, backup);
+            replicas[index] = Replica.start(
+                    options,
+                    disablePeriodicSnapshots(options.createCoreConfig()),
+                    index == 0 ? state : new ConstantValue(),
+                    createTransport(index),
+                    new ExecutionListener() {});
+        }
+        addToCounter(0, 0);
+
+        state.part[0] = 1;
+        while (!replicas[0].getStatus().hasDiverged()) {
+            addToCounter(1, 0);
+        }
+        var saved = new ConstantValue();
+        while (replicas[0].getStatus().metrics().get(Metric.SNAPSHOTS_SAVED_TOTAL) == 0) {
+            Thread.sleep(20);
+        }
+        replicas[0].close();
+        new CommandApplier(saved, 60_000_000)
+                .restoreSnapshot(
+                        SavedState.loadSnapshot(directory.resolve("restored-0")).parts());
+
+        assertThat(saved.part).containsExactly(1);
+    }
+
+    @Test
     void rejectsDirectoryOfAnotherReplica() throws Exception {
         addToCounter(0, 1);
         replicas[0].close();
@@ -247,6 +317,22 @@ class ReplicaTest {
 
     private ReplicaOptions createOptions(int index, String name) {
         return new ReplicaOptions(clusterId, REPLICA_COUNT, index, directory.resolve(name));
+    }
+
+    private static CoreConfig disablePeriodicSnapshots(CoreConfig config) {
+        return new CoreConfig(
+                config.thresholds(),
+                config.self(),
+                config.identity(),
+                config.retryWindowMicros(),
+                config.maxBatchCommands(),
+                config.lookahead(),
+                Duration.ofDays(1).toNanos() / 1000,
+                config.retentionBytes(),
+                config.maxStoreBytes(),
+                config.admissionHeadroom(),
+                config.maxDeduplicationBytes(),
+                config.earlyExecutionFilterBits());
     }
 
     private void startReplica(int index, String name) {

@@ -97,7 +97,10 @@ public final class SnapshotStore {
         failureLatch.runGuarded(() -> replaceSnapshot(parts, false, throttle));
     }
 
-    /** Like {@link #save}, but in larger steps: it finishes sooner, and delays log syncs on the same disk for longer. */
+    /**
+     * Like {@link #save}, but in larger steps: it finishes sooner, and delays log syncs on the same disk for longer. It may
+     * be the last save, so it also rewrites an array that a fault has changed in memory.
+     */
     public void saveUrgently(List<byte[]> parts) {
         failureLatch.runGuarded(() -> replaceSnapshot(parts, true, () -> {}));
     }
@@ -113,6 +116,12 @@ public final class SnapshotStore {
         long maxFileBytes = MAX_SIZE_FACTOR * sumPaddedBytes(parts.stream());
         // A part near the end of a mostly free file is rewritten, so that the file can shrink.
         locations.values().removeIf(location -> location.getEnd() > maxFileBytes);
+        if (isUrgent) {
+            locations
+                    .entrySet()
+                    .removeIf(entry -> StoredPart.computeChecksum(entry.getKey())
+                            != entry.getValue().checksum());
+        }
         long newBytes = sumPaddedBytes(parts.stream().filter(part -> !locations.containsKey(part)));
         var writer = new PartWriter(disk, storedParts, newBytes, isUrgent, throttle);
         List<StoredPart> newParts = new ArrayList<>(parts.size());

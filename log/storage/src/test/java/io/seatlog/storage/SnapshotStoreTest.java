@@ -30,6 +30,17 @@ class SnapshotStoreTest {
     }
 
     @Test
+    void urgentSaveRewritesPartThatChangedInMemory() {
+        List<byte[]> parts = createParts(0, 3);
+        store.save(parts);
+        parts.get(1)[7] ^= 1;
+
+        store.saveUrgently(parts);
+
+        assertThat(new SnapshotStore(disk).load()).containsExactlyElementsOf(parts);
+    }
+
+    @Test
     void doesNotRewriteLoadedParts() {
         store.save(createParts(0, 10));
         var reopened = new SnapshotStore(disk);

@@ -11,9 +11,12 @@ import io.seatlog.cluster.AdminConnection;
 import io.seatlog.config.FileErrors;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.backup.BackupFile;
+import io.seatlog.server.backup.OfflineBackup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,9 +42,23 @@ final class BackupCommand extends ClientCommand {
                     "For the loss of a quorum: copy what the replica has executed, which may lack acknowledged commands.")
     private boolean allowStale;
 
+    @Option(
+            names = "--data-dir",
+            paramLabel = "D",
+            description = "If no replica can serve: read the directory of a stopped one, with every command that it"
+                    + " acknowledged. Repeat it to merge several.")
+    private List<Path> dataDirectories = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         checkOutputFile(file);
+        if (!dataDirectories.isEmpty()) {
+            BackupFile backup = OfflineBackup.writeFile(connection.loadConfig(), dataDirectories, file);
+            output.printResult(
+                    "Wrote %s from %s: %s".formatted(file, dataDirectories, VerifyBackupCommand.formatText(backup)),
+                    VerifyBackupCommand.formatJson(backup));
+            return ExitCode.OK;
+        }
         ClientCredentials credentials = connection.loadCredentials();
         for (ReplicaConfig replica : connection.loadReplicas()) {
             try {
@@ -51,6 +68,9 @@ final class BackupCommand extends ClientCommand {
                 output.printError("no backup from " + replica.name() + ": "
                         + ReplicaProbe.describeFailure(exception.getStatus()));
             }
+        }
+        if (allowStale) {
+            output.printError("to read a replica's files instead, stop it and pass --data-dir");
         }
         return ExitCode.REFUSED;
     }

@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "export-snapshot",
-        description = "Print the held and sold seats in a stopped replica's last snapshot, as CSV.")
+        description = "Print the held and sold seats in a stopped replica's snapshot and log, as CSV.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class ExportSnapshotCommand extends ExportCommand {
     @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml, or its directory.")
@@ -22,6 +22,8 @@ final class ExportSnapshotCommand extends ExportCommand {
     @Override
     void writeCsv(Writer output) throws IOException {
         Instant time = SeatExport.writeSnapshotCsv(ConnectionOptions.loadConfig(configFile), dataDirectory, output);
-        spec.commandLine().getErr().println("The seats are as of " + time);
+        spec.commandLine()
+                .getErr()
+                .println("The seats are as of " + time + ", with every later command that the replica acknowledged");
     }
 }

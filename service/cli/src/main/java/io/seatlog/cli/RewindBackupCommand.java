@@ -42,7 +42,7 @@ final class RewindBackupCommand implements Callable<Integer> {
                         .getOut()
                         .printf(
                                 "Request IDs from %s until %s will get REQUEST_EXPIRED%n",
-                                Instant.ofEpochMilli(range.startMillis()), Instant.ofEpochMilli(range.endMillis())));
+                                range.lowerEndpoint(), range.upperEndpoint()));
         return ExitCode.OK;
     }
 }

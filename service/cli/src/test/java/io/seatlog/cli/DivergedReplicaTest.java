@@ -71,6 +71,34 @@ class DivergedReplicaTest {
         }
     }
 
+    @Test
+    void disputedReplicaServesOnlyStaleBackupUntilThirdReplicaDecides() throws Exception {
+        try (var cluster = new InProcessCluster(directory, SEAT_COUNT, 1, "sydney", "tokyo", "frankfurt")) {
+            cluster.client.hold(42, Duration.ofHours(1), 0).join();
+            waitForText(cluster, "/metrics", "\nseatlog_snapshots_saved_total 1");
+            cluster.stopReplica(0);
+            sellSeatInSnapshot(directory.resolve("sydney"), 5, 99);
+            cluster.startReplica(0);
+            waitForText(cluster, "/health/ready", "SERVING");
+            cluster.stopReplica(2);
+
+            while (!sendGet(cluster, "/health/ready").contains("DISPUTED")) {
+                sendGet(cluster, "/v1/seats/5");
+            }
+
+            assertThat(sendGet(cluster, "/v1/seats/5")).startsWith("503").contains("NO_QUORUM");
+            assertThat(sendGet(cluster, "/v1/seat-map")).startsWith("503").contains("disputed");
+            Path backupFile = directory.resolve("sydney.backup");
+            CliResult.runCommand("backup", backupFile, "--config", directory, "--replica", "sydney", "--allow-stale");
+            assertThat(CliResult.runCommand("export-backup", backupFile).output())
+                    .contains("\n5,SOLD,99,\n");
+
+            cluster.startReplica(2);
+            waitForText(cluster, "/health/ready", "DIVERGED");
+            assertThat(cluster.client.getSeat(5).join().getOwner()).isZero();
+        }
+    }
+
     private static void sellSeatInSnapshot(Path dataDirectory, int seat, long owner) {
         try (var disk = new FileDisk(dataDirectory)) {
             var store = new SnapshotStore(disk);

@@ -130,7 +130,7 @@ public final class SeatServer implements AutoCloseable {
         }
     }
 
-    private static ReplicaOptions createReplicaOptions(ClusterConfig config, String name, Path dataDirectory) {
+    public static ReplicaOptions createReplicaOptions(ClusterConfig config, String name, Path dataDirectory) {
         // The replica rejects a data directory with another ID. With the fingerprint in the ID, it also rejects a
         // changed seat count, under which replaying the log would give other results.
         UUID clusterId = config.clusterId();

@@ -274,9 +274,9 @@ public final class ReplicaCore {
         admission.submit(commands, isRetry, listener);
     }
 
-    /** Whether this replica waits until a peer's snapshot is saved. */
-    public boolean isInstallingSnapshot() {
-        return pendingSnapshot != null;
+    /** Whether the snapshot to save is a peer's, for which this replica waits, or its final one. */
+    public boolean isSnapshotUrgent() {
+        return pendingSnapshot != null || comparison.hasDiverged();
     }
 
     /** See {@link io.seatlog.command.CommandLog#getCredits}. */

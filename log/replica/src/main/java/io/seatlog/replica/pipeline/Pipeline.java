@@ -59,11 +59,12 @@ public final class Pipeline implements CommandLog {
                         environment.createDeduplicationExecutor()),
                 backupCapture,
                 backlogBytes);
-        // Only a peer's snapshot is urgent. A congested disk also ends SERVING, and large steps would prolong that.
+        // Only a peer's or a final snapshot is urgent. A congested disk also ends SERVING, and large steps would
+        // prolong that.
         snapshots = environment.scheduleStage(new SnapshotStage(
                 store,
                 snapshotPacer,
-                () -> isStopping || protocol.isInstallingSnapshot(),
+                () -> isStopping || protocol.isSnapshotUrgent(),
                 snapshot -> protocol.addAction(_ -> core.onSnapshotSaved(snapshot))));
     }
 

@@ -34,7 +34,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long overloadCutoffMillis = Long.MAX_VALUE;
     private volatile long credits;
     private volatile long hedgingDelayMicros;
-    private volatile boolean isInstallingSnapshot;
+    private volatile boolean isSnapshotUrgent;
     private volatile long clusterOffsetMicros;
     private volatile long syncedPosition;
     private long coreMonotonicMicros;
@@ -123,8 +123,8 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         return environment.readMonotonicMicros() + clusterOffsetMicros;
     }
 
-    boolean isInstallingSnapshot() {
-        return isInstallingSnapshot;
+    boolean isSnapshotUrgent() {
+        return isSnapshotUrgent;
     }
 
     StageDelay getDelay(long monotonicMicros) {
@@ -156,7 +156,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         core.setDelays(stageDelay.get(), environment::getLinkDelayMicros);
         core.setSyncedPosition(syncedPosition);
         core.runTimers();
-        isInstallingSnapshot = core.isInstallingSnapshot();
+        isSnapshotUrgent = core.isSnapshotUrgent();
         Output output = core.takeOutput();
         if (!output.isEmpty()) {
             onOutput.accept(output);

@@ -42,6 +42,15 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
     private static final String MAGIC = "seatlog backup 1";
     private static final byte[] FIRST_LINE = (MAGIC + "\n").getBytes(US_ASCII);
 
+    static Iterator<BackupChunk> createChunks(ClusterConfig config, Backup backup) {
+        var header = BackupHeader.newBuilder()
+                .setClusterId(config.clusterId().toString())
+                .setSeatCount(config.getSeatCount())
+                .setRetryWindowMs(config.getRetryWindow().toMillis())
+                .build();
+        return createChunks(header, backup);
+    }
+
     /** Returns {@code header} with the watermark and the part count of {@code backup}, and then the parts. */
     public static Iterator<BackupChunk> createChunks(BackupHeader header, Backup backup) {
         BackupHeader.Builder completeHeader = header.toBuilder()

@@ -2,9 +2,9 @@ package io.seatlog.server.backup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Range;
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.applier.CommandApplier;
-import io.seatlog.applier.RequestTimeRange;
 import io.seatlog.command.FutureRequestId;
 import io.seatlog.replica.Backup;
 import io.seatlog.seats.SeatInventory;
@@ -24,7 +24,7 @@ public final class BackupRewinder {
     private BackupRewinder() {}
 
     /** @param expiredRanges the times after the rewind whose request IDs the restored cluster answers with REQUEST_EXPIRED */
-    public record RewoundBackup(BackupFile file, List<RequestTimeRange> expiredRanges) {}
+    public record RewoundBackup(BackupFile file, List<Range<Instant>> expiredRanges) {}
 
     /**
      * Writes a copy of {@code source} whose time is {@code now}. Each hold keeps its remaining duration.
@@ -48,17 +48,19 @@ public final class BackupRewinder {
         var applier = new CommandApplier(inventory, header.getRetryWindowMs() * 1000);
         applier.restoreSnapshot(parts);
         long nowMillis = now.toEpochMilli();
-        List<RequestTimeRange> expiredRanges = applier
+        List<Range<Instant>> expiredRanges = applier
                 .resetWatermark(trustsClients ? nowMillis + FutureRequestId.MAX_LEAD_MICROS / 1000 : Long.MAX_VALUE)
                 .stream()
                 .filter(range -> range.endMillis() > nowMillis)
+                .map(range -> Range.closedOpen(
+                        Instant.ofEpochMilli(range.startMillis()), Instant.ofEpochMilli(range.endMillis())))
                 .toList();
-        for (RequestTimeRange range : expiredRanges) {
+        for (Range<Instant> range : expiredRanges) {
             checkArgument(
-                    range.startMillis() > nowMillis || range.endMillis() <= nowMillis + MAX_INITIAL_OUTAGE.toMillis(),
+                    !range.encloses(Range.closed(now, now.plus(MAX_INITIAL_OUTAGE))),
                     "requests with any time until %s may have executed before %s, so the restored cluster would execute"
                             + " none until then. If no client will retry a request ID from a fast clock, add --trust-clients",
-                    Instant.ofEpochMilli(range.endMillis()),
+                    range.upperEndpoint(),
                     source);
         }
         inventory.rewindExpiries(

@@ -5,7 +5,6 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.backup.BackupChunk;
-import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.config.ClusterConfig;
@@ -49,7 +48,7 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
                 : replica.captureBackup(CAPTURE_TIMEOUT);
         var _ = capture.whenComplete((backup, failure) -> {
             if (failure == null) {
-                download.startSending(createChunks(backup));
+                download.startSending(BackupFile.createChunks(config, backup));
             } else {
                 call.onError(Status.UNAVAILABLE
                         .withDescription("no backup in state "
@@ -57,15 +56,6 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
                         .asException());
             }
         });
-    }
-
-    private Iterator<BackupChunk> createChunks(Backup backup) {
-        var header = BackupHeader.newBuilder()
-                .setClusterId(config.clusterId().toString())
-                .setSeatCount(config.getSeatCount())
-                .setRetryWindowMs(config.getRetryWindow().toMillis())
-                .build();
-        return BackupFile.createChunks(header, backup);
     }
 
     private final class Download {

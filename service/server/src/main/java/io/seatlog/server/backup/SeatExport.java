@@ -7,6 +7,7 @@ import io.seatlog.replica.SavedState;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.seats.SeatState;
 import io.seatlog.seats.StoredSeat;
+import io.seatlog.storage.CorruptedStorageException;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
@@ -31,9 +32,29 @@ public final class SeatExport {
                 output);
     }
 
-    /** Exports the last snapshot of a replica that is not running, and returns its watermark. */
+    /**
+     * Exports the snapshot and the log of a replica that is not running, and returns the time through which they are complete.
+     *
+     * @throws IOException also if only the snapshot is readable, after exporting that
+     */
     public static Instant writeSnapshotCsv(ClusterConfig config, Path dataDirectory, Writer output) throws IOException {
-        Backup state = SavedState.loadSnapshot(dataDirectory);
+        try {
+            return writeStateCsv(config, OfflineBackup.replayLogs(config, List.of(dataDirectory)), output);
+        } catch (CorruptedStorageException damage) {
+            Backup snapshot;
+            try {
+                snapshot = SavedState.loadSnapshot(dataDirectory);
+            } catch (IllegalArgumentException noSnapshot) {
+                damage.addSuppressed(noSnapshot);
+                throw damage;
+            }
+            Instant time = writeStateCsv(config, snapshot, output);
+            output.flush();
+            throw new IOException("the export lacks the commands after " + time + ": " + damage.getMessage(), damage);
+        }
+    }
+
+    private static Instant writeStateCsv(ClusterConfig config, Backup state, Writer output) throws IOException {
         writeCsv(state, config.getSeatCount(), config.getRetryWindow().toMillis(), output);
         return Instant.ofEpochMilli(state.watermarkMicros() / 1000);
     }

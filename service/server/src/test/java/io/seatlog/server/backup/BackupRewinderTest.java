@@ -11,10 +11,10 @@ import static io.seatlog.seats.SeatOperation.REFUND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.common.collect.Range;
 import com.google.common.io.Resources;
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.applier.CommandApplier;
-import io.seatlog.applier.RequestTimeRange;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Outcome;
@@ -75,11 +75,12 @@ class BackupRewinderTest {
         UUID lastId = createRequestId(lastTime);
         applyCommand(lastId, READ, lastTime);
 
-        List<RequestTimeRange> ranges = rewindAndRestore(writeBackup(lastTime), NOW, false);
+        List<Range<Instant>> ranges = rewindAndRestore(writeBackup(lastTime), NOW, false);
 
         assertThat(ranges).singleElement().satisfies(range -> {
-            assertThat(FAST_TIME.toEpochMilli()).isBetween(range.startMillis(), range.endMillis() - 1);
-            assertThat(range.endMillis() - range.startMillis()).isEqualTo(256);
+            assertThat(range.contains(FAST_TIME)).isTrue();
+            assertThat(Duration.between(range.lowerEndpoint(), range.upperEndpoint()))
+                    .hasMillis(256);
         });
         for (Instant time : List.of(NOW, FAST_TIME.minusMillis(256), FAST_TIME.plusMillis(256))) {
             assertThat(applyCommand(createRequestId(time), READ, time)).isEqualTo(EXECUTED);
@@ -150,8 +151,7 @@ class BackupRewinderTest {
                 .path();
     }
 
-    private List<RequestTimeRange> rewindAndRestore(Path source, Instant now, boolean trustsClients)
-            throws IOException {
+    private List<Range<Instant>> rewindAndRestore(Path source, Instant now, boolean trustsClients) throws IOException {
         var rewound =
                 BackupRewinder.rewindBackup(source, directory.resolve("rewound-" + ++sequence), now, trustsClients);
         restoreBackup(rewound.file().path());
