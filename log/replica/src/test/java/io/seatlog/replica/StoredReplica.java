@@ -68,6 +68,20 @@ final class StoredReplica {
         return records;
     }
 
+    /** Returns the first record of the core's output. */
+    static Envelope startCore(ReplicaStorage opened) {
+        opened.core().setTime(1, 1);
+        opened.core().start();
+        return opened.core().takeOutput().records().getFirst().envelope();
+    }
+
+    static MembershipState findState(Envelope record) {
+        return (MembershipState) record.messages().stream()
+                .filter(MembershipState.class::isInstance)
+                .toList()
+                .getLast();
+    }
+
     /** Like {@code cp}: replaces these files, and keeps the others. */
     void writeFiles(Map<String, byte[]> files) {
         files.forEach((name, content) -> {
@@ -92,13 +106,8 @@ final class StoredReplica {
     DiskState startProcess() {
         unmarkedRecords.clear();
         storage = ReplicaStorage.open(disk, marker, config, SEGMENT_BYTES, 1);
-        storage.core().setTime(1, timestamp);
-        storage.core().start();
-        Envelope envelope = storage.core().takeOutput().records().getLast().envelope();
-        var state = (MembershipState) envelope.messages().stream()
-                .filter(MembershipState.class::isInstance)
-                .toList()
-                .getLast();
+        Envelope envelope = startCore(storage);
+        MembershipState state = findState(envelope);
         if (state.diskState() == DiskState.CURRENT) {
             assertThat(readRecords(disk).containsAll(retainUntilByRecord.keySet()))
                     .as("the log has every marked record")

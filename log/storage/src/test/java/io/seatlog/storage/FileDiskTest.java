@@ -11,9 +11,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
@@ -59,6 +62,26 @@ class FileDiskTest {
             assertThat(actual).isEqualTo(Arrays.copyOfRange(content, 1000, 2_000_001));
             assertThatThrownBy(() -> disk.read("file", 2_000_000, actual, 0, 2)).isInstanceOf(StorageException.class);
             assertThatThrownBy(() -> disk.write("file", 7, content, 4096)).hasMessageContaining("offset 7");
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void keepsNoDescriptorOfAReplayedSegment() throws IOException {
+        try (var disk = new FileDisk(directory)) {
+            appendGroups(openLog(disk), 10, 100);
+        }
+        try (var disk = new FileDisk(directory);
+                var _ = openLog(disk);
+                var descriptors = Files.list(Path.of("/proc/self/fd"))) {
+            List<String> openNames = new ArrayList<>();
+            for (Path descriptor : descriptors.toList()) {
+                Path target = descriptor.toFile().getCanonicalFile().toPath();
+                if (target.startsWith(directory.toRealPath())) {
+                    openNames.add(target.getFileName().toString());
+                }
+            }
+            assertThat(openNames).contains("storage.lock").noneMatch(name -> name.startsWith("wal-segment-"));
         }
     }
 

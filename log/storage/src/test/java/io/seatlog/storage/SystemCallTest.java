@@ -16,6 +16,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks with strace that a durable operation has synced each file and directory that it changed when it returns. */
 @Timeout(120)
@@ -25,6 +27,8 @@ class SystemCallTest {
             Pattern.compile("(?:mkdir|mkdirat|openat(?=.*O_CREAT))\\([^\"]*\"([^\"]+)\"");
     private static final Pattern SYNC = Pattern.compile("f(?:data)?sync\\(\\d+<([^>]+)>");
     private static final Pattern RETURN = Pattern.compile("write\\(1<.*\"returned from ([a-z ]+)");
+    private static final String TRACED_CALLS =
+            "--trace=/^(mkdir|mkdirat|openat|write|pwrite64|ftruncate|fsync|fdatasync)$";
 
     @TempDir
     Path directory;
@@ -59,6 +63,18 @@ class SystemCallTest {
         }
     }
 
+    static final class LogReader {
+        private LogReader() {}
+
+        public static void main(String[] arguments) {
+            try (var disk = new FileDisk(Path.of(arguments[0]))) {
+                System.out.println("replayed " + TestData.replayLog(disk).size());
+            } catch (CorruptedStorageException e) {
+                System.out.println("damaged: " + e.getMessage());
+            }
+        }
+    }
+
     @Test
     void syncsEveryChangeBeforeReturning() throws Exception {
         Path root = Files.createDirectory(directory.resolve("root")).toRealPath();
@@ -66,7 +82,7 @@ class SystemCallTest {
         Set<Path> unsyncedPaths = new HashSet<>();
         Set<Path> syncedPaths = new HashSet<>();
         List<String> operations = new ArrayList<>();
-        for (String line : traceWorkload(root.resolve("parent/data"))) {
+        for (String line : traceProgram(Workload.class, root.resolve("parent/data"), TRACED_CALLS)) {
             unsyncedPaths.addAll(findPaths(FILE_CHANGE, line, root));
             for (Path path : findPaths(CREATION, line, root)) {
                 if (createdPaths.add(path)) {
@@ -95,6 +111,36 @@ class SystemCallTest {
                 .contains("snapshot-data", "snapshot-manifest-0", "snapshot-manifest-1");
     }
 
+    @Test
+    void syncsTheEntriesOfAnExistingDirectoryAndItsAncestors() throws Exception {
+        Path root = Files.createDirectory(directory.resolve("root")).toRealPath();
+        Path dataDirectory = Files.createDirectories(root.resolve("parent/data"));
+
+        assertThat(traceProgram(Workload.class, dataDirectory, TRACED_CALLS))
+                .flatMap(line -> findPaths(SYNC, line, root))
+                .contains(root, dataDirectory.getParent());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "wal-segment-0, 1+, damaged: cannot read",
+        "wal-segment-0, 1..2, replayed 1",
+        "wal-manifest-0, 1+, replayed 1"
+    })
+    void repeatedReadErrorIsDamage(String name, String failingReads, String expectedOutput) throws Exception {
+        Path dataDirectory = Files.createDirectory(directory.resolve("data")).toRealPath();
+        try (var disk = new FileDisk(dataDirectory)) {
+            TestData.appendGroups(TestData.openLog(disk), 1, 100);
+        }
+        traceProgram(
+                LogReader.class,
+                dataDirectory,
+                "--trace-path=" + dataDirectory.resolve(name),
+                "--inject=pread64:error=EIO:when=" + failingReads);
+
+        assertThat(directory.resolve("output")).content().contains(expectedOutput);
+    }
+
     private static List<Path> findPaths(Pattern systemCall, String line, Path root) {
         return systemCall
                 .matcher(line)
@@ -104,7 +150,7 @@ class SystemCallTest {
                 .toList();
     }
 
-    private List<String> traceWorkload(Path dataDirectory) throws Exception {
+    private List<String> traceProgram(Class<?> program, Path dataDirectory, String... options) throws Exception {
         assumeTrue(
                 Boolean.getBoolean("seatlog.requireTools")
                         || Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
@@ -112,19 +158,20 @@ class SystemCallTest {
                 "install strace");
         Path traceFile = directory.resolve("trace");
         Path outputFile = directory.resolve("output");
-        Process process = new ProcessBuilder(
-                        "strace",
-                        "--follow-forks",
-                        "--successful-only",
-                        "--decode-fds=path",
-                        "--string-limit=64",
-                        "--trace=/^(mkdir|mkdirat|openat|write|pwrite64|ftruncate|fsync|fdatasync)$",
-                        "--output=" + traceFile,
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Workload.class.getName(),
-                        dataDirectory.toString())
+        List<String> command = new ArrayList<>(List.of("strace"));
+        command.addAll(List.of(options));
+        command.addAll(List.of(
+                "--follow-forks",
+                "--successful-only",
+                "--decode-fds=path",
+                "--string-limit=64",
+                "--output=" + traceFile,
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                program.getName(),
+                dataDirectory.toString()));
+        Process process = new ProcessBuilder(command)
                 .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile())
                 .start();

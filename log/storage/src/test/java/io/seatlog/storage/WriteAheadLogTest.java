@@ -8,8 +8,11 @@ import static io.seatlog.storage.TestData.replayLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +82,32 @@ class WriteAheadLogTest {
             appendGroups(log, 1, 10);
             assertThat(usedBytes - disk.getUsedBytes()).isEqualTo(expectedFreedBytes);
         }
+    }
+
+    @Test
+    void shortRunsShareOneFile() {
+        List<byte[]> records = new ArrayList<>();
+        for (int run = 0; run < 40; run++) {
+            records.addAll(appendGroups(openLog(disk), run % 8 == 0 ? 1 : 0, 100));
+        }
+        assertThat(replayLog(disk)).containsExactlyElementsOf(records);
+        assertThat(disk.listFiles()).containsExactly("wal-manifest-0", "wal-manifest-1", "wal-segment-0");
+        assertThat(disk.getSize("wal-manifest-0")).isEqualTo(disk.getBlockBytes());
+    }
+
+    @Test
+    void restoredManifestsNeverReviveTheRecordsOfALaterRun() {
+        List<byte[]> records = appendGroups(openLog(disk), 1, 100);
+        Map<String, byte[]> manifests = new TreeMap<>();
+        for (String name : List.of("wal-manifest-0", "wal-manifest-1")) {
+            manifests.put(name, new byte[512]);
+            disk.read(name, 0, manifests.get(name), 0, 512);
+        }
+        appendGroups(openLog(disk), 3, 200);
+        manifests.forEach((name, content) -> disk.write(name, 0, content, content.length));
+
+        records.addAll(appendGroups(openLog(disk), 1, 300));
+        assertThat(replayLog(disk)).containsExactlyElementsOf(records);
     }
 
     @Test
