@@ -36,7 +36,7 @@ Undetected: a machine restored with its memory while every witness is down, and 
 - **`/dev/shm`, not systemd's runtime directory.** `init` and a manual `server` run outside the unit and must find the same file.
   The directory must be on tmpfs, belong to the user and have mode 700; otherwise there is no marker, which is safe.
 - **One `write` call, not a mapping.** Incarnation and position must change together under SIGKILL.
-- **Named by the data directory, not by the replica's identity.** With the identity alone, a copy of a whole local cluster would
+- **Named by the data directory as well as the identity** ([why both](stale-marker-validates-old-copy.md)). With the identity alone, a copy of a whole local cluster would
   find five markers ahead of it and never serve.
 - **Written only once a rejoin has its incarnation.** The log itself records that it is unverified, so a second start cannot hide a
   rollback. That is not enough: a marker lowered to one old copy would pass a less old copy as current

@@ -203,7 +203,14 @@ public final class MarkerFile implements PositionMarker, AutoCloseable {
     private Map<Path, Value> findOtherMarkers() {
         List<Path> candidates = new ArrayList<>();
         try {
-            paths.readLocation(bootId).ifPresent(candidates::add);
+            MarkerPaths.Location previous = paths.readLocation(bootId).orElse(null);
+            if (previous != null) {
+                if (!previous.isMounted()) {
+                    throw describeInaccessibleMarker(
+                            previous.marker(), new IOException("its file system is not mounted here"));
+                }
+                candidates.add(previous.marker());
+            }
             if (file != null) {
                 candidates.addAll(paths.listMarkersOfIdentity());
             }
@@ -228,7 +235,7 @@ public final class MarkerFile implements PositionMarker, AutoCloseable {
 
     private IllegalArgumentException describeInaccessibleMarker(Path marker, IOException cause) {
         return new IllegalArgumentException(
-                "cannot access the replica's previous position marker, which would validate old copies of %s: %s. Delete %s as its owner, and then %s"
+                "cannot access the replica's previous position marker, which would validate old copies of %s: %s. Make sure that %s no longer exists, and then delete %s"
                         .formatted(paths.dataDirectory(), cause, marker, paths.getLocationFile()),
                 cause);
     }

@@ -28,6 +28,13 @@ record MarkerPaths(Path root, Path dataDirectory, long identity) {
     private static final Set<String> MEMORY_FILE_SYSTEMS = Set.of("tmpfs", "ramfs", "devtmpfs");
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
+    record Location(String deviceId, Path marker) {
+        /** In another container, the path leads to another file system, and the marker may still exist. */
+        boolean isMounted() throws IOException {
+            return readDeviceId(marker).equals(deviceId);
+        }
+    }
+
     /** A marker that another user could lower, or that a disk image includes, would hide a rollback. */
     void prepareDirectory() throws IOException {
         String type = Files.getFileStore(root).type();
@@ -68,23 +75,32 @@ record MarkerPaths(Path root, Path dataDirectory, long identity) {
     }
 
     /** Returns nothing after a reboot, which has erased that marker. */
-    Optional<Path> readLocation(String bootId) throws IOException {
+    Optional<Location> readLocation(String bootId) throws IOException {
         if (!Files.exists(getLocationFile())) {
             return Optional.empty();
         }
-        String[] fields = new String(Files.readAllBytes(getLocationFile()), UTF_8).split("\n", 2);
-        return fields.length == 2 && fields[0].equals(bootId) && fields[1].indexOf('\0') < 0
-                ? Optional.of(Path.of(fields[1]))
+        String[] fields = new String(Files.readAllBytes(getLocationFile()), UTF_8).split("\n", 3);
+        return fields.length == 3 && fields[0].equals(bootId) && fields[2].indexOf('\0') < 0
+                ? Optional.of(new Location(fields[1], Path.of(fields[2])))
                 : Optional.empty();
     }
 
     /** Needs no sync, because the content matters only until the next reboot. */
     void writeLocation(String bootId) throws IOException {
-        if (!readLocation(bootId).equals(Optional.of(getMarker()))) {
+        var location = new Location(readDeviceId(getMarker()), getMarker());
+        if (!readLocation(bootId).equals(Optional.of(location))) {
             Path temporaryFile = Path.of(getLocationFile() + ".partial");
-            Files.writeString(temporaryFile, bootId + "\n" + getMarker());
+            Files.writeString(temporaryFile, bootId + "\n" + location.deviceId + "\n" + location.marker);
             Files.move(temporaryFile, getLocationFile(), ATOMIC_MOVE);
         }
+    }
+
+    /** Returns the device of {@code path}, or of its nearest existing ancestor. */
+    private static String readDeviceId(Path path) throws IOException {
+        Path parent = path.getParent();
+        return parent == null || Files.exists(path)
+                ? Files.getAttribute(path, "unix:dev").toString()
+                : readDeviceId(parent);
     }
 
     private Path getDirectory() {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class MarkerFileTest {
@@ -176,6 +177,38 @@ class MarkerFileTest {
                     .isInstanceOf(IllegalArgumentException.class)
                     .hasMessageContainingAll(previousMarker.toString(), "marker-location");
         }
+    }
+
+    @Test
+    void reportsAPreviousMarkerOnAFileSystemThatIsNotMountedHere() throws IOException {
+        Path mountPoint = Files.createSymbolicLink(dataDirectory.resolveSibling("shm"), root);
+        try (var marker = MarkerFile.openMarker(mountPoint, bootIdFile, dataDirectory, IDENTITY)) {
+            marker.writeValue(VALUE);
+        }
+        Files.delete(mountPoint);
+        Files.createSymbolicLink(mountPoint, Path.of("/proc"));
+
+        try (var marker = MarkerFile.openMarker(mountPoint, bootIdFile, dataDirectory, IDENTITY)) {
+            assertThatThrownBy(marker::deleteOtherMarkers).hasMessageContaining("not mounted here");
+        }
+        Files.writeString(bootIdFile, "other\n");
+        try (var marker = MarkerFile.openMarker(mountPoint, bootIdFile, dataDirectory, IDENTITY)) {
+            assertThat(marker.readAllPositions()).isEmpty();
+        }
+    }
+
+    @Test
+    @ExpectedToFail("a directory of format 1 does not record where its marker is")
+    void findsAMarkerOfFormat1UnderAnotherRoot() throws IOException {
+        var paths = new MarkerPaths(root, dataDirectory.toRealPath(), IDENTITY);
+        Files.move(paths.getMarker(), paths.getFormat1Marker());
+        Files.delete(paths.getLocationFile());
+
+        Path otherRoot = Files.createDirectory(root.resolve("other"));
+        try (var marker = MarkerFile.openMarker(otherRoot, bootIdFile, dataDirectory, IDENTITY)) {
+            marker.deleteOtherMarkers();
+        }
+        assertThat(readValue(IDENTITY)).isNull();
     }
 
     @Test

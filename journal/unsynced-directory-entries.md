@@ -1,0 +1,12 @@
+# Unsynced directory entries and file sizes
+
+An independent tester (a model) suspected that a power loss could drop them. The storage's own changes were already synced: the crash tests
+drop unsynced creations, renames and sizes at every step, and `SystemCallTest` checks the real calls. Reading the code showed two gaps in what
+others had written before a start. Neither was tried with a real power loss.
+
+| Gap | Fix | Test |
+|---|---|---|
+| The entry of an existing data directory was never synced, and `server` creates it before storage opens | Opening syncs all ancestors that it can | `SystemCallTest.syncsTheEntriesOfAnExistingDirectoryAndItsAncestors` |
+| After a copy, only the last segment and the manifests were synced | A start syncs every live file | `MigrationTest.copiedFilesAreDurableOnceTheyAreOpen` |
+
+**Cost.** One sync per ancestor and live file at each start.
