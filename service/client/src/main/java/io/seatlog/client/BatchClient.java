@@ -114,7 +114,7 @@ public final class BatchClient implements AutoCloseable {
             Future<?> unused = loopGroup.shutdownGracefully(500, 5_000, TimeUnit.MILLISECONDS);
         });
         // The stop task calls the handler, so it waits for a handler call on the submitting thread.
-        if (!loop.inEventLoop() && !core.isCalledFromHandler()) {
+        if (!loop.inEventLoop() && !Thread.holdsLock(core.getHandlerMonitor())) {
             Future<?> unused = stopped.syncUninterruptibly();
         }
     }

@@ -76,8 +76,9 @@ public final class ClientCore {
         return dispatcher.watchUnaryCall(replica, hedge);
     }
 
-    public boolean isCalledFromHandler() {
-        return Thread.holdsLock(handler);
+    /** Returns the monitor that every call of the handler holds. */
+    public Object getHandlerMonitor() {
+        return handler;
     }
 
     /** Makes the request timeout of the next flush count from {@code startNanos} at the latest. */

@@ -248,6 +248,11 @@ class FeedReaderTest {
     }
 
     @Example
+    void readsCursorWrittenByEarlierReleases() throws Exception {
+        assertThat(CURSORS.parseCursor("AQAAAAMABmUXKJiAAAjXyu4")).isEqualTo(1_800_000_000_000_000L);
+    }
+
+    @Example
     void rejectsDamagedAndForeignCursors() throws Exception {
         String cursor = CURSORS.formatCursor(42);
         assertThat(CURSORS.parseCursor(cursor + "\r\n")).isEqualTo(42);
