@@ -82,4 +82,4 @@ could be tested, so it was not built.
 
 An offset between timestamps and the state machine's time would repair a lead in place, but it must change at one position of the order
 for all keys, and the log orders only conflicting commands. `rewind-backup` needs no protocol change. It shifts the expiries by the lead, so
-an expired hold stays expired. The jump has dropped deduplication entries, so the command refuses until their IDs have expired in true time.
+an expired hold stays expired. The jump has dropped deduplication entries, so [their IDs stay expired](rewind-executes-request-twice.md).

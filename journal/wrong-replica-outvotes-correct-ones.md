@@ -24,3 +24,4 @@ until the quorum's reports arrive, one every 250 ms. Snapshots have format 3, an
 
 **Tests.** `DivergenceTest`: `disputeOutlivesSilenceAndRestarts`, `disputeOutlivesLogTruncation`, `copiesOfCorruptedStateDoNotOutvoteCorrectReplicas`,
 `neitherSideOfDisputeAcknowledgesCommands` and `replicaLearnsOfDisputeWithSilentPeersFromOtherReplica`.
+`BackupCaptureTest` covers a backup during which a dispute begins.

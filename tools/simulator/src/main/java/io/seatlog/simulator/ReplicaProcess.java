@@ -10,6 +10,7 @@ import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.core.message.Message.Disputes;
 import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.ReplicaCore;
@@ -181,11 +182,11 @@ final class ReplicaProcess implements Environment, History.Target {
     @Override
     public void observeOutput(Output output) {
         checkers.times.checkOutput(machine.index, output);
-        // A diverged replica may have no further output by the time its status is published.
-        boolean hasDiverged = output.records().stream()
+        // By the time the status is published, a dispute may be over, and a diverged replica has no further output.
+        boolean hasAlarm = output.records().stream()
                 .flatMap(record -> record.envelope().messages().stream())
-                .anyMatch(Diverged.class::isInstance);
-        ResultComparisonChecker.checkNoAlarm(machine.index, hasDiverged ? core.getStatus() : pipeline.getStatus());
+                .anyMatch(record -> record instanceof Diverged || record instanceof Disputes);
+        ResultComparisonChecker.checkNoAlarm(machine.index, hasAlarm ? core.getStatus() : pipeline.getStatus());
     }
 
     @Override

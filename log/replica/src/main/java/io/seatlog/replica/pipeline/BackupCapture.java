@@ -1,5 +1,6 @@
 package io.seatlog.replica.pipeline;
 
+import io.seatlog.command.LogStatus;
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.ExecutorOutput;
@@ -8,7 +9,7 @@ import io.seatlog.core.model.Proposal;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,26 +20,27 @@ import org.jspecify.annotations.Nullable;
  * the clocks say. A snapshot at such a watermark contains it.
  */
 final class BackupCapture {
-    private record PendingBackup(long minWatermarkMicros, CompletableFuture<Snapshot> future) {}
+    private record PendingBackup(long minWatermarkMicros, boolean isLocal, CompletableFuture<Snapshot> future) {}
 
     private final Queue<PendingBackup> pendingBackups = new ConcurrentLinkedQueue<>();
-    private final BooleanSupplier hasDiverged;
+    private final Supplier<LogStatus> status;
     private volatile long highestOwnTimestampMicros;
     private long watermarkMicros;
     private @Nullable CompletableFuture<Snapshot> capturingFuture;
 
-    BackupCapture(BooleanSupplier hasDiverged) {
-        this.hasDiverged = hasDiverged;
+    BackupCapture(Supplier<LogStatus> status) {
+        this.status = status;
     }
 
     /** Call this, from any thread, once the barrier command has executed. Completing {@code future} cancels it. */
     void requestBackup(CompletableFuture<Snapshot> future) {
-        pendingBackups.add(new PendingBackup(highestOwnTimestampMicros + Proposal.STALENESS_BOUND_MICROS, future));
+        pendingBackups.add(
+                new PendingBackup(highestOwnTimestampMicros + Proposal.STALENESS_BOUND_MICROS, false, future));
     }
 
     /** Requests the state as it is, at the executor's next turn with any state. */
     void requestLocalBackup(CompletableFuture<Snapshot> future) {
-        pendingBackups.add(new PendingBackup(Proposal.STALENESS_BOUND_MICROS + 1, future));
+        pendingBackups.add(new PendingBackup(Proposal.STALENESS_BOUND_MICROS + 1, true, future));
     }
 
     /** Returns true if {@code output} is a backup's snapshot, which the protocol must not receive. */
@@ -60,9 +62,10 @@ final class BackupCapture {
             return;
         }
         pendingBackups.removeIf(pending -> {
-            if (hasDiverged.getAsBoolean()) {
+            // The operator compares the sides of a dispute with local backups.
+            if (pending.isLocal ? status.get().hasDiverged() : status.get().hasDisputedResults()) {
                 var _ = pending.future().completeAsync(() -> {
-                    throw new IllegalStateException("the replica has diverged");
+                    throw new IllegalStateException("the replica has diverged, or its results are disputed");
                 });
                 return true;
             }

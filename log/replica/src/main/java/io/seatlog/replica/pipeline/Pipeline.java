@@ -48,7 +48,7 @@ public final class Pipeline implements CommandLog {
         });
         protocol = new ProtocolStage(environment, core, this::measureStageDelay, backlogBytes, this::onOutput);
         log = new LogStage(environment, store, snapshotPacer, backlogBytes, this::onOutputDurable);
-        backupCapture = new BackupCapture(() -> getStatus().hasDiverged());
+        backupCapture = new BackupCapture(this::getStatus);
         executor = new ExecutorStage(
                 environment,
                 new Executor(

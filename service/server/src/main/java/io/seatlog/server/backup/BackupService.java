@@ -7,6 +7,7 @@ import io.grpc.stub.StreamObserver;
 import io.seatlog.api.backup.BackupChunk;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
+import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.Backup;
 import io.seatlog.replica.Replica;
@@ -38,7 +39,7 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
             return;
         }
         var call = (ServerCallStreamObserver<BackupChunk>) responses;
-        var download = new Download(call);
+        var download = new Download(call, request.getAllowStale());
         // gRPC calls exactly one of these two handlers.
         call.setOnCloseHandler(downloadPermit::release);
         call.setOnCancelHandler(downloadPermit::release);
@@ -60,10 +61,12 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
 
     private final class Download {
         private final ServerCallStreamObserver<BackupChunk> call;
+        private final boolean allowsStale;
         private @Nullable Iterator<BackupChunk> chunks;
 
-        Download(ServerCallStreamObserver<BackupChunk> call) {
+        Download(ServerCallStreamObserver<BackupChunk> call, boolean allowsStale) {
             this.call = call;
+            this.allowsStale = allowsStale;
         }
 
         synchronized void startSending(Iterator<BackupChunk> newChunks) {
@@ -73,10 +76,11 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
 
         synchronized void sendChunks() {
             while (chunks != null && call.isReady()) {
-                if (replica.getStatus().hasDiverged()) {
+                LogStatus status = replica.getStatus();
+                if (allowsStale ? status.hasDiverged() : status.hasDisputedResults()) {
                     chunks = null;
                     call.onError(Status.UNAVAILABLE
-                            .withDescription("the replica has diverged")
+                            .withDescription("the replica has diverged, or its results are disputed")
                             .asException());
                     return;
                 }
