@@ -171,11 +171,7 @@ final class FaultInjector {
             case PAUSE, THREAD_STALL -> {
                 return stallThreads(host, kind == FaultKind.PAUSE, duration);
             }
-            case SLOW_DISK -> {
-                host.extraSyncMicros = random.drawLogUniform(10 * MILLISECOND, 300 * MILLISECOND);
-                host.printEvent("needs " + host.extraSyncMicros + " us more per sync");
-                context.scheduler().schedule(duration, () -> host.extraSyncMicros = 0);
-            }
+            case SLOW_DISK -> delaySyncs(random.drawBoolean(0.3) ? targetMask : hostMask, duration);
             case CLOCK_STEP -> clocks.stepClocks(host, targetMask);
             case MACHINE_SUSPEND -> {
                 return clocks.suspendMachine(host, duration);
@@ -205,7 +201,23 @@ final class FaultInjector {
         return random.drawIndex(allMask + 1);
     }
 
+    private void delaySyncs(int replicaMask, long duration) {
+        long delayMicros = random.drawLogUniform(10 * MILLISECOND, 1_500 * MILLISECOND);
+        for (Host host : cluster.listHosts(replicaMask)) {
+            host.extraSyncMicros = delayMicros;
+            host.printEvent("needs " + delayMicros + " us more per sync");
+            context.scheduler().schedule(duration, () -> host.extraSyncMicros = 0);
+        }
+    }
+
     private void limitBandwidth(int hostMask, long duration) {
+        if (random.drawBoolean(0.25)) {
+            // From less than the heartbeats need to more than the load does.
+            cluster.network.addBandwidthLimit(
+                    new BandwidthLimit(allMask, allMask, false, random.drawLogUniform(3_000, 300_000)),
+                    random.drawUniform(3 * SECOND, 30 * SECOND));
+            return;
+        }
         long bytesPerSecond = random.drawLogUniform(100, 100_000);
         if (random.drawBoolean(0.5)) {
             cluster.network.addBandwidthLimit(

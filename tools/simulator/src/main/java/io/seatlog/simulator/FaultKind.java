@@ -13,6 +13,7 @@ enum FaultKind {
     PAUSE(false),
     /** Stops one thread of a replica while the others run. */
     THREAD_STALL(false),
+    /** Delays the syncs of one replica, or of all. */
     SLOW_DISK(false),
     CLOCK_STEP(false),
     /** A pause during which the monotonic clock stands still. */
@@ -30,7 +31,7 @@ enum FaultKind {
     WIPED_DISK(false),
     BIT_FLIP(false),
     ROLLBACK(false),
-    /** Limits the bandwidth of links, often of those to a replica that has just missed seconds of instances. */
+    /** Limits the bandwidth of some or all links, often of those to a replica that has just missed seconds of instances. */
     SLOW_LINK(false);
 
     /** Whether most scenarios include it, because it leads to recovery ballots. */

@@ -13,7 +13,7 @@ class OverloadSimulationTest {
     private static final int RATE = 4_000;
 
     @ParameterizedTest
-    @CsvSource({"EXECUTOR, KILL", "DISK, PAUSE"})
+    @CsvSource({"EXECUTOR, KILL", "DISK, PAUSE", "LINK, PAUSE"})
     void answersWithinFiveSecondsAtFourTimesTheCapacity(Resource resource, FaultSchedule faults) {
         LatencyReport report = runSeed(faults, new Bottleneck(resource, RATE / 4));
 

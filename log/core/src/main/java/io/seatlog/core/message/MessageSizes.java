@@ -16,7 +16,7 @@ public final class MessageSizes {
     public static final int MAX_INTERVAL_COUNT = 60_000;
 
     /** ZGC puts arrays above 256 KiB on pages of up to 32 MiB, for which it grows the heap while other threads wait. */
-    private static final int ENVELOPE_BYTES = 240 << 10;
+    public static final int ENVELOPE_BYTES = 240 << 10;
 
     private static final int HEADER_BYTES = 128;
     private static final int INTERVAL_BYTES = 20;
@@ -27,13 +27,13 @@ public final class MessageSizes {
         return HEADER_BYTES + proposal.batch().getByteCount();
     }
 
-    /** Copies {@code messages} into groups of up to 240 KiB; a larger message is alone in its group. */
-    public static List<List<Message>> splitMessages(List<Message> messages) {
+    /** Copies {@code messages} into groups of up to {@code maxBytes}; a larger message is alone in its group. */
+    public static List<List<Message>> splitMessages(List<Message> messages, int maxBytes) {
         List<List<Message>> groups = new ArrayList<>(1);
-        int groupBytes = ENVELOPE_BYTES;
+        int groupBytes = maxBytes;
         for (Message message : messages) {
             int byteCount = estimateBytes(message);
-            if (groupBytes + byteCount > ENVELOPE_BYTES) {
+            if (groupBytes + byteCount > maxBytes) {
                 groups.add(new ArrayList<>());
                 groupBytes = 0;
             }

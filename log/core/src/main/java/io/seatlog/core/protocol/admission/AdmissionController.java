@@ -116,27 +116,34 @@ public final class AdmissionController {
         readiness.updateState();
         limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
 
-        retries.expireEntries(now - Timeouts.REQUEST_DEADLINE, this::refuseEntry);
+        retries.expireEntries(now - Timeouts.MAX_RETRY_DELAY, this::refuseEntry);
         limitedAt = newCommands.getCommandCount() + retries.getCommandCount() > 0 || getState() != State.SERVING
                 ? now
                 : limitedAt;
         long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - load.getQueueingMicros();
         isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
                 || (isShedding && now - limitedAt < Timeouts.MAX_QUEUE_DELAY);
-        releaseEntries(retries, elapsedMicros);
-        releaseEntries(newCommands, elapsedMicros);
+        addTokens(retries, elapsedMicros);
+        addTokens(newCommands, elapsedMicros);
+        // A refusal now is a better answer than an unknown outcome at the deadline.
+        submissions.refuseFailed(now + Timeouts.COMMIT, getRefusal());
+        while (submissions.hasFailedCommands() && retries.getTokenCount() > 0 && hasRoom()) {
+            retries.takeTokens(submissions.requeueFailed(retries.getTokenCount()));
+        }
+        retries.releaseEntries(this::hasRoom, this::proposeEntry);
+        newCommands.releaseEntries(this::hasRoom, this::proposeEntry);
     }
 
     /** Refuses every command that has not been proposed. */
     public void refuseQueued() {
         retries.expireEntries(Long.MAX_VALUE, this::refuseEntry);
         newCommands.expireEntries(Long.MAX_VALUE, this::refuseEntry);
+        submissions.refuseFailed(Long.MAX_VALUE, Outcome.NO_QUORUM);
         submissions.refuseQueued(Outcome.NO_QUORUM);
     }
 
-    private void releaseEntries(PacedQueue queue, long elapsedMicros) {
+    private void addTokens(PacedQueue queue, long elapsedMicros) {
         queue.addTokens(limit.computeRate(getRecentRate(queue)), elapsedMicros);
-        queue.releaseEntries(this::hasRoom, this::proposeEntry);
     }
 
     /** Each replica is entitled to an equal share for new commands, and to half of the cluster's rate for retries. */
@@ -147,7 +154,7 @@ public final class AdmissionController {
 
     /** Most old requests were only refused or held back, so they leave the queue to those that may have executed. */
     private long getRetryCredits(boolean mayHaveExecuted) {
-        return computeCredits(retries, mayHaveExecuted ? Timeouts.REQUEST_DEADLINE : SHEDDING_QUEUE_MICROS);
+        return computeCredits(retries, mayHaveExecuted ? Timeouts.MAX_RETRY_DELAY : SHEDDING_QUEUE_MICROS);
     }
 
     private long computeCredits(PacedQueue queue, long queueMicros) {
@@ -176,8 +183,11 @@ public final class AdmissionController {
     }
 
     private void refuseEntry(Entry entry) {
+        submissions.refuse(entry.commands(), entry.listener(), getRefusal());
+    }
+
+    private Outcome getRefusal() {
         State state = readiness.getState();
-        boolean isOverload = state == State.SERVING || state == State.OVERLOADED;
-        submissions.refuse(entry.commands(), entry.listener(), isOverload ? Outcome.OVERLOADED : Outcome.NO_QUORUM);
+        return state == State.SERVING || state == State.OVERLOADED ? Outcome.OVERLOADED : Outcome.NO_QUORUM;
     }
 }

@@ -42,12 +42,20 @@ final class PacedQueue {
         averageRate *= 1 - elapsedMicros / AVERAGING_MICROS;
     }
 
+    int getTokenCount() {
+        return (int) Math.ceil(tokens);
+    }
+
+    void takeTokens(int count) {
+        tokens -= count;
+        averageRate += count * SECOND / AVERAGING_MICROS;
+    }
+
     /** The last entry may overdraw the bucket, so that no submission is too large for it. */
     void releaseEntries(BooleanSupplier hasRoom, Consumer<Entry> target) {
         while (tokens > 0 && !entries.isEmpty() && hasRoom.getAsBoolean()) {
             Entry entry = removeEntry();
-            tokens -= entry.commands.commandCount();
-            averageRate += entry.commands.commandCount() * SECOND / AVERAGING_MICROS;
+            takeTokens(entry.commands.commandCount());
             target.accept(entry);
         }
     }

@@ -13,10 +13,13 @@ import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -28,12 +31,24 @@ public final class Submissions {
     /** The parts in one proposed batch, and the indexes in that batch that have been reported. */
     private record Flight(List<Part> parts, int commandCount, long deadline, BitSet reported) {}
 
+    private static final int MIN_BATCH_BYTES = 16 << 10;
+    private static final long BATCH_DOUBLING_MICROS = 2_000_000;
+
     private final int maxBatchCommands;
     private final ClusterClock clock;
     private final Counters counters;
     private final BatchReader reader = new BatchReader();
     private final Deque<Part> queue = new ArrayDeque<>();
+    private final Queue<Part> failedParts = new PriorityQueue<>(Comparator.comparingLong(Part::deadline));
     private final Map<Long, Flight> flightsByTimestamp = new LinkedHashMap<>();
+
+    /**
+     * Falls when a large batch becomes Nop. On a slow link the peers hear nothing while it is in transit, and abstain from
+     * it, so the same batch would fail again.
+     */
+    private int maxBatchBytes = MessageSizes.MAX_BATCH_BYTES;
+
+    private long resizedAt;
     private long deadlineMicros = Timeouts.REQUEST_DEADLINE;
     private long queuedCommandCount;
     private long queuedByteCount;
@@ -80,20 +95,7 @@ public final class Submissions {
         queuedCommandCount += count;
         queuedByteCount += commands.getByteCount();
         inFlightCommandCount += count;
-        if (fitsInBatch(count, commands.getByteCount())) {
-            queue.add(new Part(commands, 0, listener, deadline));
-            return;
-        }
-        reader.load(commands);
-        int start = 0;
-        for (int end = 1; end <= count; end++) {
-            if (end == count
-                    || !fitsInBatch(
-                            end + 1 - start, reader.getCommandOffset(end + 1) - reader.getCommandOffset(start))) {
-                queue.add(new Part(reader.copyCommands(start, end), start, listener, deadline));
-                start = end;
-            }
-        }
+        queue.addAll(splitPart(new Part(commands, 0, listener, deadline)));
     }
 
     public void refuse(Batch commands, Consumer<Results> listener, Outcome outcome) {
@@ -103,11 +105,7 @@ public final class Submissions {
 
     public void refuseQueued(Outcome outcome) {
         for (Part part = queue.poll(); part != null; part = queue.poll()) {
-            int count = part.commands.commandCount();
-            inFlightCommandCount -= count;
-            counters.add(Metric.REFUSED_COMMANDS_TOTAL, count);
-            part.listener.accept(
-                    Results.createUniform(IntStream.range(part.firstIndex, part.firstIndex + count), outcome));
+            refusePart(part, outcome);
         }
         queuedCommandCount = 0;
         queuedByteCount = 0;
@@ -115,6 +113,12 @@ public final class Submissions {
 
     /** Removes the next batch from the queue, which must not be empty, for the instance at {@code timestamp}. */
     public Batch takeBatch(long timestamp) {
+        if (clock.getMonotonicMicros() - resizedAt > BATCH_DOUBLING_MICROS) {
+            maxBatchBytes = Math.min(2 * maxBatchBytes, MessageSizes.MAX_BATCH_BYTES);
+            resizedAt = clock.getMonotonicMicros();
+        }
+        // The limit may have fallen since the part was queued.
+        splitPart(queue.remove()).reversed().forEach(queue::addFirst);
         List<Part> parts = new ArrayList<>();
         int commandCount = 0;
         int byteCount = 0;
@@ -163,13 +167,43 @@ public final class Submissions {
         }
     }
 
-    /** Queues the commands of an instance that became Nop again, ahead of newer ones. */
+    /** Keeps the commands of an instance that became Nop. They cost bandwidth again, so they wait for admission again. */
     public void onNotExecuted(long timestamp) {
         Flight flight = flightsByTimestamp.remove(timestamp);
         if (flight != null) {
-            flight.parts.reversed().forEach(queue::addFirst);
-            queuedCommandCount += flight.commandCount;
-            flight.parts.forEach(part -> queuedByteCount += part.commands.getByteCount());
+            int byteCount = flight.parts.stream()
+                    .mapToInt(part -> part.commands.getByteCount())
+                    .sum();
+            if (byteCount > MIN_BATCH_BYTES) {
+                maxBatchBytes = Math.clamp(byteCount / 4, MIN_BATCH_BYTES, maxBatchBytes);
+                resizedAt = clock.getMonotonicMicros();
+            }
+            failedParts.addAll(flight.parts);
+        }
+    }
+
+    boolean hasFailedCommands() {
+        return !failedParts.isEmpty();
+    }
+
+    /** Queues up to {@code maxCount} of the oldest commands of {@link #onNotExecuted} again, and returns their number. */
+    int requeueFailed(int maxCount) {
+        Part part = failedParts.remove();
+        if (part.commands.commandCount() > maxCount) {
+            reader.load(part.commands);
+            failedParts.add(copyPart(part, maxCount, part.commands.commandCount()));
+            part = copyPart(part, 0, maxCount);
+        }
+        queue.add(part);
+        queuedCommandCount += part.commands.commandCount();
+        queuedByteCount += part.commands.getByteCount();
+        return part.commands.commandCount();
+    }
+
+    /** Refuses the commands of {@link #onNotExecuted} whose deadline is at most {@code monotonicMicros}. */
+    void refuseFailed(long monotonicMicros, Outcome outcome) {
+        while (!failedParts.isEmpty() && failedParts.element().deadline <= monotonicMicros) {
+            refusePart(failedParts.remove(), outcome);
         }
     }
 
@@ -188,6 +222,13 @@ public final class Submissions {
         }
     }
 
+    private void refusePart(Part part, Outcome outcome) {
+        int count = part.commands.commandCount();
+        inFlightCommandCount -= count;
+        counters.add(Metric.REFUSED_COMMANDS_TOTAL, count);
+        part.listener.accept(Results.createUniform(IntStream.range(part.firstIndex, part.firstIndex + count), outcome));
+    }
+
     private void reportResults(Flight flight, Results results) {
         inFlightCommandCount -= results.getCount();
         int batchIndex = 0;
@@ -200,7 +241,31 @@ public final class Submissions {
         }
     }
 
+    private List<Part> splitPart(Part part) {
+        int count = part.commands.commandCount();
+        if (fitsInBatch(count, part.commands.getByteCount())) {
+            return List.of(part);
+        }
+        reader.load(part.commands);
+        List<Part> parts = new ArrayList<>();
+        int start = 0;
+        for (int end = 1; end <= count; end++) {
+            if (end == count
+                    || !fitsInBatch(
+                            end + 1 - start, reader.getCommandOffset(end + 1) - reader.getCommandOffset(start))) {
+                parts.add(copyPart(part, start, end));
+                start = end;
+            }
+        }
+        return parts;
+    }
+
+    /** {@link #reader} must have loaded the commands of {@code part}. */
+    private Part copyPart(Part part, int start, int end) {
+        return new Part(reader.copyCommands(start, end), part.firstIndex + start, part.listener, part.deadline);
+    }
+
     private boolean fitsInBatch(int commandCount, int byteCount) {
-        return commandCount <= maxBatchCommands && byteCount <= MessageSizes.MAX_BATCH_BYTES;
+        return commandCount == 1 || (commandCount <= maxBatchCommands && byteCount <= maxBatchBytes);
     }
 }

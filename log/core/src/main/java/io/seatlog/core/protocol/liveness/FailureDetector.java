@@ -65,8 +65,10 @@ public final class FailureDetector {
     /** @param latencyMicros the duration of a sync in the fastest quorum */
     public void recordSyncLatency(long latencyMicros, long elapsedMicros) {
         // A message waits for the running sync and then for its own. The decay bridges the moments between two syncs.
-        syncDelayMicros =
-                Math.max(2 * Math.max(0, latencyMicros - Timeouts.HEALTHY_SYNC), syncDelayMicros - elapsedMicros);
+        long decayMicros = Math.max(elapsedMicros, syncDelayMicros * elapsedMicros / Timeouts.CONTACT);
+        syncDelayMicros = Math.max(
+                Math.clamp(2 * (latencyMicros - Timeouts.HEALTHY_SYNC), 0, Timeouts.MAX_SYNC_DELAY),
+                syncDelayMicros - decayMicros);
         peers.forEach(peer -> peer.syncDelayMicros = syncDelayMicros);
     }
 

@@ -1,5 +1,7 @@
 package io.seatlog.core.protocol.runtime;
 
+import static io.seatlog.core.message.MessageSizes.ENVELOPE_BYTES;
+
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the effects of the protocol into an {@link Output}. */
 public final class Outbox {
+    /** A peer hears nothing until an envelope is complete, so on a slow link a larger one would miss its deadlines. */
+    private static final int CONSENSUS_ENVELOPE_BYTES = 16 << 10;
+
     /** The header of an output with records, and the peers to which it reveals that position. */
     private record Header(long incarnation, long position, int openMask, long createdAt) {}
 
@@ -121,7 +126,7 @@ public final class Outbox {
     /** A peer for which {@code isPeerOpen} is false gets only probes, which do not reveal the log position. */
     public Output takeOutput(long incarnation, boolean canMarkPosition, IntPredicate isPeerOpen, long monotonicMicros) {
         List<Output.LogRecord> logRecords = new ArrayList<>(1);
-        for (List<Message> group : MessageSizes.splitMessages(records)) {
+        for (List<Message> group : MessageSizes.splitMessages(records, ENVELOPE_BYTES)) {
             var envelope = new Envelope(incarnation, ++position, group);
             logRecords.add(new Output.LogRecord(envelope, Math.max(retainUntil, logTruncatedThrough + 1)));
         }
@@ -135,7 +140,8 @@ public final class Outbox {
                 if (!isOpen) {
                     messages.removeIf(message -> !message.isProbeTraffic());
                 }
-                for (List<Message> group : MessageSizes.splitMessages(messages)) {
+                for (List<Message> group :
+                        MessageSizes.splitMessages(messages, isBulk ? ENVELOPE_BYTES : CONSENSUS_ENVELOPE_BYTES)) {
                     var envelope = new Envelope(incarnation, isOpen ? position : 0, group);
                     transmissions.add(new Output.Transmission(peer, isBulk, envelope));
                 }
@@ -164,7 +170,7 @@ public final class Outbox {
     /** A position that a crash can still lose would later look like a rolled-back disk, so these repeat the last synced one. */
     private List<Output.Transmission> takeEarlyTransmissions(int openMask) {
         List<Output.Transmission> transmissions = new ArrayList<>(0);
-        for (List<Message> group : MessageSizes.splitMessages(earlyMessages)) {
+        for (List<Message> group : MessageSizes.splitMessages(earlyMessages, CONSENSUS_ENVELOPE_BYTES)) {
             var envelope = new Envelope(syncedHeader.incarnation, syncedHeader.position, group);
             for (int peer = 0; peer < messagesByPeer.size(); peer++) {
                 if (((openMask & syncedHeader.openMask) >> peer & 1) != 0) {

@@ -43,6 +43,9 @@ public final class Timeouts {
     /** The timeouts allow for syncs up to this duration, and grow if every quorum has a slower one. */
     public static final long HEALTHY_SYNC = 100_000;
 
+    /** The most by which slow syncs extend a timeout per message: enough for 10 s per sync. */
+    public static final long MAX_SYNC_DELAY = 20_000_000;
+
     /** Added to a round trip before a request is sent again. */
     public static final long RETRANSMISSION_MARGIN = 150_000;
 
@@ -106,6 +109,9 @@ public final class Timeouts {
 
     /** A new command is refused instead of waiting longer for admission and the slowest stage. */
     public static final long MAX_QUEUE_DELAY = 1_000_000;
+
+    /** A retry is refused instead of waiting longer for admission. With its deadline, that leaves 1 s of the 5 s promise. */
+    public static final long MAX_RETRY_DELAY = 1_500_000;
 
     /** A request with an older ID counts as a retry. */
     public static final long PRIORITY_REQUEST_AGE = 1_500_000;

@@ -60,7 +60,7 @@ class SubmissionsTest {
     }
 
     @Test
-    void proposesCommandsOfNopAgainAheadOfNewerOnesWithTheirFirstDeadline() {
+    void proposesCommandsOfNopAgainWithTheirFirstDeadline() {
         var submissions = new Submissions(10, clock, new Counters());
         admitCommands(submissions, "a", 1, 0);
         admitCommands(submissions, "b", 1, 0);
@@ -69,11 +69,44 @@ class SubmissionsTest {
         admitCommands(submissions, "c", 1, 0);
 
         submissions.onNotExecuted(1);
-        assertThat(listNames(submissions.takeBatch(2))).containsExactly("a0", "b0", "c0");
+        requeueFailed(submissions, 10);
+        assertThat(listNames(submissions.takeBatch(2))).containsExactly("c0", "a0", "b0");
         submissions.expireFlights(Timeouts.REQUEST_DEADLINE - 1);
         assertThat(answers).isEmpty();
         submissions.expireFlights(Timeouts.REQUEST_DEADLINE);
         assertThat(answers).containsEntry("a0", Outcome.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void refusesCommandsOfANopThatCannotCommitBeforeTheirDeadline() {
+        var submissions = new Submissions(10, clock, new Counters());
+        admitCommands(submissions, "a", 3, 0);
+        submissions.takeBatch(1);
+        submissions.onNotExecuted(1);
+
+        assertThat(submissions.requeueFailed(1)).isEqualTo(1);
+        submissions.refuseFailed(Timeouts.REQUEST_DEADLINE - 1, Outcome.OVERLOADED);
+        assertThat(answers).isEmpty();
+        submissions.refuseFailed(Timeouts.REQUEST_DEADLINE, Outcome.OVERLOADED);
+        assertThat(answers).isEqualTo(Map.of("a1", Outcome.OVERLOADED, "a2", Outcome.OVERLOADED));
+        assertThat(listNames(submissions.takeBatch(2))).containsExactly("a0");
+    }
+
+    @Test
+    void proposesSmallerBatchesAfterALargeOneHasBecomeNop() {
+        var submissions = new Submissions(1_000, clock, new Counters());
+        admitCommands(submissions, "a", 100, 4_000);
+        int byteCount = submissions.takeBatch(1).getByteCount();
+        submissions.onNotExecuted(1);
+        requeueFailed(submissions, 100);
+
+        assertThat(submissions.takeBatch(2).getByteCount()).isBetween(byteCount / 5, byteCount / 4);
+    }
+
+    private static void requeueFailed(Submissions submissions, int maxCount) {
+        while (submissions.hasFailedCommands()) {
+            submissions.requeueFailed(maxCount);
+        }
     }
 
     /** The model keeps the names of each proposed batch, with null for those that have executed. */
@@ -103,6 +136,7 @@ class SubmissionsTest {
             } else if (action < 18 && names.stream().allMatch(Objects::nonNull)) {
                 flights.remove(timestamp);
                 submissions.onNotExecuted(timestamp);
+                requeueFailed(submissions, random.nextInt(1, 8));
             } else if (action == 18) {
                 unanswered.stream()
                         .filter(name -> flights.values().stream().noneMatch(flight -> flight.contains(name)))
