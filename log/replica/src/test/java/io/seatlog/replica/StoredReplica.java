@@ -10,6 +10,7 @@ import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.LogPosition;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.storage.Disk;
@@ -182,6 +183,7 @@ final class StoredReplica {
     MembershipState createCurrentState() {
         var zero = TimestampVector.createZero(REPLICA_COUNT);
         var incarnations = TimestampVector.create(REPLICA_COUNT, index -> index == config.self() ? incarnation : 0);
-        return new MembershipState(config.identity(), DiskState.CURRENT, 0, incarnations, zero, zero, zero);
+        return new MembershipState(
+                config.identity(), DiskState.CURRENT, 0, incarnations, zero, zero, zero, 0, StoredTime.UNKNOWN);
     }
 }

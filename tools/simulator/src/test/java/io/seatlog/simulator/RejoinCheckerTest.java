@@ -14,6 +14,7 @@ import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,8 +23,9 @@ class RejoinCheckerTest {
     private static final long REJOIN_THROUGH = 100;
     private static final TimestampVector ONES = TimestampVector.create(3, _ -> 1);
     private static final Message REJOIN =
-            new MembershipState(0, DiskState.CURRENT, REJOIN_THROUGH, ONES, ONES, ONES, ONES);
-    private static final Message LOSS = new MembershipState(0, DiskState.LOST, 0, ONES, ONES, ONES, ONES);
+            new MembershipState(0, DiskState.CURRENT, REJOIN_THROUGH, ONES, ONES, ONES, ONES, 0, StoredTime.UNKNOWN);
+    private static final Message LOSS =
+            new MembershipState(0, DiskState.LOST, 0, ONES, ONES, ONES, ONES, 0, StoredTime.UNKNOWN);
 
     @Test
     void rejectsEachReplyAtTheRejoinPoint() {

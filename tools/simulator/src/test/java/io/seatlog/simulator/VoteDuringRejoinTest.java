@@ -12,6 +12,7 @@ import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +25,7 @@ class VoteDuringRejoinTest {
     @ParameterizedTest
     @MethodSource("listVoterRecords")
     void rejectsRecordOfVoter(Message record) {
-        var state = new MembershipState(0, DiskState.UNVERIFIED, 0, ONES, ONES, ONES, ONES);
+        var state = new MembershipState(0, DiskState.UNVERIFIED, 0, ONES, ONES, ONES, ONES, 0, StoredTime.UNKNOWN);
 
         assertThatThrownBy(() -> new RejoinChecker(0).checkRecord(new Envelope(1, 1, List.of(state, record))))
                 .isInstanceOf(Violation.class);

@@ -18,6 +18,7 @@ import io.seatlog.core.message.Message.CommitNop;
 import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.InstanceReport;
+import io.seatlog.core.message.Message.LimitReport;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
@@ -46,6 +47,7 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.StageDelay;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;
 import java.util.List;
@@ -147,30 +149,54 @@ public final class EnvelopeDecoder {
                         readFlag(),
                         readFlag(),
                         readValue(),
-                        readValue(),
+                        new LimitReport(readValue(), readValue(), readValue(), readValue(), readStoredTime()),
                         readVector(0));
-            case 25 ->
-                new MembershipState(
-                        input.readVarint(),
-                        readDiskState(),
-                        readValue(),
-                        readVector(0),
-                        readVector(0),
-                        readVector(0),
-                        readVector(0));
+            case 25 -> readMembershipState(true);
             case 26 -> new ProposerState(readValue(), readVector(0), readValue());
             case 27 -> new SnapshotSaved(readValue());
             case 40 -> new ResultReport(ResultSums.decodeSums(input), readFlag(), readList(this::readReplicaSums));
             case 41 -> new Diverged(readValue(), readInt((1 << replicaCount) - 1));
             case 42 -> new Unused(readInterval());
             case 50 -> new Message.Disputes(readList(this::readReplicaSums));
+            case 60 -> readMembershipState(false);
             default -> throw new IllegalArgumentException("unknown message tag " + tag);
         };
     }
 
+    /** @param isInherited whether an earlier release wrote the record; its limits then become the inherited limit */
+    private MembershipState readMembershipState(boolean isInherited) {
+        long identity = input.readVarint();
+        DiskState diskState = readDiskState();
+        long rejoinThrough = readValue();
+        TimestampVector incarnations = readVector(0);
+        TimestampVector limits = readVector(0);
+        return new MembershipState(
+                identity,
+                diskState,
+                rejoinThrough,
+                incarnations,
+                isInherited ? TimestampVector.createZero(replicaCount) : limits,
+                readVector(0),
+                readVector(0),
+                isInherited ? limits.getMaximum() : readValue(),
+                isInherited ? StoredTime.UNKNOWN : readStoredTime());
+    }
+
+    private StoredTime readStoredTime() {
+        return new StoredTime(readValue(), readValue());
+    }
+
     private Heartbeat readHeartbeat() {
         var clock = new ClockSample(
-                readValue(), readValue(), readFlag(), readValue(), readValue(), readValue(), readValue(), readValue());
+                readValue(),
+                readValue(),
+                readValue(),
+                readFlag(),
+                readStoredTime(),
+                readValue(),
+                readValue(),
+                readValue(),
+                readValue());
         return new Heartbeat(
                 clock,
                 readFlag() ? new Announcement(readInterval(), readValue(), readValue()) : null,

@@ -13,6 +13,7 @@ import io.seatlog.core.message.Message.CommitNop;
 import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.InstanceReport;
+import io.seatlog.core.message.Message.LimitReport;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
@@ -39,6 +40,7 @@ import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.StageDelay;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
 import java.util.function.Consumer;
@@ -119,14 +121,17 @@ public final class EnvelopeEncoder {
                 writeValues(24, reply.nonce(), reply.diskState().ordinal())
                         .writeFlag(reply.hasIncarnation())
                         .writeFlag(reply.isVerified())
-                        .writeValues(reply.position(), reply.highestLimit())
+                        .writeValues(reply.position())
+                        .writeLimitReport(reply.limits())
                         .writeVector(reply.incarnations(), 0);
             case MembershipState state ->
-                writeValues(25, state.identity(), state.diskState().ordinal(), state.rejoinThrough())
+                writeValues(60, state.identity(), state.diskState().ordinal(), state.rejoinThrough())
                         .writeVector(state.incarnations(), 0)
                         .writeVector(state.limits(), 0)
                         .writeVector(state.positions(), 0)
-                        .writeVector(state.probedPositions(), 0);
+                        .writeVector(state.probedPositions(), 0)
+                        .writeValues(state.inheritedLimit())
+                        .writeStoredTime(state.storedTime());
             case ResultReport report -> {
                 report.sums().encodeSums(writeValues(40).output);
                 writeFlag(report.hasLostState()).writeList(report.disputes(), this::writeReplicaSums);
@@ -142,12 +147,23 @@ public final class EnvelopeEncoder {
         }
     }
 
+    private EnvelopeEncoder writeLimitReport(LimitReport report) {
+        return writeValues(report.highestLimit(), report.inheritedLimit())
+                .writeValues(report.usedThrough(), report.receiverDecidedThrough())
+                .writeStoredTime(report.storedTime());
+    }
+
+    private EnvelopeEncoder writeStoredTime(StoredTime time) {
+        return writeValues(time.clusterMicros(), time.wallMicros());
+    }
+
     private void writeHeartbeat(Heartbeat heartbeat) {
         ClockSample clock = heartbeat.clock();
         StageDelay delay = heartbeat.load().delay();
-        writeValues(clock.wallMicros(), clock.clusterMicros())
+        writeValues(clock.wallMicros(), clock.wallStepMicros(), clock.clusterMicros())
                 .writeFlag(clock.isEstablished())
-                .writeValues(clock.storedMicros(), clock.provenMicros())
+                .writeStoredTime(clock.storedTime())
+                .writeValues(clock.provenMicros())
                 .writeValues(clock.monotonicMicros(), clock.echoedMicros(), clock.echoDelayMicros())
                 .writeOptional(heartbeat.announcement(), this::writeAnnouncement)
                 .writeFlag(heartbeat.hasQuorum())

@@ -7,6 +7,7 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.StageDelay;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -169,17 +170,18 @@ public sealed interface Message {
     }
 
     /**
+     * @param wallStepMicros how far the wall clock has stepped forward, and away from {@code clusterMicros}
      * @param isEstablished whether other replicas may adopt {@code clusterMicros}
-     * @param storedMicros the latest cluster time that the sender knows from any replica's durable state
      * @param provenMicros while the sender's time is provisional, the lower bound that its samples give; otherwise 0
      * @param echoedMicros {@code monotonicMicros} of the receiver's last heartbeat, or 0
      * @param echoDelayMicros the time since the sender received that heartbeat
      */
     record ClockSample(
             long wallMicros,
+            long wallStepMicros,
             long clusterMicros,
             boolean isEstablished,
-            long storedMicros,
+            StoredTime storedTime,
             long provenMicros,
             long monotonicMicros,
             long echoedMicros,
@@ -213,9 +215,23 @@ public sealed interface Message {
             boolean hasIncarnation,
             boolean isVerified,
             long position,
-            long highestLimit,
+            LimitReport limits,
             TimestampVector incarnations)
             implements Message {}
+
+    /**
+     * What a rejoining replica must know about the timestamps that it may have used.
+     *
+     * @param inheritedLimit as in {@link MembershipState}
+     * @param usedThrough above this, the sender has no proposal or accepted value, and has executed nothing
+     * @param receiverDecidedThrough the receiver's highest timestamp that is decided at the sender
+     */
+    record LimitReport(
+            long highestLimit,
+            long inheritedLimit,
+            long usedThrough,
+            long receiverDecidedThrough,
+            StoredTime storedTime) {}
 
     // Written to the log only.
 
@@ -223,6 +239,7 @@ public sealed interface Message {
      * @param rejoinThrough this replica votes only once every instance up to this timestamp is decided here
      * @param probedPositions per peer that has not answered a probe, the highest own position that it may have seen
      *     without a rollback; 0 for the other peers
+     * @param inheritedLimit the highest limit of earlier releases, which requested limits by unconfirmed clocks
      */
     record MembershipState(
             long identity,
@@ -231,7 +248,9 @@ public sealed interface Message {
             TimestampVector incarnations,
             TimestampVector limits,
             TimestampVector positions,
-            TimestampVector probedPositions)
+            TimestampVector probedPositions,
+            long inheritedLimit,
+            StoredTime storedTime)
             implements Message {}
 
     /** The replicas in {@code quorumMask} had another result sum at {@code checkpoint}. The log is not truncated after this. */

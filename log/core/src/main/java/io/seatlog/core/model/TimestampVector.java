@@ -41,6 +41,10 @@ public final class TimestampVector {
         return minimum;
     }
 
+    public long getMaximum() {
+        return Arrays.stream(timestamps).max().orElseThrow();
+    }
+
     public boolean covers(InstanceId id) {
         return timestamps[id.coordinator()] >= id.timestamp();
     }

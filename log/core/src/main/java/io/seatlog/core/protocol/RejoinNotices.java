@@ -22,6 +22,10 @@ record RejoinNotices(Thresholds thresholds, Rejoin rejoin, FailureDetector detec
     }
 
     private String describeWait() {
+        if (rejoin.isBlockedByInheritedLimit()) {
+            return "An earlier release has reserved timestamps that are ahead of cluster time. Waiting until all replicas"
+                    + " have reported them as unused, or until the used ones have passed.";
+        }
         if (thresholds.isQuorum(detector.getContactMask())) {
             return "Catching up from the voting replicas.";
         }

@@ -126,7 +126,7 @@ public final class ReplicaCore {
         var random = new SplittableRandom(seed);
         self = config.self();
         outbox = new Outbox(self, config.getReplicaCount());
-        clock = new ClusterClock(config.thresholds());
+        clock = new ClusterClock(config);
         store = new InstanceStore(config.getReplicaCount(), outbox);
         detector = new FailureDetector(config, clock, counters);
         announcementDeadline = new AnnouncementDeadline(config, detector, clock);

@@ -51,6 +51,7 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.StageDelay;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.Request;
 import java.io.IOException;
@@ -77,7 +78,7 @@ class EnvelopeCodecTest {
             new Proposal(ID, TIME - 1_000, DEPS, Request.createBatch(List.of(new Request("x", TIME, 0, 7, 8))));
     private static final ResultSums SUMS = new ResultSums(
             250_000, TIME, List.of(new ResultSums.Entry(500_000, -3)), Lineage.ORIGINAL.appendTransfer(1, 9));
-    private static final ClockSample CLOCK = new ClockSample(TIME, 10, true, 11, 21, 12, 13, 14);
+    private static final ClockSample CLOCK = new ClockSample(TIME, 9, 10, true, new StoredTime(11, 8), 21, 12, 13, 14);
 
     /** Every type and both forms of each optional field. Neighbouring fields differ, so that a swap is detected. */
     private static final List<Message> MESSAGES = List.of(
@@ -149,7 +150,14 @@ class EnvelopeCodecTest {
             new Diverged(TIME, 6),
             new Unused(new Interval(5, 7)),
             new Probe(Long.MIN_VALUE),
-            new ProbeReply(-1, DiskState.UNVERIFIED, true, false, 18, TIME, createVector(1, 2, 3)),
+            new ProbeReply(
+                    -1,
+                    DiskState.UNVERIFIED,
+                    true,
+                    false,
+                    18,
+                    new Message.LimitReport(TIME, 23, 24, 25, new StoredTime(27, 26)),
+                    createVector(1, 2, 3)),
             new MembershipState(
                     -2,
                     DiskState.LOST,
@@ -157,7 +165,9 @@ class EnvelopeCodecTest {
                     createVector(1, 2, 3),
                     DEPS,
                     createVector(4, 5, 6),
-                    createVector(7, 8, 9)),
+                    createVector(7, 8, 9),
+                    28,
+                    new StoredTime(30, 29)),
             new ProposerState(TIME, DEPS, 19),
             new SnapshotSaved(TIME));
 
@@ -190,6 +200,25 @@ class EnvelopeCodecTest {
                         .map(message -> message.getClass().getSimpleName() + " "
                                 + HexFormat.of().formatHex(encodeMessage(message))))
                 .containsExactlyElementsOf(expected);
+    }
+
+    @Test
+    void readsLimitsOfEarlierReleasesAsInheritedLimit() {
+        byte[] data = HexFormat.of()
+                .parseHex("0103040119feffffffffffffffff01018080e2c4f2a29903020406"
+                        + "80f7c988e5c5b2068a80c489e5c5b2068080c489e5c5b206080a0c0e1012");
+
+        assertThat(decoder.decode(data).messages())
+                .containsExactly(new MembershipState(
+                        -2,
+                        DiskState.LOST,
+                        TIME,
+                        createVector(1, 2, 3),
+                        createVector(0, 0, 0),
+                        createVector(4, 5, 6),
+                        createVector(7, 8, 9),
+                        TIME + 5,
+                        StoredTime.UNKNOWN));
     }
 
     @Test

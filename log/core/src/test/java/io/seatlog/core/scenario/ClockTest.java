@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.Heartbeat;
-import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,14 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timestamps that commands execute with, while wall clocks are wrong. */
-class ClockTest extends Scenario {
-    private static final long HOUR = 3600 * SECOND;
-    private static final long DAY = 24 * HOUR;
-    private static final int[] ALL = {R0, R1, R2, R3, R4};
-
-    /** The longest one-way delay, which bounds the error of a clock sample. */
-    private static final long MAX_ERROR = 125 * MILLISECOND;
-
+class ClockTest extends ClockScenario {
     @ParameterizedTest(name = "R{0} and R{1} are off by {3} h, and R{2} restarts")
     @CsvSource({"2, 4, 3, 1", "2, 3, 3, 1", "1, 3, 0, 1", "0, 1, 0, 1", "3, 4, 4, 1", "2, 4, 3, -1"})
     void twoWrongClocksMoveNoLimitDuringRestart(int firstWrong, int secondWrong, int restarted, long offsetHours) {
@@ -357,70 +348,5 @@ class ClockTest extends Scenario {
         for (ScriptedReplica replica : cluster.replicas) {
             assertThat(replica.stateMachine.getHistories().get(KEY)).startsWith(executions.getFirst());
         }
-    }
-
-    private void startWideAreaCluster() {
-        startCluster(new Settings().setLookahead(Lookahead.AUTO));
-        cluster.enableLatency();
-        runFor(2 * SECOND);
-    }
-
-    private void setClockOffsets(long offsetMicros, int... replicas) {
-        Arrays.stream(replicas).forEach(replica -> getReplica(replica).clockOffsetMicros = offsetMicros);
-    }
-
-    private void startProcesses(int... replicas) {
-        Arrays.stream(replicas).forEach(replica -> getReplica(replica).startProcess());
-    }
-
-    private void suspendMachines(long durationMicros, int... replicas) {
-        Arrays.stream(replicas).forEach(replica -> getReplica(replica).pauseProcess());
-        runFor(durationMicros);
-        for (int replica : replicas) {
-            getReplica(replica).monotonicOffsetMicros -= durationMicros;
-            getReplica(replica).resumeProcess();
-        }
-    }
-
-    /** Returns the replica's cluster time minus the true time. */
-    private long getTimeError(int replica) {
-        return getReplica(replica).clockOffsetMicros - getReplica(replica).getMetric(Metric.CLOCK_OFFSET_MICROS);
-    }
-
-    private String getNotices(int replica) {
-        List<String> notices = new ArrayList<>();
-        getReplica(replica).runStep(core -> notices.addAll(core.getStatus().notices()));
-        return String.join("\n", notices);
-    }
-
-    /** Crashes all replicas, and starts {@code replicas} after {@code downtimeMicros}. */
-    private void restartAfterDowntime(long downtimeMicros, int... replicas) {
-        crashReplicas(ALL);
-        runFor(SECOND);
-        cluster.advanceTime(downtimeMicros - SECOND);
-        startProcesses(replicas);
-    }
-
-    /** No command executes before its timestamp, so a timestamp that is not in the future expires no hold early. */
-    private void requireProgressAtTrueTime(int... replicas) {
-        long startedAt = cluster.getTime();
-        requireProgress(replicas);
-        var executions = getReplica(replicas[0]).stateMachine.getHistories().get(KEY);
-        assertThat(executions.subList(executions.size() - replicas.length, executions.size()))
-                .allSatisfy(execution -> assertThat(execution.timestamp())
-                        .isBetween(startedAt - MAX_ERROR, cluster.getTime() + MAX_ERROR));
-        assertNoLimitAhead();
-    }
-
-    private void assertNoLimitAhead() {
-        long highestLimit = Arrays.stream(ALL)
-                .mapToObj(replica -> listSent(Heartbeat.class, replica))
-                .flatMap(List::stream)
-                .mapToLong(Heartbeat::requestedLimit)
-                .max()
-                .orElseThrow();
-        assertThat(highestLimit - cluster.getTime())
-                .as("lead of the highest limit")
-                .isLessThan(3 * SECOND + MAX_ERROR);
     }
 }

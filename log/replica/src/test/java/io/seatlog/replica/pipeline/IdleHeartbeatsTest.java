@@ -9,6 +9,7 @@ import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LoadReport;
 import io.seatlog.core.message.Message.Probe;
 import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class IdleHeartbeatsTest {
     private static final TimestampVector ZERO = TimestampVector.createZero(3);
     private static final Heartbeat HEARTBEAT = new Heartbeat(
-            new ClockSample(1, 1, true, 0, 0, 1, 0, 0),
+            new ClockSample(1, 0, 1, true, StoredTime.UNKNOWN, 0, 1, 0, 0),
             null,
             true,
             0,

@@ -1,7 +1,9 @@
 package io.seatlog.core.protocol.clock;
 
 import io.seatlog.core.message.Message.ClockSample;
-import io.seatlog.core.model.Thresholds;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.StoredTime;
+import io.seatlog.core.protocol.clock.ClockReadings.Reading;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +12,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -41,11 +42,11 @@ public final class ClusterClock {
         ESTABLISHED
     }
 
-    private record Sample(
-            long takenAt, OffsetBounds wall, OffsetBounds cluster, boolean isEstablished, long provenOffset) {}
+    private record Sample(long takenAt, Reading reading, long provenOffset) {}
 
     private final int replicaCount;
     private final int majoritySize;
+    private final long retryWindowMicros;
     private final Map<Integer, Sample> samplesByPeer = new TreeMap<>();
     private final long[] reportedMicrosByPeer;
     private final NavigableSet<Long> recentSendTimes = new TreeSet<>();
@@ -53,16 +54,18 @@ public final class ClusterClock {
     private Phase phase = Phase.UNSET;
     private long monotonicMicros;
     private long wallOffset;
+    private long wallOffsetBeforeStep;
     private long offset;
-    private long lastKnownMicros;
+    private StoredTime storedTime = StoredTime.UNKNOWN;
     private long provenMicros;
     private long adjustedAt;
     private long lackedMajorityAt;
     private long leadOverMajority;
     private long disagreementCount;
 
-    public ClusterClock(Thresholds thresholds) {
-        replicaCount = thresholds.replicaCount();
+    public ClusterClock(CoreConfig config) {
+        replicaCount = config.getReplicaCount();
+        retryWindowMicros = config.retryWindowMicros();
         majoritySize = replicaCount / 2 + 1;
         reportedMicrosByPeer = new long[replicaCount];
     }
@@ -71,6 +74,9 @@ public final class ClusterClock {
         monotonicMicros = newMonotonicMicros;
         wallOffset = wallMicros - newMonotonicMicros;
         offset = phase == Phase.UNSET ? wallOffset : offset;
+        if (Math.abs(wallOffset - offset) <= ClockReadings.STEP_THRESHOLD) {
+            wallOffsetBeforeStep = wallOffset;
+        }
     }
 
     /** Returns the time for timeouts. */
@@ -98,9 +104,27 @@ public final class ClusterClock {
         return disagreementCount;
     }
 
-    /** Notes a cluster time that a synchronized replica has had, as derived from durable state. */
+    /** Notes a cluster time that a majority has reached, as derived from durable state. */
     public void setLastKnownMicros(long micros) {
-        lastKnownMicros = Math.max(lastKnownMicros, micros);
+        storedTime = new StoredTime(Math.max(storedTime.clusterMicros(), micros), storedTime.wallMicros());
+    }
+
+    /** Takes the stored time of the next record of the own log. A snapshot can have shown a later cluster time. */
+    public void restoreStoredTime(StoredTime time) {
+        storedTime = new StoredTime(Math.max(storedTime.clusterMicros(), time.clusterMicros()), time.wallMicros());
+    }
+
+    /** Takes the stored time of a peer. */
+    public void mergeStoredTime(StoredTime other) {
+        storedTime = storedTime.merge(other);
+    }
+
+    /** Raises the stored time to what a majority has reported, and returns it for a log record or a peer. */
+    public StoredTime updateStoredTime() {
+        if (phase != Phase.UNSET) {
+            setLastKnownMicros(findConfirmedMicros());
+        }
+        return storedTime;
     }
 
     /**
@@ -108,11 +132,7 @@ public final class ClusterClock {
      * the monotonic clock looks like a pause, so only the peers can tell them apart.
      */
     public boolean isSynchronized() {
-        int confirmationCount = 1;
-        for (long reportedMicros : reportedMicrosByPeer) {
-            confirmationCount += reportedMicros >= getClusterMicros() - MAX_UNCONFIRMED_LEAD ? 1 : 0;
-        }
-        return phase != Phase.UNSET && confirmationCount >= majoritySize;
+        return phase != Phase.UNSET && findConfirmedMicros() >= getClusterMicros() - MAX_UNCONFIRMED_LEAD;
     }
 
     boolean isProvisional() {
@@ -124,9 +144,10 @@ public final class ClusterClock {
         recentSendTimes.headSet(monotonicMicros - MAX_UNCONFIRMED_LEAD).clear();
         return new ClockSample(
                 monotonicMicros + wallOffset,
+                getWallStep(),
                 getClusterMicros(),
                 phase == Phase.ESTABLISHED,
-                lastKnownMicros,
+                updateStoredTime(),
                 phase == Phase.PROVISIONAL ? provenMicros : 0,
                 monotonicMicros,
                 echoedMicros,
@@ -146,14 +167,12 @@ public final class ClusterClock {
     public void addSample(int peer, ClockSample sample, long roundTripMicros) {
         long wall = sample.wallMicros() - monotonicMicros;
         long cluster = sample.clusterMicros() - monotonicMicros;
-        samplesByPeer.put(
-                peer,
-                new Sample(
-                        monotonicMicros,
-                        new OffsetBounds(wall, wall + roundTripMicros),
-                        new OffsetBounds(cluster, cluster + roundTripMicros),
-                        sample.isEstablished(),
-                        sample.provenMicros() - monotonicMicros));
+        var reading = new Reading(
+                new OffsetBounds(wall, wall + roundTripMicros),
+                sample.wallStepMicros(),
+                new OffsetBounds(cluster, cluster + roundTripMicros),
+                sample.isEstablished());
+        samplesByPeer.put(peer, new Sample(monotonicMicros, reading, sample.provenMicros() - monotonicMicros));
     }
 
     /** Applies the recent samples, if they cover a majority of all replicas. */
@@ -167,51 +186,68 @@ public final class ClusterClock {
             phase = Phase.PROVISIONAL;
             samplesByPeer.clear();
         }
-        List<OffsetBounds> walls = new ArrayList<>(List.of(new OffsetBounds(wallOffset, wallOffset)));
-        samplesByPeer.values().forEach(sample -> walls.add(sample.wall));
-        if (walls.size() < majoritySize) {
+        int clockCount = samplesByPeer.size() + 1;
+        if (clockCount < majoritySize) {
             lackedMajorityAt = monotonicMicros;
             return;
         }
-        boolean isAwaitingPeers = walls.size() < replicaCount && monotonicMicros - lackedMajorityAt < SAMPLE_GRACE;
+        boolean isAwaitingPeers = clockCount < replicaCount && monotonicMicros - lackedMajorityAt < SAMPLE_GRACE;
         if (phase != Phase.ESTABLISHED && isAwaitingPeers) {
             return;
         }
-        long[] estimates = sortOffsets(walls, wall -> wall.estimateOffset(wallOffset));
+        ClockReadings readings = collectReadings();
+        updateStoredWallTime(readings);
+        long supported = Math.max(getStoredOffset(), readings.findSupportedOffset(getWrongClockThreshold()));
         if (phase == Phase.ESTABLISHED
                 && !isAwaitingPeers
-                && offset > getLatestPossibleOffset(estimates)
+                && offset > supported + MAX_UNCONFIRMED_LEAD
                 && !isSynchronized()) {
             // The peers ignore this time, so they would never confirm it.
             phase = Phase.PROVISIONAL;
         }
-        adoptEstablishedTime(estimates);
+        adoptEstablishedTime(readings, supported);
         if (phase != Phase.ESTABLISHED) {
-            raiseProvisionalTime(walls, estimates);
+            raiseProvisionalTime(readings);
         }
-        slewOffset(sortOffsets(walls, OffsetBounds::getMidpoint), elapsedMicros / SLEW_DIVISOR);
+        slewOffset(readings, elapsedMicros / SLEW_DIVISOR);
         boolean hadAgreed = Math.abs(leadOverMajority) <= ALERT_THRESHOLD;
-        leadOverMajority = offset - clampToMajority(estimates);
+        leadOverMajority = offset - readings.clampToMajority(offset);
         disagreementCount += hadAgreed && Math.abs(leadOverMajority) > ALERT_THRESHOLD ? 1 : 0;
+    }
+
+    private ClockReadings collectReadings() {
+        List<Reading> readings = new ArrayList<>();
+        readings.add(new Reading(
+                new OffsetBounds(wallOffset, wallOffset),
+                getWallStep(),
+                new OffsetBounds(offset, offset),
+                phase == Phase.ESTABLISHED));
+        samplesByPeer.values().forEach(sample -> readings.add(sample.reading));
+        return new ClockReadings(readings, majoritySize, wallOffset);
+    }
+
+    /** Only a majority of the wall clocks moves it, and never beyond cluster time, which a step of all does not move. */
+    private void updateStoredWallTime(ClockReadings readings) {
+        long wallMicros = monotonicMicros + readings.clampToMajority(storedTime.wallMicros() - monotonicMicros);
+        long clusterMicros = storedTime.clusterMicros();
+        storedTime = new StoredTime(clusterMicros, Math.clamp(wallMicros, 0, clusterMicros));
     }
 
     /**
      * Takes a peer's established time if this replica has none, or if it is provably nearer to the median wall clock.
-     * Ignores one that is before the stored time, or after both that and a majority of the wall clocks.
+     * Ignores one that is before the stored time, or far after {@code supported}.
      */
-    private void adoptEstablishedTime(long[] estimates) {
-        long median = Math.max(estimates[(estimates.length - 1) / 2], findMajorityOffset());
-        long latestPossible = getLatestPossibleOffset(estimates);
-        for (Sample sample : samplesByPeer.values()) {
-            OffsetBounds peer = sample.cluster;
-            if (!sample.isEstablished || peer.upper() < getEarliestPossibleOffset() || peer.lower() > latestPossible) {
+    private void adoptEstablishedTime(ClockReadings readings, long supported) {
+        long median = Math.max(readings.getMedianWall(), findMajorityOffset());
+        for (OffsetBounds peer : listEstablishedTimes()) {
+            if (peer.upper() < getEarliestPossibleOffset() || peer.lower() > supported + MAX_UNCONFIRMED_LEAD) {
                 continue;
             }
             // With estimates instead of bounds, replicas could adopt each other's measurement errors without end.
             long nearest = Math.clamp(offset, peer.lower(), peer.upper());
             if (phase != Phase.ESTABLISHED) {
                 phase = Phase.ESTABLISHED;
-                offset = peer.estimateOffset(wallOffset);
+                offset = Math.min(peer.estimateOffset(wallOffset), Math.max(median, supported));
             } else if (Math.abs(nearest - median) < Math.abs(offset - median) && !peer.agreesWith(offset)) {
                 offset = peer.agreesWith(median) ? median : nearest;
             }
@@ -219,35 +255,29 @@ public final class ClusterClock {
     }
 
     /**
-     * Takes the latest time that is not ahead of every correct clock, if a minority is wrong. Clocks before the stored
-     * time are known to belong to that minority. The time is established once no majority can be ahead of it.
+     * Takes the latest time that is not ahead of every correct clock, if a minority is wrong. The time is established once
+     * no majority can be ahead of it.
      */
-    private void raiseProvisionalTime(List<OffsetBounds> walls, long[] estimates) {
-        long[] lowerBounds = sortOffsets(walls, wall -> wall.agreesWith(wallOffset) ? wallOffset : wall.lower());
-        int wrongCount = (int) Arrays.stream(estimates)
-                .filter(estimate -> estimate < getEarliestPossibleOffset())
-                .count();
-        long proven = lastKnownMicros - monotonicMicros;
-        if (wrongCount < majoritySize) {
-            proven = Math.max(proven, lowerBounds[Math.max(lowerBounds.length - majoritySize, wrongCount)]);
-        } else {
-            // Timestamps up to the highest limit may be used up, and commands would wait until they have passed again.
-            proven = Math.clamp(findLatestRunningOffset(), proven, proven + Timeouts.LIMIT_LEAD);
-        }
+    private void raiseProvisionalTime(ClockReadings readings) {
+        long stored = getStoredOffset();
+        // Timestamps up to the highest limit may be used up, and commands would wait until they have passed again.
+        long proven = readings.getMajorityUpperBound() < getEarliestPossibleOffset()
+                ? Math.clamp(findLatestRunningOffset(), stored, stored + Timeouts.LIMIT_LEAD)
+                : Math.max(stored, readings.findProvenOffset(getWrongClockThreshold()));
         provenMicros = monotonicMicros + proven;
         // A peer that hears other clocks can have proved more, and no limit is confirmed until a majority follows it.
         proven = samplesByPeer.values().stream().mapToLong(Sample::provenOffset).reduce(proven, Math::max);
         offset = isSynchronized() ? Math.max(offset, proven) : proven;
-        phase = estimates[majoritySize - 1] <= offset + OffsetBounds.TOLERANCE ? Phase.ESTABLISHED : Phase.PROVISIONAL;
+        phase = readings.getMajorityUpperBound() <= offset + OffsetBounds.TOLERANCE
+                ? Phase.ESTABLISHED
+                : Phase.PROVISIONAL;
     }
 
     /** Returns the established time that a majority has reached. A suspended minority must not move it back. */
     private long findMajorityOffset() {
         long[] offsets = LongStream.concat(
                         LongStream.of(offset),
-                        samplesByPeer.values().stream()
-                                .filter(Sample::isEstablished)
-                                .map(Sample::cluster)
+                        listEstablishedTimes().stream()
                                 .mapToLong(peer -> Math.clamp(offset, peer.lower(), peer.upper())))
                 .sorted()
                 .toArray();
@@ -255,34 +285,52 @@ public final class ClusterClock {
     }
 
     private long findLatestRunningOffset() {
-        return samplesByPeer.values().stream()
-                .filter(Sample::isEstablished)
-                .mapToLong(sample -> sample.cluster.lower())
+        return listEstablishedTimes().stream()
+                .mapToLong(OffsetBounds::lower)
                 .reduce(phase == Phase.UNSET ? Long.MIN_VALUE : offset, Math::max);
     }
 
-    private void slewOffset(long[] midpoints, long maxChange) {
-        long majorityOffset = clampToMajority(midpoints);
+    private List<OffsetBounds> listEstablishedTimes() {
+        return samplesByPeer.values().stream()
+                .map(Sample::reading)
+                .filter(Reading::isEstablished)
+                .map(Reading::cluster)
+                .toList();
+    }
+
+    private void slewOffset(ClockReadings readings, long maxChange) {
+        long majorityOffset = readings.clampToMajorityOfMidpoints(offset);
         long target = Math.abs(majorityOffset - wallOffset) <= OffsetBounds.TOLERANCE ? wallOffset : majorityOffset;
         offset = Math.clamp(target, offset - maxChange, offset + maxChange);
     }
 
-    /** Returns the offset nearest to the current one that has no majority of all wall clocks on one side. */
-    private long clampToMajority(long[] sortedOffsets) {
-        return Math.clamp(offset, sortedOffsets[sortedOffsets.length - majoritySize], sortedOffsets[majoritySize - 1]);
+    /** Returns the latest cluster time that this replica and, by their last reports, a majority have reached. */
+    private long findConfirmedMicros() {
+        long[] sorted = reportedMicrosByPeer.clone();
+        Arrays.sort(sorted);
+        return majoritySize == 1
+                ? getClusterMicros()
+                : Math.min(getClusterMicros(), sorted[replicaCount - (majoritySize - 1)]);
     }
 
-    /** A majority has reported this time, so any clock before it is wrong or has stood still. */
+    private long getWallStep() {
+        return Math.max(0, wallOffset - wallOffsetBeforeStep);
+    }
+
+    private long getStoredOffset() {
+        return storedTime.clusterMicros() - monotonicMicros;
+    }
+
+    /** A majority has reported the stored time, so an earlier cluster time has stood still. */
     private long getEarliestPossibleOffset() {
-        return lastKnownMicros - MAX_UNCONFIRMED_LEAD - monotonicMicros;
+        return getStoredOffset() - MAX_UNCONFIRMED_LEAD;
     }
 
-    /** A later time is after both the stored time and a majority of the wall clocks. */
-    private long getLatestPossibleOffset(long[] estimates) {
-        return Math.max(lastKnownMicros - monotonicMicros, estimates[majoritySize - 1]) + MAX_UNCONFIRMED_LEAD;
-    }
-
-    private static long[] sortOffsets(List<OffsetBounds> bounds, ToLongFunction<OffsetBounds> getOffset) {
-        return bounds.stream().mapToLong(getOffset).sorted().toArray();
+    /**
+     * Returns the offset before which a wall clock is wrong. All clocks may have been ahead at the last stop, but a
+     * cluster that serves clients is not ahead by more than the retry window.
+     */
+    private long getWrongClockThreshold() {
+        return storedTime.wallMicros() - retryWindowMicros - MAX_UNCONFIRMED_LEAD - monotonicMicros;
     }
 }

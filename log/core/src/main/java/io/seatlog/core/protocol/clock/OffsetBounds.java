@@ -12,6 +12,11 @@ record OffsetBounds(long lower, long upper) {
         return lower + (upper - lower) / 2;
     }
 
+    /** Returns the distance between the two ranges; negative if they overlap. */
+    long getGap(OffsetBounds other) {
+        return Math.max(lower - other.upper, other.lower - upper);
+    }
+
     boolean agreesWith(long offset) {
         return lower - TOLERANCE <= offset && offset <= upper + TOLERANCE;
     }

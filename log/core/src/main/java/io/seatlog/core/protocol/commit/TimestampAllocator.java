@@ -83,7 +83,8 @@ public final class TimestampAllocator {
         lastTimestamp = Math.max(previousTimestamp, reservedThrough);
         inheritedReservationThrough = reservedThrough;
         leaseFrom = previousTimestamp;
-        leaseThrough = rejoin.getRecords().getLimit(config.self());
+        leaseThrough = Math.max(
+                rejoin.getRecords().getLimit(config.self()), rejoin.getRecords().getInheritedLimit());
     }
 
     /**

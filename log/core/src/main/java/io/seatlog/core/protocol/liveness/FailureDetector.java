@@ -86,7 +86,7 @@ public final class FailureDetector {
         peer.heartbeatReceivedAt = now;
         peer.truncatedThrough = heartbeat.truncatedThrough();
         ClockSample sample = heartbeat.clock();
-        clock.setLastKnownMicros(sample.storedMicros());
+        clock.mergeStoredTime(sample.storedTime());
         clock.recordReport(sender, sample.clusterMicros());
         long roundTrip = now - sample.echoedMicros() - sample.echoDelayMicros();
         if (sample.echoedMicros() >= Math.max(startedAt, peer.echoSentAt) && roundTrip >= 0) {

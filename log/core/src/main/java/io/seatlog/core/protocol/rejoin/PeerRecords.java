@@ -6,6 +6,7 @@ import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.ProbeReply;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.Arrays;
 
@@ -23,6 +24,7 @@ public final class PeerRecords {
     /** Per peer, the own limit that its current incarnation has stored. */
     private final long[] acknowledgedLimits;
 
+    private long inheritedLimit;
     private long confirmedLimit;
     private int unconfirmedLimitCount;
 
@@ -40,9 +42,10 @@ public final class PeerRecords {
         Arrays.setAll(limits, state.limits()::get);
         Arrays.setAll(positions, state.positions()::get);
         Arrays.setAll(probedPositions, state.probedPositions()::get);
+        inheritedLimit = state.inheritedLimit();
     }
 
-    MembershipState createState(DiskState diskState, long rejoinThrough) {
+    MembershipState createState(DiskState diskState, long rejoinThrough, StoredTime storedTime) {
         return new MembershipState(
                 config.identity(),
                 diskState,
@@ -50,7 +53,9 @@ public final class PeerRecords {
                 getIncarnations(),
                 copy(limits),
                 copy(positions),
-                copy(probedPositions));
+                copy(probedPositions),
+                inheritedLimit,
+                storedTime);
     }
 
     public TimestampVector getIncarnations() {
@@ -92,6 +97,15 @@ public final class PeerRecords {
 
     long getHighestLimit() {
         return Arrays.stream(limits).max().orElseThrow();
+    }
+
+    /** Returns the bound of the timestamps that earlier releases may have used. It is no evidence of the time. */
+    public long getInheritedLimit() {
+        return inheritedLimit;
+    }
+
+    void setInheritedLimit(long limit) {
+        inheritedLimit = limit;
     }
 
     /** Returns the own limit that f peers have stored. */

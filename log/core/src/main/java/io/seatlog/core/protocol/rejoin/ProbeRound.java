@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.rejoin;
 
+import io.seatlog.core.message.Message.LimitReport;
 import io.seatlog.core.message.Message.ProbeReply;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +13,9 @@ final class ProbeRound {
 
     private final Map<Integer, ProbeReply> replies = new HashMap<>();
     private long highestLimit;
+    private long inheritedLimit;
+    private long usedThrough;
+    private long ownDecidedThrough;
 
     ProbeRound(long nonce) {
         this.nonce = nonce;
@@ -19,11 +23,28 @@ final class ProbeRound {
 
     void addReply(int sender, ProbeReply reply) {
         replies.put(sender, reply);
-        highestLimit = Math.max(highestLimit, reply.highestLimit());
+        LimitReport report = reply.limits();
+        highestLimit = Math.max(highestLimit, report.highestLimit());
+        inheritedLimit = Math.max(inheritedLimit, report.inheritedLimit());
+        usedThrough = Math.max(usedThrough, report.usedThrough());
+        ownDecidedThrough = Math.max(ownDecidedThrough, report.receiverDecidedThrough());
     }
 
     long getHighestLimit() {
         return highestLimit;
+    }
+
+    long getInheritedLimit() {
+        return inheritedLimit;
+    }
+
+    long getUsedThrough() {
+        return usedThrough;
+    }
+
+    /** Returns this replica's highest timestamp that is decided at a peer. */
+    long getOwnDecidedThrough() {
+        return ownDecidedThrough;
     }
 
     int getReplierMask(Predicate<ProbeReply> condition) {

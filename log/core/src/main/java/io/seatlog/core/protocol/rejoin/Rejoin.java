@@ -4,17 +4,22 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.LimitReport;
 import io.seatlog.core.message.Message.MembershipState;
 import io.seatlog.core.message.Message.Probe;
 import io.seatlog.core.message.Message.ProbeReply;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
+import io.seatlog.core.protocol.store.CoordinatorLog;
+import io.seatlog.core.protocol.store.Instance;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -80,7 +85,8 @@ public final class Rejoin {
 
     public static MembershipState createInitialState(CoreConfig config) {
         var zero = TimestampVector.createZero(config.getReplicaCount());
-        return new MembershipState(config.identity(), DiskState.CURRENT, 0, zero, zero, zero, zero);
+        return new MembershipState(
+                config.identity(), DiskState.CURRENT, 0, zero, zero, zero, zero, 0, StoredTime.UNKNOWN);
     }
 
     public void restoreState(MembershipState state) {
@@ -93,10 +99,11 @@ public final class Rejoin {
         rejoinThrough = state.rejoinThrough();
         learnThrough = rejoinThrough;
         records.restore(state);
+        clock.restoreStoredTime(state.storedTime());
     }
 
     public void appendState() {
-        outbox.appendRecord(records.createState(diskState, rejoinThrough), 0);
+        outbox.appendRecord(records.createState(diskState, rejoinThrough, clock.updateStoredTime()), 0);
     }
 
     /** A marker of an earlier incarnation proves nothing: the replica has run without it since. */
@@ -121,6 +128,10 @@ public final class Rejoin {
     }
 
     public void start() {
+        if (records.getHighestLimit() == 0) {
+            // Earlier releases stored no time. No prefix is decided further ahead than an abstention reaches.
+            clock.setLastKnownMicros(store.getDecidedWatermark() - Timeouts.MAX_ABSTENTION_LEAD);
+        }
         records.startProbes(outbox.getPosition());
         startRound(diskState == DiskState.CURRENT ? Phase.CHECKING_POSITION : Phase.CHOOSING_INCARNATION);
     }
@@ -136,6 +147,13 @@ public final class Rejoin {
     /** Whether this replica holds all limits and incarnations that it has ever confirmed. */
     public boolean isVerified() {
         return phase == Phase.LEARNING || phase == Phase.VOTING;
+    }
+
+    /** Whether the rejoin waits for timestamps of an earlier release that are beyond all limits of this one. */
+    public boolean isBlockedByInheritedLimit() {
+        long highestLimit = Math.max(records.getHighestLimit(), round.getHighestLimit());
+        long through = isVerified() ? learnThrough - Proposal.STALENESS_BOUND_MICROS : getInheritedLimit();
+        return highestLimit > 0 && through > highestLimit;
     }
 
     /** Before a rejoin has its incarnation, a lower marker would pass other old copies of the log as current. */
@@ -192,6 +210,8 @@ public final class Rejoin {
     }
 
     public void onHeartbeat(int sender, Heartbeat heartbeat) {
+        // The log record with the sender's limit must have the time that justified it.
+        clock.mergeStoredTime(heartbeat.clock().storedTime());
         if (records.recordHeartbeat(sender, heartbeat)) {
             appendState();
         }
@@ -207,7 +227,12 @@ public final class Rejoin {
                         phase != Phase.CHOOSING_INCARNATION,
                         isVerified(),
                         records.getPosition(sender),
-                        records.getHighestLimit(),
+                        new LimitReport(
+                                records.getHighestLimit(),
+                                records.getInheritedLimit(),
+                                findUsedThrough(),
+                                store.getLog(sender).decided.getMaximum(),
+                                clock.updateStoredTime()),
                         records.getIncarnations()));
     }
 
@@ -222,6 +247,7 @@ public final class Rejoin {
             return;
         }
         round.addReply(sender, reply);
+        clock.mergeStoredTime(reply.limits().storedTime());
         boolean isChanged = records.mergeIncarnations(reply.incarnations());
         if (!isRejoining() && !isPeerOpen(sender)) {
             openMask |= 1 << sender;
@@ -236,7 +262,6 @@ public final class Rejoin {
 
     /** Probes, renews the limit, and starts to vote when that is safe. */
     public void runChecks() {
-        clock.setLastKnownMicros(records.getHighestLimit() - Timeouts.LIMIT_LEAD);
         advanceProbing();
         long now = clock.getMonotonicMicros();
         // A reply that does not count yet may count once its sender has advanced.
@@ -253,9 +278,15 @@ public final class Rejoin {
             records.requestLimit(limit);
             appendState();
         }
-        if (!isVoting() && getLimit() > clock.getClusterMicros() && store.getDecidedWatermark() >= learnThrough) {
+        if (!isVoting() && getLimit() > clock.getClusterMicros() && hasLearnedEnough()) {
             startVoting();
         }
+    }
+
+    /** An earlier release may have announced own timestamps as unused far beyond those that any instance has. */
+    private boolean hasLearnedEnough() {
+        return store.getDecidedWatermark() >= learnThrough
+                && (!isRejoining() || store.getLog(self).decided.getMaximum() >= round.getOwnDecidedThrough());
     }
 
     private void startVoting() {
@@ -265,6 +296,7 @@ public final class Rejoin {
             store.logAnnouncements();
             diskState = DiskState.CURRENT;
             rejoinThrough = learnThrough;
+            records.setInheritedLimit(Math.min(records.getInheritedLimit(), learnThrough));
             appendState();
         }
     }
@@ -291,14 +323,50 @@ public final class Rejoin {
         } else if (phase == Phase.CHOOSING_INCARNATION && hasEnoughReplies(round.getReplierMask(_ -> true))) {
             records.raiseIncarnation(self, Math.max(highestIncarnation, records.getIncarnation(self)) + 1);
             startRound(Phase.COLLECTING_LIMITS);
-        } else if (phase == Phase.COLLECTING_LIMITS && hasEnoughReplies(findConcurrentReplierMask())) {
+        } else if (phase == Phase.COLLECTING_LIMITS && hasCollectedLimits()) {
             phase = Phase.LEARNING;
             openMask = allPeersMask;
             IntStream.range(0, config.getReplicaCount()).forEach(records::finishProbe);
             records.raiseAllLimits(round.getHighestLimit());
-            learnThrough = records.getHighestLimit() + Proposal.STALENESS_BOUND_MICROS;
+            records.setInheritedLimit(getInheritedLimit());
+            learnThrough =
+                    Math.max(records.getHighestLimit(), findInheritedThrough()) + Proposal.STALENESS_BOUND_MICROS;
             appendState();
         }
+    }
+
+    /** An inherited limit can be years ahead. Until the new limits have passed it, all replicas must report what was used. */
+    private boolean hasCollectedLimits() {
+        int replierMask = findConcurrentReplierMask();
+        return hasEnoughReplies(replierMask)
+                && (replierMask == allPeersMask || getInheritedLimit() <= round.getHighestLimit());
+    }
+
+    /**
+     * Returns the bound of the inherited timestamps that must be decided before the first vote. No message of an earlier
+     * release can still arrive, so a timestamp of which no replica has a record is as good as unused.
+     */
+    private long findInheritedThrough() {
+        return findConcurrentReplierMask() == allPeersMask
+                ? Math.min(getInheritedLimit(), Math.max(round.getUsedThrough(), findUsedThrough()))
+                : getInheritedLimit();
+    }
+
+    private long getInheritedLimit() {
+        return Math.max(records.getInheritedLimit(), round.getInheritedLimit());
+    }
+
+    private long findUsedThrough() {
+        long through = store.getDecidedWatermark();
+        for (int coordinator = 0; coordinator < config.getReplicaCount(); coordinator++) {
+            CoordinatorLog log = store.getLog(coordinator);
+            Instance last = log.instances.getLast();
+            through = Math.max(through, last == null ? 0 : last.timestamp);
+            var accepted = log.acceptedNopBallots.listEntries(new Interval(through, Long.MAX_VALUE));
+            through =
+                    accepted.isEmpty() ? through : accepted.getLast().interval().through();
+        }
+        return through;
     }
 
     private boolean isPositionChecked() {

@@ -7,11 +7,11 @@ import io.seatlog.command.BatchReader;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.core.message.MessageSizes;
-import io.seatlog.core.model.Thresholds;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
 class SubmissionsTest {
-    private final ClusterClock clock = new ClusterClock(Thresholds.createDefault(5));
+    private final ClusterClock clock = new ClusterClock(new Settings().createConfig(0));
 
     /** The outcomes by command name. */
     private final Map<String, Outcome> answers = new HashMap<>();

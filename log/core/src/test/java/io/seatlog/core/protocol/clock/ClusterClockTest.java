@@ -3,7 +3,8 @@ package io.seatlog.core.protocol.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.core.message.Message.ClockSample;
-import io.seatlog.core.model.Thresholds;
+import io.seatlog.core.model.StoredTime;
+import io.seatlog.core.testing.Settings;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ class ClusterClockTest {
     private static final long STEP = 25 * MILLISECOND;
     private static final long ROUND_TRIP = 200 * MILLISECOND;
 
-    private ClusterClock clock = new ClusterClock(Thresholds.createDefault(5));
+    private ClusterClock clock = new ClusterClock(new Settings().createConfig(0));
     private long monotonicMicros = 5 * SECOND;
     private long inboundDelayMicros = ROUND_TRIP / 2;
     private boolean arePeersEstablished;
@@ -39,8 +40,10 @@ class ClusterClockTest {
                                         .filter(index -> errors[index] != 0)
                                         .count()
                         < replicaCount) {
-                    clock = new ClusterClock(Thresholds.createDefault(replicaCount));
-                    clock.setLastKnownMicros(EPOCH + monotonicMicros - 60 * SECOND);
+                    clock = new ClusterClock(
+                            new Settings().setReplicaCount(replicaCount).createConfig(0));
+                    long stoppedAt = EPOCH + monotonicMicros - 60 * SECOND;
+                    clock.restoreStoredTime(new StoredTime(stoppedAt, stoppedAt));
                     runFor(SECOND, errors);
                     assertThat(clock.isSynchronized()).isTrue();
                     assertThat(getError())
@@ -95,7 +98,7 @@ class ClusterClockTest {
 
     @Test
     void startsAtEarliestPossibleClockUntilMajorityAgrees() {
-        clock.setLastKnownMicros(EPOCH - 2 * HOUR);
+        clock.restoreStoredTime(new StoredTime(EPOCH - 2 * HOUR, EPOCH - 2 * HOUR));
         runFor(SECOND, 0, 0, -HOUR);
         assertThat(clock.isProvisional()).isTrue();
         assertThat(getError()).isBetween(-HOUR - ROUND_TRIP, -HOUR);
@@ -135,7 +138,16 @@ class ClusterClockTest {
                 clock.recordReport(peer, sentAt);
                 clock.addSample(
                         peer,
-                        new ClockSample(sentAt + wallErrors[peer], sentAt, arePeersEstablished, 0, 0, 0, 0, 0),
+                        new ClockSample(
+                                sentAt + wallErrors[peer],
+                                0,
+                                sentAt,
+                                arePeersEstablished,
+                                StoredTime.UNKNOWN,
+                                0,
+                                0,
+                                0,
+                                0),
                         ROUND_TRIP);
             }
             clock.adjustOffset();

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Proposal;
-import io.seatlog.core.model.Thresholds;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LookaheadPolicyTest {
-    private final ClusterClock clock = new ClusterClock(Thresholds.createDefault(5));
+    private final ClusterClock clock = new ClusterClock(new Settings().createConfig(0));
     private final LookaheadPolicy policy = new LookaheadPolicy(Lookahead.AUTO, clock);
     private int requestCount;
 

@@ -6,6 +6,7 @@ import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LoadReport;
 import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.Settings;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,7 @@ class PeerRecordsTest {
 
     private static Heartbeat createAcknowledgement(long storedLimit, TimestampVector incarnations) {
         return new Heartbeat(
-                new ClockSample(0, 0, false, 0, 0, 0, 0, 0),
+                new ClockSample(0, 0, 0, false, StoredTime.UNKNOWN, 0, 0, 0, 0),
                 null,
                 true,
                 0,

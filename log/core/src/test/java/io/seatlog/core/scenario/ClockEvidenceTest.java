@@ -1,0 +1,99 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.core.testing.Settings;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cluster time moves forward only to a time that a correct clock has reached. */
+class ClockEvidenceTest extends ClockScenario {
+    @ParameterizedTest(name = "lead {0} s, {1} fast clocks, corrected before the stop: {2}")
+    @CsvSource({"25, 1, true", "25, 2, true", "25, 1, false", "25, 2, false", "600, 1, true", "600, 2, true"})
+    void fastMinorityAddsNothingToLeadOfStoredTime(long leadSeconds, int fastCount, boolean isCorrectedBeforeStop) {
+        long lead = leadSeconds * SECOND;
+        startCluster(new Settings(), lead, lead, lead, lead, lead);
+        cluster.enableLatency();
+        setClockOffsets(isCorrectedBeforeStop ? 0 : lead, ALL);
+        runFor(2 * SECOND);
+
+        // The second start must still know the lead, although no majority of the clocks has shown it since the first.
+        for (int start = 0; start < 2; start++) {
+            crashReplicas(ALL);
+            setClockOffsets(0, ALL);
+            setClockOffsets(HOUR, IntStream.range(0, fastCount).toArray());
+            restartAfterDowntime(SECOND, R0, R1, R2);
+            runFor(3 * SECOND);
+            assertTimeErrors(lead - 6 * SECOND, lead, R0, R1, R2);
+        }
+    }
+
+    @Test
+    void replicaThatMissedCorrectionOfClocksFollowsNoFastClock() {
+        long lead = 600 * SECOND;
+        startCluster(new Settings(), lead, lead, lead, lead, lead);
+        cluster.enableLatency();
+        runFor(SECOND);
+        crashReplicas(R0);
+        setClockOffsets(0, ALL);
+        runFor(2 * SECOND);
+
+        setClockOffsets(HOUR, R0);
+        restartAfterDowntime(SECOND, R0, R1, R2);
+        runFor(3 * SECOND);
+        assertTimeErrors(lead - 3 * SECOND, lead, R0, R1, R2);
+    }
+
+    @ParameterizedTest(name = "{0} run with both clocks {2} ms ahead, and {1} start")
+    @CsvSource({"1, 2, 3600000", "2, 1, 3600000", "2, 2, 3600000", "1, 2, 1500", "1, 4, 1500", "2, 3, 1500"})
+    void runningMinorityWithBothClocksAheadSetsNoTime(int runningCount, int startingCount, long errorMillis) {
+        startWideAreaCluster();
+        crashReplicas(IntStream.range(runningCount, ALL.length).toArray());
+        runFor(5 * SECOND);
+        for (int replica = 0; replica < runningCount; replica++) {
+            getReplica(replica).monotonicOffsetMicros = errorMillis * MILLISECOND;
+            setClockOffsets(errorMillis * MILLISECOND, replica);
+        }
+        int[] live = IntStream.range(0, runningCount + startingCount).toArray();
+        startProcesses(Arrays.copyOfRange(live, runningCount, live.length));
+        runFor(2 * SECOND);
+
+        assertTimeErrors(-2 * MAX_ERROR, MAX_ERROR, live);
+        requireProgress(live);
+    }
+
+    @ParameterizedTest(name = "the third clock starts {0} ms ahead")
+    @ValueSource(longs = {400, 3_600_000})
+    void stepOfAllClocksMovesNoProvisionalTime(long errorMillis) {
+        startWideAreaCluster();
+        setClockOffsets(errorMillis * MILLISECOND, R2);
+        restartAfterDowntime(10 * SECOND, R0, R1, R2);
+        runFor(2 * SECOND);
+        assertThat(getNotices(R0)).contains("provisional");
+
+        for (int replica : new int[] {R0, R1, R2}) {
+            getReplica(replica).clockOffsetMicros += DAY;
+            runFor(SECOND);
+        }
+        requireProgressAtTrueTime(R0, R1, R2);
+    }
+
+    @Test
+    void fourReplicasServeWithOneResetAndOneSlowClock() {
+        startWideAreaCluster();
+        setClockOffsets(-365 * DAY, R0);
+        setClockOffsets(-HOUR, R1);
+        restartAfterDowntime(2 * HOUR, R0, R1, R2, R3);
+
+        requireProgressAtTrueTime(R0, R1, R2, R3);
+    }
+
+    private void assertTimeErrors(long minError, long maxError, int... replicas) {
+        assertThat(Arrays.stream(replicas).mapToLong(this::getTimeError))
+                .allSatisfy(error -> assertThat(error).isBetween(minError, maxError));
+    }
+}
