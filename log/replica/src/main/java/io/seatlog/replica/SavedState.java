@@ -22,7 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Reads the state of a replica that is not running, even one that has diverged or counts as lost. Changes no stored data. */
+/** Reads the state of a replica that is not running, even one that has diverged or counts as lost. Changes no file. */
 public final class SavedState {
     private SavedState() {}
 
@@ -65,7 +65,7 @@ public final class SavedState {
 
     private static FileDisk openDisk(Path dataDirectory) {
         checkArgument(Files.isDirectory(dataDirectory), "%s is not a directory", dataDirectory);
-        return new FileDisk(dataDirectory);
+        return FileDisk.openForReading(dataDirectory);
     }
 
     /** Applies the checks of a start, except those of the position marker. */

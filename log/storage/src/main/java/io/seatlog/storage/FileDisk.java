@@ -51,15 +51,26 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** Creates {@code directory} if necessary and locks it. Throws {@link StorageException} if it is in use. */
     public FileDisk(Path directory) {
+        this(directory, true);
+    }
+
+    /** Like the constructor, for a caller that only reads. Creates no file, so the file system may be read-only. */
+    public static FileDisk openForReading(Path directory) {
+        return new FileDisk(directory, false);
+    }
+
+    private FileDisk(Path directory, boolean isWritable) {
         try {
-            createDirectoryDurably(directory.toAbsolutePath());
+            if (isWritable) {
+                createDirectoryDurably(directory.toAbsolutePath());
+                forceAncestors(directory.toRealPath());
+            }
             this.directory = directory.toRealPath();
-            forceAncestors(this.directory);
             if (!LOCKED_DIRECTORIES.add(this.directory)) {
                 throw new StorageException("data directory " + directory + " is in use by this process");
             }
-            this.directIo = supportsDirectIo(this.directory);
-            this.lockChannel = lockDirectory(this.directory);
+            this.directIo = isWritable && supportsDirectIo(this.directory);
+            this.lockChannel = lockDirectory(this.directory, isWritable);
         } catch (IOException e) {
             throw new StorageException("cannot open data directory " + directory + ": " + e, e);
         }
@@ -96,12 +107,16 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    private static AsynchronousFileChannel lockDirectory(Path directory) throws IOException {
+    private static AsynchronousFileChannel lockDirectory(Path directory, boolean isWritable) throws IOException {
         AsynchronousFileChannel channel = null;
         boolean locked = false;
         try {
-            channel = openChannel(directory.resolve(LOCK_FILE), CREATE, WRITE);
-            locked = channel.tryLock() != null;
+            Path lockFile = directory.resolve(LOCK_FILE);
+            // A copy can lack the lock file, and then has no writer.
+            channel = isWritable
+                    ? openChannel(lockFile, CREATE, WRITE)
+                    : openChannel(Files.exists(lockFile) ? lockFile : directory, READ);
+            locked = channel.tryLock(0, Long.MAX_VALUE, !isWritable) != null;
             if (!locked) {
                 throw new StorageException("data directory " + directory + " is in use by another process");
             }

@@ -40,6 +40,21 @@ class FileDiskTest {
     }
 
     @Test
+    void readerCreatesNoFileAndExcludesWriter() throws IOException {
+        List<byte[]> parts = List.of(createBytes(1, 5_000));
+        try (var disk = new FileDisk(directory)) {
+            new SnapshotStore(disk).save(parts);
+        }
+        Files.delete(directory.resolve("storage.lock"));
+
+        try (var disk = FileDisk.openForReading(directory)) {
+            assertThat(new SnapshotStore(disk).read()).containsExactlyElementsOf(parts);
+            assertThatThrownBy(() -> new FileDisk(directory)).hasMessageContaining("is in use");
+        }
+        assertThat(directory.resolve("storage.lock")).doesNotExist();
+    }
+
+    @Test
     void ignoresInterruptsAndKeepsTheFlag() {
         Thread.currentThread().interrupt();
         try (var disk = new FileDisk(directory)) {

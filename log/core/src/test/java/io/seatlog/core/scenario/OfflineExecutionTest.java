@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.core.execution.OfflineExecutor;
 import io.seatlog.core.testing.HistoryStateMachine;
+import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,6 +54,25 @@ class OfflineExecutionTest extends Scenario {
         assertThat(getReplica(R0).stateMachine.listNames(0)).hasSizeGreaterThan(10);
         assertThat(getReplica(R0).savedSnapshot).isNotNull();
         assertThat(watermark).isBetween(firstTime, cluster.getTime() + SECOND);
+    }
+
+    @Test
+    void restartWithoutQuorumExecutesCommandsThatFollowedCrashOfPeer() {
+        startCluster();
+        runFor(1500 * MILLISECOND);
+        crashReplicas(R2);
+        runFor(2 * SECOND);
+        Request request = createRequest("x", KEY);
+        submitRequest(R0, request);
+        runFor(3 * SECOND);
+        assertThat(hasExecuted(R0, request)).isTrue();
+
+        crashReplicas(R3, R4);
+        getReplica(R0).startProcess();
+        getReplica(R1).startProcess();
+        runFor(3 * SECOND);
+
+        assertThat(hasExecuted(R0, request)).isTrue();
     }
 
     private long executeFiles(List<ScriptedReplica> replicas, HistoryStateMachine stateMachine) {

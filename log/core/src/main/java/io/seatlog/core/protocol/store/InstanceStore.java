@@ -106,8 +106,14 @@ public final class InstanceStore {
 
     public void commitNops(int coordinator, List<Interval> intervals) {
         if (!intervals.stream().allMatch(getLog(coordinator).decided::encloses)) {
-            write(new CommitNop(coordinator, intervals));
+            logNops(coordinator, intervals);
         }
+    }
+
+    /** Includes the unlogged announcements, such as a crashed coordinator's last one, at which a replay would stop. */
+    private void logNops(int coordinator, List<Interval> intervals) {
+        write(new CommitNop(coordinator, intervals));
+        logAnnouncements(coordinator);
     }
 
     /**
@@ -118,7 +124,7 @@ public final class InstanceStore {
         CoordinatorLog log = getLog(coordinator);
         if (interval.through() - Math.max(interval.after(), log.unusedLoggedThrough) >= UNUSED_LOGGING_STEP_MICROS) {
             log.unusedLoggedThrough = interval.through();
-            write(new CommitNop(coordinator, List.of(interval)));
+            logNops(coordinator, List.of(interval));
         } else if (!log.decided.encloses(interval)) {
             applyNop(log, interval);
             log.unlogged.add(interval);
@@ -128,10 +134,14 @@ public final class InstanceStore {
     /** Logs the announcements that {@link #markUnused} has not, so that a replay decides all that is decided now. */
     public void logAnnouncements() {
         for (int coordinator = 0; coordinator < logs.size(); coordinator++) {
-            List<Interval> intervals = getLog(coordinator).unlogged.listIntervals();
-            if (!intervals.isEmpty()) {
-                write(new CommitNop(coordinator, intervals));
-            }
+            logAnnouncements(coordinator);
+        }
+    }
+
+    private void logAnnouncements(int coordinator) {
+        List<Interval> intervals = getLog(coordinator).unlogged.listIntervals();
+        if (!intervals.isEmpty()) {
+            write(new CommitNop(coordinator, intervals));
         }
     }
 
