@@ -10,7 +10,7 @@
 | Option | `get` | Verdict |
 |---|---|---|
 | No class archive | 1.09 to 1.38 s | |
-| A dynamic class archive, written by the first command | 0.58 to 0.67 s | Kept. |
+| A dynamic class archive, written by the first command | 0.58 to 0.67 s | Kept, and later [written by a second JVM](class-archive-changes-exit-code.md). |
 | JDK 25's AOT cache | 0.55 to 0.66 s | Rejected. The guess was that linked classes would halve the time. It gained nothing measurable, slowed `--version` to 0.43 s, and the first command took 4.8 s instead of 2.2 s. |
 | Build picocli's model of the named subcommand only | The configuration is read at 0.34 s instead of 0.49 s | Kept. |
 

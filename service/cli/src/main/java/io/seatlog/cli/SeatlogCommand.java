@@ -2,6 +2,7 @@ package io.seatlog.cli;
 
 import io.seatlog.server.metrics.BuildInfo;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -51,7 +52,27 @@ public final class SeatlogCommand {
         // gRPC and the client library log through java.util.logging.
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
-        System.exit(createCommandLine(arguments).execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
+        List<Class<?>> subcommands = selectSubcommands(arguments.length == 0 ? "" : arguments[0]);
+        boolean isServer = subcommands.equals(List.of(ServerCommand.class));
+        if (isServer) {
+            AsyncErrorStream.installStream();
+        }
+        StandardOutput output = StandardOutput.installStream();
+        CommandLine commandLine = createCommandLine(arguments);
+        int exitCode = commandLine.execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+        commandLine.getOut().flush();
+        Optional<String> outputFailure = output.findFailure();
+        if (outputFailure.isPresent()) {
+            System.err.println("seatlog: cannot write to standard output: " + outputFailure.get());
+            // The exit code of a submission is its outcome, which a script must not mistake.
+            if (exitCode == ExitCode.OK && !SubmitCommand.class.isAssignableFrom(subcommands.getFirst())) {
+                exitCode = ExitCode.ERROR;
+            }
+        }
+        if (isServer) {
+            AsyncErrorStream.drainStream();
+        }
+        System.exit(exitCode);
     }
 
     /** Returns a parser that suffices for {@code arguments}. */

@@ -7,9 +7,14 @@ import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.SeatServer;
 import io.seatlog.server.heap.SoftHeapLimit;
 import io.seatlog.server.metrics.BuildInfo;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +27,11 @@ import picocli.CommandLine.Option;
         description = {"Run one replica until SIGINT or SIGTERM.", "On an empty directory it rejoins from its peers."})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class ServerCommand implements Callable<Integer> {
+    /** A hung thread must not outlast SIGTERM. The systemd unit sends SIGKILL after 30 s. */
+    private static final int STOP_TIMEOUT_SECONDS = 20;
+
+    private volatile @Nullable SeatServer startedServer;
+
     @Mixin
     private ReplicaOptions replica;
 
@@ -37,6 +47,21 @@ final class ServerCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         ReplicaProgram.haltWhenOwnerExits();
+        try (var _ = new ShutdownHandler(this::stopServer)) {
+            runServer();
+        }
+        return ExitCode.OK;
+    }
+
+    /** A start needs no cleanup, since storage opens after a crash at any step. */
+    private void stopServer() throws InterruptedException, ExecutionException, TimeoutException {
+        SeatServer server = startedServer;
+        if (server != null) {
+            CompletableFuture.runAsync(server::close).get(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+    }
+
+    private void runServer() throws IOException, InterruptedException, ExecutionException {
         ClusterConfig config = replica.loadConfig();
         String name = config.getReplica(replica.name).name();
         if (listenHost != null) {
@@ -55,16 +80,15 @@ final class ServerCommand implements Callable<Integer> {
         var pidFile = new PidFile(replica.dataDirectory, name);
         long pid = ProcessHandle.current().pid();
         // Start-up can take long, so write the ID early, unless another process may turn out to own the directory.
-        if (pidFile.findProcess().isEmpty()) {
+        if (!pidFile.isInUse()) {
             pidFile.write(pid);
         }
-        try (SeatServer server = SeatServer.startWithWarmup(config, name, replica.dataDirectory);
-                var _ = new ShutdownHandler(server)) {
+        try (SeatServer server = SeatServer.startWithWarmup(config, name, replica.dataDirectory)) {
+            startedServer = server;
             pidFile.write(pid);
             confirmation.recordStart(replica.dataDirectory);
             server.awaitTermination();
         }
-        return ExitCode.OK;
     }
 
     /** The other log lines name peers by index. */

@@ -18,6 +18,7 @@ final class ShutdownHandler implements AutoCloseable {
             System.err.println("seatlog: the shutdown failed: " + e);
             exitCode = ExitCode.ERROR;
         }
+        AsyncErrorStream.drainStream();
         Runtime.getRuntime().halt(exitCode);
     }
 

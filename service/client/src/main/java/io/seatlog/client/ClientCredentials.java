@@ -1,5 +1,6 @@
 package io.seatlog.client;
 
+import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.Metadata;
 import io.grpc.Status;
@@ -13,21 +14,27 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** How a client verifies the replicas and authenticates itself. The token is only ever sent over TLS. */
 public final class ClientCredentials {
     /** No TLS and no token, which only a cluster on loopback accepts. */
-    public static final ClientCredentials PLAINTEXT = new ClientCredentials(null, "");
+    public static final ClientCredentials PLAINTEXT = new ClientCredentials(null, "", null);
 
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+    private static final Metadata.Key<String> CLUSTER_ID =
+            Metadata.Key.of("seatlog-cluster-id", Metadata.ASCII_STRING_MARSHALLER);
+
     private final @Nullable SslContext tlsContext;
     private final String token;
+    private final @Nullable UUID clusterId;
 
-    private ClientCredentials(@Nullable SslContext tlsContext, String token) {
+    private ClientCredentials(@Nullable SslContext tlsContext, String token, @Nullable UUID clusterId) {
+        this.clusterId = clusterId;
         this.tlsContext = tlsContext;
         this.token = token;
     }
@@ -43,10 +50,15 @@ public final class ClientCredentials {
         }
         try (InputStream certificates = Files.newInputStream(authorityFile)) {
             return new ClientCredentials(
-                    GrpcSslContexts.forClient().trustManager(certificates).build(), token.strip());
+                    GrpcSslContexts.forClient().trustManager(certificates).build(), token.strip(), null);
         } catch (IllegalArgumentException exception) {
             throw new IllegalArgumentException(authorityFile + " contains no valid PEM certificate", exception);
         }
+    }
+
+    /** Returns credentials that a replica with another {@code cluster_id} rejects, like a wrong token. */
+    public ClientCredentials withClusterId(UUID expectedClusterId) {
+        return new ClientCredentials(tlsContext, token, expectedClusterId);
     }
 
     /** Returns true if {@code status} means that the replica rejected the token, or that the TLS handshake failed. */
@@ -62,12 +74,16 @@ public final class ClientCredentials {
 
     /** Returns a builder of a channel with these credentials, for calls through the generated gRPC stubs. */
     public NettyChannelBuilder createChannelBuilder(String host, int port) {
-        if (tlsContext == null) {
-            return NettyChannelBuilder.forAddress(host, port, InsecureChannelCredentials.create());
-        }
         Metadata headers = new Metadata();
-        headers.put(AUTHORIZATION, "Bearer " + token);
-        return NettyChannelBuilder.forAddress(host, port, NettySslContextChannelCredentials.create(tlsContext))
+        if (clusterId != null) {
+            headers.put(CLUSTER_ID, clusterId.toString());
+        }
+        ChannelCredentials channelCredentials = InsecureChannelCredentials.create();
+        if (tlsContext != null) {
+            headers.put(AUTHORIZATION, "Bearer " + token);
+            channelCredentials = NettySslContextChannelCredentials.create(tlsContext);
+        }
+        return NettyChannelBuilder.forAddress(host, port, channelCredentials)
                 .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
     }
 

@@ -26,6 +26,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.server.connection.ClientConnections;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.FrontEndOptions;
+import io.seatlog.server.grpc.ClusterIdCheck;
 import io.seatlog.server.grpc.GrpcConnectionUsage;
 import io.seatlog.server.grpc.GrpcLogFilter;
 import io.seatlog.server.grpc.GrpcSeatService;
@@ -147,7 +148,13 @@ public final class FrontEnd implements AutoCloseable {
         services.add(seatService::createDefinition);
         services.add(health.getHealthService());
         services.add(ProtoReflectionServiceV1.newInstance());
-        services.forEach(service -> builder.addService(RequestLimits.limitService(service.bindService())));
+        for (BindableService service : services) {
+            builder.addService(RequestLimits.limitService(service.bindService()));
+        }
+        // The interceptor that is added last runs first, so the token is checked before this reveals the ID.
+        if (options.clusterId() != null) {
+            builder.intercept(new ClusterIdCheck(options.clusterId()));
+        }
         if (options.security() != null) {
             options.security().protectGrpcServer(builder);
         }

@@ -119,7 +119,8 @@ public final class SeatServer implements AutoCloseable {
                     self.getGrpcAddress(),
                     self.getHttpAddress(),
                     services,
-                    security);
+                    security,
+                    config.clusterId());
             var warmup = new Warmup(replica, config, dataDirectory.resolve("warmup"), SeatServer::startNewServer);
             FrontEnd frontEnd = FrontEnd.start(warmup.getGatedLog(), options, readSide.createHttpResources());
             warmup.start(replica::announceWarm);

@@ -75,7 +75,8 @@ class ClientSecurityTest {
                         ANY_PORT,
                         ANY_PORT,
                         List.of(new FaultInjectionGrpc.FaultInjectionImplBase() {}),
-                        new ClientSecurity(files, "sydney")));
+                        new ClientSecurity(files, "sydney"),
+                        null));
         var authority = files.getAuthorityFile().toFile();
         channel = Grpc.newChannelBuilderForAddress(
                         "127.0.0.1",

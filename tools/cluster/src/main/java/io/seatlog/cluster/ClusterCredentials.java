@@ -11,10 +11,11 @@ public final class ClusterCredentials {
 
     public static ClientCredentials loadCredentials(ClusterConfig config) throws IOException {
         if (config.security().isEmpty()) {
-            return ClientCredentials.PLAINTEXT;
+            return ClientCredentials.PLAINTEXT.withClusterId(config.clusterId());
         }
         SecurityConfig security = config.security().get();
         return ClientCredentials.create(
-                security.getAuthorityFile(), security.readTokens().getFirst());
+                        security.getAuthorityFile(), security.readTokens().getFirst())
+                .withClusterId(config.clusterId());
     }
 }

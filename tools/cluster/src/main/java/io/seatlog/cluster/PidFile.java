@@ -42,6 +42,15 @@ public final class PidFile {
      * the process must also be older than the file and have the replica's name on its command line.
      */
     public Optional<ProcessHandle> findProcess() {
+        return findProcess(replicaName);
+    }
+
+    /** Whether the file names the running process of any replica. */
+    public boolean isInUse() {
+        return findProcess("").isPresent();
+    }
+
+    private Optional<ProcessHandle> findProcess(String expectedName) {
         try {
             long pid = Long.parseLong(Files.readString(file).strip());
             Instant latestStart = Files.getLastModifiedTime(file).toInstant().plus(START_TIME_TOLERANCE);
@@ -50,7 +59,7 @@ public final class PidFile {
                 String commandLine = info.commandLine().orElse("");
                 return info.startInstant().filter(latestStart::isAfter).isPresent()
                         && commandLine.contains("--name")
-                        && commandLine.contains(replicaName);
+                        && commandLine.contains(expectedName);
             });
         } catch (IOException | NumberFormatException _) {
             return Optional.empty();

@@ -16,6 +16,8 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.core.protocol.runtime.Timeouts;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -104,10 +106,20 @@ public final class Pipeline implements CommandLog {
     @Override
     public LogStatus getStatus() {
         LogStatus status = protocol.getStatus();
-        return isStopping
-                ? new LogStatus(
-                        LogStatus.State.STOPPING, status.suspectedReplicas(), status.metrics(), status.notices())
-                : status;
+        if (isStopping) {
+            return new LogStatus(
+                    LogStatus.State.STOPPING, status.suspectedReplicas(), status.metrics(), status.notices());
+        }
+        // The protocol thread reports a hang of the other stages, but not its own.
+        if (status.state().isServing()
+                && protocol.getDelay(environment.readMonotonicMicros()).totalMicros() > Timeouts.REQUEST_DEADLINE) {
+            return new LogStatus(
+                    LogStatus.State.NO_QUORUM,
+                    status.suspectedReplicas(),
+                    status.metrics(),
+                    List.of("The protocol thread does not respond. Take a thread dump, and restart this replica."));
+        }
+        return status;
     }
 
     public long readClusterMicros() {

@@ -3,6 +3,7 @@ package io.seatlog.server.connection;
 import io.grpc.BindableService;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param grpcAddress port 0 selects a free port, as it does for {@code httpAddress}
  * @param extraServices served next to the seat service; their methods run on an event loop and must not block
  * @param security null for plaintext without authentication, which requires loopback addresses
+ * @param clusterId what a gRPC call's {@code seatlog-cluster-id} must be, if it has one; null accepts any
  */
 public record FrontEndOptions(
         String name,
@@ -19,7 +21,8 @@ public record FrontEndOptions(
         InetSocketAddress grpcAddress,
         InetSocketAddress httpAddress,
         List<BindableService> extraServices,
-        @Nullable ClientSecurity security) {
+        @Nullable ClientSecurity security,
+        @Nullable UUID clusterId) {
     public FrontEndOptions {
         replicaNames = List.copyOf(replicaNames);
         extraServices = List.copyOf(extraServices);
@@ -39,6 +42,6 @@ public record FrontEndOptions(
             InetSocketAddress grpcAddress,
             InetSocketAddress httpAddress,
             List<BindableService> extraServices) {
-        this(name, replicaNames, seatCount, grpcAddress, httpAddress, extraServices, null);
+        this(name, replicaNames, seatCount, grpcAddress, httpAddress, extraServices, null, null);
     }
 }
