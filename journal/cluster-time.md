@@ -68,15 +68,13 @@ machine back. The time that a majority has reached now outranks an earlier media
 |---|---|
 | A start while any peer is down | The clock is set 400 ms later. Most of that overlaps the wait for probe replies. |
 | A replica has heard no majority for 1.8 s | Its limit is renewed one message delay later. |
-| Three start after all were down, and one or two of their clocks are ahead, or behind by more than the downtime plus about 2 s | None. |
+| Three are up after a start, and one or two of their clocks are ahead, or behind by more than the downtime plus the retry window | None. |
 | The same, with a clock that is behind by less | It cannot be told from two clocks that are ahead. Time is behind by its error, and beyond 10 s no request from a correct clock executes, until it is corrected or a fourth replica starts. |
-| Time is provisional, and all three clocks step forward | The step is followed. |
-| All machines are suspended, or all start with a slow majority | It looks like a step of all clocks. Beyond 10 s no request executes, until all replicas are stopped and started. Release 0.3.0 recovered unaided. |
-| All start with a fast majority, or from a limit that release 0.3.0 has moved ahead | Holds expire early. Beyond the retry window no request executes, until the lead is waited out or a rewound backup is restored. |
-| Of three replicas in contact, two have a wrong wall clock and one a wrong monotonic clock; or the only running one has both wrong while two start | The wrong monotonic clock can be followed. |
+| All running machines are frozen and no clock counts it, or all start with a slow majority | It looks like a step of all clocks. Beyond 10 s no request executes, until all replicas are stopped and started. |
+| All start with a fast majority | Holds expire early. Beyond the retry window no request executes, until the lead is waited out or a rewound backup is restored. |
 
-`CLOCK_BOOTTIME` would turn a suspend of all machines into a pause on Linux. It needs native access in the embedded library, and no suspend
-could be tested, so it was not built.
+Later changes: [minority-of-clocks-sets-cluster-time.md](minority-of-clocks-sets-cluster-time.md),
+[upgrade-moves-cluster-time-ahead.md](upgrade-moves-cluster-time-ahead.md) and [correct-clocks-and-nothing-executes.md](correct-clocks-and-nothing-executes.md).
 
 ## The way back
 

@@ -15,9 +15,7 @@ import java.util.function.Consumer;
 
 /** The real environment of a pipeline, with one thread per stage. */
 final class Machine implements Environment {
-    // System.nanoTime() may be negative, and the protocol needs positive times that are not reused after a restart.
-    private static final long ORIGIN_NANOS = System.nanoTime();
-    private static final long ORIGIN_MICROS = System.currentTimeMillis() * 1000;
+    private static final MonotonicClock MONOTONIC_CLOCK = MonotonicClock.createForSystem();
 
     private final Transport transport;
     private final InstantSource wallClock;
@@ -48,7 +46,7 @@ final class Machine implements Environment {
 
     @Override
     public long readMonotonicMicros() {
-        return ORIGIN_MICROS + (System.nanoTime() - ORIGIN_NANOS) / 1000;
+        return MONOTONIC_CLOCK.readMicros();
     }
 
     @Override

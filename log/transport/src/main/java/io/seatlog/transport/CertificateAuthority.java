@@ -39,7 +39,6 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** Generates one cluster's certificate authority and replica certificates (ECDSA P-256). Never overwrites a file. */
 public final class CertificateAuthority {
     private static final Duration VALIDITY = Duration.ofDays(3650);
-    private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
     private final UUID clusterId;
     private final Path outputDirectory;
@@ -112,7 +111,8 @@ public final class CertificateAuthority {
         return new JcaX509v3CertificateBuilder(
                         authorityName,
                         new BigInteger(127, new SecureRandom()),
-                        Date.from(now.minus(CLOCK_SKEW)),
+                        // A replica whose hardware clock was reset must still connect.
+                        Date.from(Instant.EPOCH),
                         Date.from(now.plus(VALIDITY)),
                         subject,
                         keys.getPublic())

@@ -13,8 +13,11 @@ import java.io.InputStream;
 import java.net.ProtocolException;
 import java.nio.file.Files;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -41,6 +44,12 @@ final class PeerTls {
             clientContext = buildContext(SslContextBuilder.forClient().keyManager(certificate, key), credentials);
             serverContext = buildContext(
                     SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE), credentials);
+        } catch (CertificateNotYetValidException | CertificateExpiredException e) {
+            // Not an invalid argument: the same start succeeds once a wrong clock is corrected.
+            throw new IllegalStateException(
+                    "%s is not valid at this machine's time %s (%s); correct the clock, or replace the certificate"
+                            .formatted(credentials.certificate(), Instant.now(), e.getMessage()),
+                    e);
         } catch (IOException | CertificateException | IllegalArgumentException e) {
             throw new IllegalArgumentException("cannot use " + credentials + ": " + e, e);
         }

@@ -149,7 +149,10 @@ final class Clients {
     private Request createRequest() {
         UUID id = !openRequests.isEmpty() && random.drawBoolean(0.02)
                 ? openRequests.getLast().id
-                : new UUID(((cluster.getClusterMicros() / MILLISECOND) << 16) + 0x7000, ++requestCount);
+                : new UUID(
+                        ((cluster.checkers.times.getClientMicros(cluster.getClusterMicros()) / MILLISECOND) << 16)
+                                + 0x7000,
+                        ++requestCount);
         SeatOperation operation =
                 random.drawBoolean(0.3) ? SeatOperation.HOLD : random.chooseValue(SeatOperation.values());
         int seatCount = context.scenario().seatCount();

@@ -95,8 +95,6 @@ final class ClockFaultInjector {
     private void setWallOffset(Host host, long offsetMicros) {
         host.clockOffsetMicros = offsetMicros;
         host.printEvent("has the clock offset " + Trace.formatSeconds(offsetMicros));
-        if (Math.abs(offsetMicros) > Scenario.MAX_SKEW) {
-            cluster.checkers.times.onWrongClock(host.index);
-        }
+        cluster.checkers.times.onWallOffset(host.index, offsetMicros);
     }
 }

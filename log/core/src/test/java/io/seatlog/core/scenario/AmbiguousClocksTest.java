@@ -1,0 +1,81 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.Metric;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The cases in which cluster time stays behind correct clocks. Each has a second history with the same clock readings, in
+ * which a later cluster time would expire holds early.
+ */
+class AmbiguousClocksTest extends ClockScenario {
+    private static final long ERROR = 20 * SECOND;
+
+    @Test
+    void uncountedSuspendOfAllMachinesEqualsStepOfAllClocks() {
+        assertIndistinguishable(_ -> suspendMachines(ERROR, ALL), _ -> setClockOffsets(ERROR, ALL), ALL);
+    }
+
+    @Test
+    void uncountedSuspendOfOnlyRunningMachineEqualsStepOfAllClocks() {
+        assertIndistinguishable(
+                _ -> {
+                    crashReplicas(R1, R2, R3, R4);
+                    suspendMachines(ERROR, R0);
+                    startProcesses(R1, R2, R3, R4);
+                },
+                _ -> {
+                    crashReplicas(R1, R2, R3, R4);
+                    setClockOffsets(ERROR, ALL);
+                    startProcesses(R1, R2, R3, R4);
+                },
+                ALL);
+    }
+
+    @Test
+    void oneSlowClockAmongThreeEqualsTwoFastClocks() {
+        assertIndistinguishable(
+                live -> {
+                    setClockOffsets(-ERROR, R0);
+                    restartAfterDowntime(5 * SECOND + ERROR, live);
+                },
+                live -> {
+                    setClockOffsets(ERROR, R1, R2);
+                    restartAfterDowntime(5 * SECOND, live);
+                },
+                R0,
+                R1,
+                R2);
+    }
+
+    /** Cluster time is correct after {@code fastHistory}, so it must be behind after {@code slowHistory}. */
+    private void assertIndistinguishable(Consumer<int[]> slowHistory, Consumer<int[]> fastHistory, int... live) {
+        List<List<Long>> readings = runHistory(fastHistory, live);
+        assertThat(getTimeError(R1)).isBetween(-MAX_ERROR, MAX_ERROR);
+        checkInvariants();
+
+        assertThat(runHistory(slowHistory, live)).isEqualTo(readings);
+        assertThat(getTimeError(R1)).isBetween(-ERROR - MAX_ERROR, -ERROR + MAX_ERROR);
+        assertThat(getNotices(R1)).containsAnyOf("behind a majority", "provisional");
+    }
+
+    /** Returns the wall clock and cluster time of each live replica, in seconds since the start of the history. */
+    private List<List<Long>> runHistory(Consumer<int[]> history, int[] live) {
+        startWideAreaCluster();
+        long startedAt = cluster.getTime();
+        history.accept(live);
+        runFor(3 * SECOND);
+        return Arrays.stream(live)
+                .mapToObj(this::getReplica)
+                .map(replica -> {
+                    long wall = cluster.getTime() + replica.clockOffsetMicros - startedAt;
+                    long time = wall - replica.getMetric(Metric.CLOCK_OFFSET_MICROS);
+                    return List.of(Math.round((double) wall / SECOND), Math.round((double) time / SECOND));
+                })
+                .toList();
+    }
+}

@@ -1,0 +1,89 @@
+package io.seatlog.replica;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * A monotonic clock that includes suspends of the machine, in microseconds. {@link System#nanoTime} excludes them, and the
+ * protocol could not tell a suspend from a step of the wall clock. Linux reports CLOCK_BOOTTIME in /proc/uptime.
+ */
+final class MonotonicClock {
+    private static final long UPTIME_RESOLUTION = 10_000;
+    private static final long CHECK_INTERVAL = 100_000;
+
+    /** A resume advances the wall clock, so a larger change of its offset triggers a check at once. */
+    private static final long MAX_WALL_OFFSET_CHANGE = 20_000;
+
+    private record Check(long awakeMicros, long wallOffset, long suspendedMicros) {}
+
+    private final LongSupplier awakeClock;
+    private final LongSupplier wallClock;
+    private final Path uptimeFile;
+
+    /** The protocol needs positive times that are not reused after a restart. */
+    private final long originOffset;
+
+    /** An upper bound of the uptime minus the awake time at the start, so that no suspend is overestimated. */
+    private final OptionalLong initialUptimeOffset;
+
+    private volatile Check lastCheck;
+
+    /** @param awakeClock a monotonic clock that stands still during a suspend */
+    MonotonicClock(LongSupplier awakeClock, LongSupplier wallClock, Path uptimeFile) {
+        this.awakeClock = awakeClock;
+        this.wallClock = wallClock;
+        this.uptimeFile = uptimeFile;
+        // The first read is slow, which would loosen the bound.
+        readUptimeMicros(uptimeFile);
+        long awakeMicros = awakeClock.getAsLong();
+        initialUptimeOffset = readUptimeMicros(uptimeFile).stream()
+                .map(uptime -> uptime + UPTIME_RESOLUTION - awakeMicros)
+                .findAny();
+        originOffset = wallClock.getAsLong() - awakeMicros;
+        lastCheck = new Check(awakeMicros, originOffset, 0);
+    }
+
+    static MonotonicClock createForSystem() {
+        return new MonotonicClock(
+                () -> System.nanoTime() / 1000, () -> System.currentTimeMillis() * 1000, Path.of("/proc/uptime"));
+    }
+
+    long readMicros() {
+        long awakeMicros = awakeClock.getAsLong();
+        long wallOffset = wallClock.getAsLong() - awakeMicros;
+        Check check = lastCheck;
+        if (awakeMicros - check.awakeMicros >= CHECK_INTERVAL
+                || Math.abs(wallOffset - check.wallOffset) > MAX_WALL_OFFSET_CHANGE) {
+            check = measureSuspendedTime(awakeMicros, wallOffset);
+        }
+        return originOffset + awakeMicros + check.suspendedMicros;
+    }
+
+    private synchronized Check measureSuspendedTime(long awakeMicros, long wallOffset) {
+        long suspendedMicros = lastCheck.suspendedMicros;
+        if (initialUptimeOffset.isPresent()) {
+            OptionalLong uptime = readUptimeMicros(uptimeFile);
+            if (uptime.isPresent()) {
+                long uptimeOffset = uptime.getAsLong() - awakeClock.getAsLong();
+                suspendedMicros = Math.max(suspendedMicros, uptimeOffset - initialUptimeOffset.getAsLong());
+            }
+        }
+        lastCheck = new Check(awakeMicros, wallOffset, suspendedMicros);
+        return lastCheck;
+    }
+
+    /** Empty on other systems, and while no file descriptor is free. A stream, unlike a channel, ignores interrupts. */
+    private static OptionalLong readUptimeMicros(Path file) {
+        try (var input = new FileInputStream(file.toFile())) {
+            String seconds = new String(input.readNBytes(64), StandardCharsets.US_ASCII).split(" ", 2)[0];
+            return OptionalLong.of(new BigDecimal(seconds).movePointRight(6).longValue());
+        } catch (IOException | NumberFormatException _) {
+            return OptionalLong.empty();
+        }
+    }
+}

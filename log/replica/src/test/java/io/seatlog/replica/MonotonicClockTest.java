@@ -1,0 +1,51 @@
+package io.seatlog.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MonotonicClockTest {
+    private static final long SECOND = 1_000_000;
+    private static final long EPOCH = 1_800_000_000 * SECOND;
+
+    @TempDir
+    Path directory;
+
+    private long awakeMicros = -5 * SECOND;
+    private long wallMicros = EPOCH;
+
+    @ParameterizedTest(name = "awake {0} s, wall {1} s, uptime {2}")
+    @CsvSource({
+        "0, 30, 130.00, 29990000", // A suspend.
+        "1, 1, 131.00, 30990000", // A suspend during which the wall clock stood still.
+        "1, 31, 101.00, 1000000", // A step of the wall clock.
+        "1, 1, 101.01, 1000000", // The resolution of the uptime.
+        "1, 1, 50.00, 1000000",
+        "1, 31, malformed, 1000000"
+    })
+    void advancesByAwakeAndSuspendedTime(long awakeSeconds, long wallSeconds, String uptime, long expectedMicros)
+            throws IOException {
+        Path file = Files.writeString(directory.resolve("uptime"), "100.00 7.00\n");
+        var clock = new MonotonicClock(() -> awakeMicros, () -> wallMicros, file);
+        assertThat(clock.readMicros()).isEqualTo(EPOCH);
+
+        awakeMicros += awakeSeconds * SECOND;
+        wallMicros += wallSeconds * SECOND;
+        Files.writeString(file, uptime + " 7.00\n");
+        assertThat(clock.readMicros()).isEqualTo(EPOCH + expectedMicros);
+    }
+
+    @Test
+    void countsAwakeTimeWithoutUptimeFile() {
+        var clock = new MonotonicClock(() -> awakeMicros, () -> wallMicros, directory.resolve("missing"));
+        awakeMicros += SECOND;
+        wallMicros += 30 * SECOND;
+        assertThat(clock.readMicros()).isEqualTo(EPOCH + SECOND);
+    }
+}

@@ -1,0 +1,85 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ClockSample;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.LoadReport;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.StoredTime;
+import io.seatlog.core.model.TimestampVector;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterTimeCheckerTest {
+    private static final long ERROR = 100 * SECOND;
+
+    private final Scheduler scheduler = new Scheduler();
+    private final Scenario scenario = LongStream.iterate(1, seed -> seed + 1)
+            .mapToObj(seed -> Scenario.drawScenario(new SeededRandom(seed), false))
+            .filter(candidate -> candidate.getReplicaCount() == 5)
+            .findFirst()
+            .orElseThrow();
+    private final ClusterTimeChecker checker =
+            new ClusterTimeChecker(new Context(scenario, new SeededRandom(1), scheduler, new Trace(scheduler, null)));
+
+    @ParameterizedTest
+    @ValueSource(longs = {ERROR, -ERROR})
+    void keepsBoundsAfterStartUnderWrongMajority(long error) {
+        IntStream.range(0, 5).forEach(replica -> checker.onWallOffset(replica, error));
+        reportFromAll(error, false);
+        reportFromAll(error, true);
+        IntStream.range(0, 5).forEach(replica -> checker.onWallOffset(replica, 0));
+        scheduler.advanceTime(2 * SECOND);
+
+        reportFromAll(error, true);
+        assertThatThrownBy(() -> reportFromAll(2 * error, true)).isInstanceOf(Violation.class);
+    }
+
+    @Test
+    void rejectsTimeOfOneJumpedReplicaAtStart() {
+        checker.onMonotonicJump(0);
+        reportFromAll(0, false);
+        assertThatThrownBy(() -> reportFromAll(ERROR, true)).isInstanceOf(Violation.class);
+    }
+
+    @Test
+    void excusesLagOnlyUntilSuspendedReplicaHasCaughtUp() {
+        long behindMicros = Trace.EPOCH_MICROS - ERROR;
+        assertThat(checker.getClientMicros(behindMicros)).isEqualTo(Trace.EPOCH_MICROS);
+        checker.onSuspension(ERROR);
+        assertThat(checker.getClientMicros(behindMicros)).isEqualTo(behindMicros);
+
+        scheduler.advanceTime(ERROR);
+        reportFromAll(0, true);
+        assertThat(checker.getClientMicros(behindMicros)).isEqualTo(Trace.EPOCH_MICROS + ERROR);
+        assertThatThrownBy(() -> reportFromAll(-ERROR, true)).isInstanceOf(Violation.class);
+    }
+
+    private void reportFromAll(long errorMicros, boolean isEstablished) {
+        long micros = Trace.EPOCH_MICROS + scheduler.getTime() + errorMicros;
+        var zero = TimestampVector.createZero(5);
+        var heartbeat = new Heartbeat(
+                new ClockSample(micros, 0, micros, isEstablished, StoredTime.UNKNOWN, 0, 1, 0, 0),
+                isEstablished ? new Announcement(new Interval(0, micros), 0, 0) : null,
+                true,
+                0,
+                LoadReport.IDLE,
+                0,
+                zero,
+                zero,
+                isEstablished ? micros + 3 * SECOND : 0,
+                0,
+                zero,
+                DiskState.CURRENT,
+                false);
+        IntStream.range(0, 5).forEach(replica -> checker.checkHeartbeat(replica, heartbeat));
+    }
+}
