@@ -1,5 +1,7 @@
 # What a client can make grow
 
+[A later fix](one-client-blocks-others.md) changed the eviction order, and the bounds of seat maps, backups and the feed.
+
 ## Problem
 
 Most limits applied to one stream or one port, and their product was far beyond the machine. With 1,024 descriptors, idle

@@ -33,6 +33,7 @@ class DescriptorLimitTest {
         // A channel connects at its first call.
         ManagedChannel earlyChannel = channelBuilder.build();
         ManagedChannel lateChannel = channelBuilder.build();
+        ManagedChannel slowChannel = channelBuilder.build();
         List<Socket> idleSockets = new ArrayList<>();
         Path logFile = directory.resolve("sydney.log");
         Process process = startLimitedReplica(deployment, logFile);
@@ -43,6 +44,12 @@ class DescriptorLimitTest {
             var _ = fetchSnapshotCount(earlyChannel);
             var wasDisconnected = new AtomicBoolean();
             earlyChannel.notifyWhenStateChanged(ConnectivityState.READY, () -> wasDisconnected.set(true));
+
+            // This client is between its TLS handshake and its first request while the idle connections arrive.
+            while (slowChannel.getState(true) != ConnectivityState.READY) {
+                Thread.sleep(5);
+            }
+            slowChannel.notifyWhenStateChanged(ConnectivityState.READY, () -> wasDisconnected.set(true));
 
             for (int index = 0; index < 1024; index++) {
                 idleSockets.add(new Socket(replica.host(), replica.grpcPort()));
@@ -62,6 +69,7 @@ class DescriptorLimitTest {
         } finally {
             earlyChannel.shutdownNow();
             lateChannel.shutdownNow();
+            slowChannel.shutdownNow();
             process.destroyForcibly().waitFor();
             for (Socket socket : idleSockets) {
                 socket.close();

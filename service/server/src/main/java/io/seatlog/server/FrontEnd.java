@@ -175,10 +175,7 @@ public final class FrontEnd implements AutoCloseable {
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         HttpConnection.installHandlers(
-                                channel,
-                                new HttpApi(log, getCurrentDispatcher(), metrics, httpResources),
-                                httpConnections,
-                                security);
+                                channel, new HttpApi(log, getCurrentDispatcher(), metrics, httpResources), security);
                     }
                 })
                 .bind(address)
@@ -206,8 +203,7 @@ public final class FrontEnd implements AutoCloseable {
     }
 
     private void scheduleMaintenance() {
-        for (Runnable task : List.<Runnable>of(
-                this::updateHealth, grpcConnections::evictSlowReaders, httpConnections::evictSlowReaders)) {
+        for (Runnable task : List.<Runnable>of(this::updateHealth, grpcConnections::evictSlowReaders)) {
             var _ = maintenanceExecutor.scheduleWithFixedDelay(
                     task, 0, MAINTENANCE_PERIOD_MILLIS, TimeUnit.MILLISECONDS);
         }

@@ -62,6 +62,11 @@ final class HttpTestClient implements AutoCloseable {
         return new Response(head.status(), head.headers(), body.toString().strip());
     }
 
+    /** Returns the number of body bytes that arrived. */
+    long skipResponse() throws IOException {
+        return input.skip(Long.parseLong(readHead().headers().getOrDefault("Content-Length", "0")));
+    }
+
     void shutdownOutput() throws IOException {
         socket.shutdownOutput();
     }

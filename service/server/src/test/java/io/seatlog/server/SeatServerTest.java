@@ -39,7 +39,7 @@ class SeatServerTest {
     @TempDir
     Path directory;
 
-    private static ClusterConfig createConfig(String... names) throws IOException {
+    static ClusterConfig createConfig(String... names) throws IOException {
         List<ServerSocket> sockets = new ArrayList<>();
         List<ReplicaConfig> replicas = new ArrayList<>();
         for (String name : names) {

@@ -11,10 +11,11 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.Backup;
 import io.seatlog.replica.Replica;
+import io.seatlog.server.connection.ResponseStream;
+import io.seatlog.server.connection.TransferLimiter;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC service {@code Backups}. It serves one download at a time, because each keeps a snapshot in memory. */
@@ -23,7 +24,7 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
 
     private final ClusterConfig config;
     private final Replica replica;
-    private final Semaphore downloadPermit = new Semaphore(1);
+    private final TransferLimiter downloads = new TransferLimiter("a backup", 1, 1);
 
     public BackupService(ClusterConfig config, Replica replica) {
         this.config = config;
@@ -32,7 +33,8 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
 
     @Override
     public void download(DownloadRequest request, StreamObserver<BackupChunk> responses) {
-        if (!downloadPermit.tryAcquire()) {
+        TransferLimiter.Permit permit = downloads.acquirePermit(ResponseStream.CURRENT_CALL.get(), 1);
+        if (permit == null) {
             responses.onError(Status.RESOURCE_EXHAUSTED
                     .withDescription("another backup is in progress")
                     .asException());
@@ -41,8 +43,8 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
         var call = (ServerCallStreamObserver<BackupChunk>) responses;
         var download = new Download(call, request.getAllowStale());
         // gRPC calls exactly one of these two handlers.
-        call.setOnCloseHandler(downloadPermit::release);
-        call.setOnCancelHandler(downloadPermit::release);
+        call.setOnCloseHandler(permit::releasePermit);
+        call.setOnCancelHandler(permit::releasePermit);
         call.setOnReadyHandler(download::sendChunks);
         CompletableFuture<Backup> capture = request.getAllowStale()
                 ? replica.captureLocalBackup(CAPTURE_TIMEOUT)

@@ -1,22 +1,35 @@
 package io.seatlog.server.connection;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** What the limits know about one gRPC or HTTP connection. It precedes the protocol's handlers in the pipeline. */
 public final class ClientConnection extends ChannelInboundHandlerAdapter {
+    /** A client that has read nothing for this long is the first to lose what another one needs. */
+    static final long STALL_TIMEOUT_MILLIS = 5000;
+
+    // By default the kernel takes megabytes at once, which hides for seconds that a slow client reads.
+    private static final long MAX_UNSENT_KERNEL_BYTES = 64 << 10;
     private static final AttributeKey<ClientConnection> KEY = AttributeKey.valueOf(ClientConnection.class, "instance");
 
     public final Channel channel;
     public final MemoryBudget.Account requestMemory;
     public final MemoryBudget.Account responseMemory;
+    public final ResponseStream socketOutput = new ResponseStream(this, this::getSocketProgress);
 
     private volatile boolean isAuthenticated;
     private volatile boolean isEvicted;
+    private volatile @Nullable StallDetector stallDetector;
     private long outboundBufferBytes;
 
     private ClientConnection(Channel channel) {
@@ -28,7 +41,8 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     static ClientConnection installHandler(Channel channel) {
         var connection = new ClientConnection(channel);
         channel.attr(KEY).set(connection);
-        channel.pipeline().addFirst(connection);
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
+        channel.pipeline().addFirst(connection, connection.new HandshakeObserver());
         return connection;
     }
 
@@ -50,6 +64,27 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     public boolean isEvicted() {
         return isEvicted;
+    }
+
+    /** See {@link ResponseStream#progress}. */
+    public long getSocketProgress() {
+        ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+        return buffer == null || buffer.isEmpty()
+                ? ResponseStream.DRAINED
+                : ((long) System.identityHashCode(buffer.current()) << Integer.SIZE) + buffer.currentProgress();
+    }
+
+    boolean isStalled() {
+        StallDetector detector = stallDetector;
+        return detector != null && detector.getStallMillis() >= STALL_TIMEOUT_MILLIS;
+    }
+
+    private void setStallDetector(@Nullable StallDetector detector) {
+        StallDetector previous = stallDetector;
+        if (previous != null) {
+            previous.stopSampling();
+        }
+        stallDetector = detector;
     }
 
     /** Discards further input, and closes the connection in a task, since the caller may be a decoder. Thread-safe. */
@@ -91,6 +126,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         countOutboundBuffer();
+        setStallDetector(channel.isActive() && !channel.isWritable() ? new StallDetector(socketOutput) : null);
         context.fireChannelWritabilityChanged();
     }
 
@@ -105,5 +141,18 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void handlerRemoved(ChannelHandlerContext context) {
         requestMemory.closeAccount();
         responseMemory.closeAccount();
+        setStallDetector(null);
+    }
+
+    /** With TLS, the first bytes that the server writes answer a complete ClientHello. */
+    private final class HandshakeObserver extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            if (message instanceof ByteBuf bytes && bytes.isReadable()) {
+                context.pipeline().remove(this);
+                ConnectionLimiter.INSTANCE.recordHandshakeStart(ClientConnection.this);
+            }
+            var _ = context.write(message, promise);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.seatlog.server.connection;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -8,28 +9,27 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.SocketAddress;
-import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The connections of one listening socket. It applies the {@link ConnectionLimiter}, and bounds
- * the number of slow readers: streams or connections whose responses wait for the client to read. Thread-safe.
+ * the number of slow readers: command streams whose client reads no results, and which can each buffer a flow control window. Thread-safe.
  */
 public final class ClientConnections {
     public static final int MAX_SLOW_READERS = 32;
-    // A healthy client drains a burst of results well within this time.
-    private static final long SLOW_READER_GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long SLOW_READER_GRACE_MILLIS = 1000;
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnections.class);
 
-    private record SlowReader(Channel channel, long sinceNanos) {}
-
+    private final RateLimiter warningLimiter = RateLimiter.create(1);
     private final Map<SocketAddress, Channel> channels = new ConcurrentHashMap<>();
-    private final Map<Object, SlowReader> slowReaders = new ConcurrentHashMap<>();
+    private final Map<ResponseStream, StallDetector> slowReaders = new ConcurrentHashMap<>();
 
     /** Returns a listening channel that registers what it accepts here, and closes what exceeds the limit. */
     public ServerChannel createServerChannel() {
@@ -92,22 +92,34 @@ public final class ClientConnections {
     }
 
     /** Keeps the earlier start time if {@code reader} is registered already. */
-    public void addSlowReader(Object reader, Channel channel) {
-        slowReaders.computeIfAbsent(reader, _ -> new SlowReader(channel, System.nanoTime()));
+    public void addSlowReader(ResponseStream reader) {
+        slowReaders.computeIfAbsent(reader, StallDetector::new);
     }
 
-    public void removeSlowReader(Object reader) {
-        slowReaders.remove(reader);
+    public void removeSlowReader(ResponseStream reader) {
+        StallDetector detector = slowReaders.remove(reader);
+        if (detector != null) {
+            detector.stopSampling();
+        }
     }
 
-    /** Closes the connections of the longest-blocked readers until at most {@link #MAX_SLOW_READERS} remain. */
+    /** Closes the connections of the longest-stalled readers until at most {@link #MAX_SLOW_READERS} remain. */
     public void evictSlowReaders() {
-        long nowNanos = System.nanoTime();
         slowReaders.values().stream()
-                .filter(reader -> nowNanos - reader.sinceNanos() > SLOW_READER_GRACE_NANOS)
-                .sorted(Comparator.comparingLong(reader -> nowNanos - reader.sinceNanos()))
+                .map(detector -> Map.entry(detector.stream.connection(), detector.getStallMillis()))
+                .filter(stall -> stall.getValue() >= SLOW_READER_GRACE_MILLIS)
+                .sorted(Map.Entry.comparingByValue())
                 .skip(MAX_SLOW_READERS)
-                .forEach(reader ->
-                        ClientConnection.getConnection(reader.channel()).evictConnection());
+                .forEach(stall -> evictSlowReader(stall.getKey()));
+    }
+
+    private void evictSlowReader(ClientConnection connection) {
+        if (warningLimiter.tryAcquire()) {
+            LOGGER.warn(
+                    "More than {} command streams read no results; closing the connection from {}",
+                    MAX_SLOW_READERS,
+                    connection.channel.remoteAddress());
+        }
+        connection.evictConnection();
     }
 }

@@ -76,8 +76,9 @@ public final class ClientSecurity {
         });
     }
 
+    /** Call it before adding the HTTP handlers. */
     public void installTlsHandler(Channel httpChannel) {
-        httpChannel.pipeline().addFirst(httpContext.newHandler(httpChannel.alloc()));
+        httpChannel.pipeline().addLast(httpContext.newHandler(httpChannel.alloc()));
     }
 
     /**

@@ -4,9 +4,9 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.util.internal.PlatformDependent;
 import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,6 +23,22 @@ final class ConnectionLimiter {
 
     static final ConnectionLimiter INSTANCE = new ConnectionLimiter();
 
+    /**
+     * The connections that displace each other at the limit. A flood from a client's own address, as behind a proxy,
+     * needs a TLS key exchange for each connection to displace that client.
+     *
+     * @param network the IPv4 address, or the first 64 bits of the IPv6 address, since one host can use all the rest
+     */
+    private record Source(long network, boolean hasHandshakeStarted) {
+        static Source createSource(ClientConnection connection, boolean hasHandshakeStarted) {
+            var address = ByteBuffer.wrap(((InetSocketAddress) connection.channel.remoteAddress())
+                    .getAddress()
+                    .getAddress());
+            return new Source(
+                    address.remaining() == Integer.BYTES ? address.getInt() : address.getLong(), hasHandshakeStarted);
+        }
+    }
+
     private final long descriptorLimit =
             ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
                     ? system.getMaxFileDescriptorCount()
@@ -31,36 +47,43 @@ final class ConnectionLimiter {
             Math.max(descriptorLimit / 2, descriptorLimit - RESERVED_DESCRIPTORS),
             Math.min(MAX_CONNECTIONS, PlatformDependent.maxDirectMemory() / DIRECT_BYTES_PER_CONNECTION));
     private final Set<ClientConnection> connections = new HashSet<>();
-    private final SequencedSet<ClientConnection> unauthenticatedConnections = new LinkedHashSet<>();
+    private final FairEvictionQueue<Source, ClientConnection> unauthenticatedConnections = new FairEvictionQueue<>();
     private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
     private ConnectionLimiter() {}
 
-    /** Returns null below the limit, and otherwise the oldest unauthenticated connection, which the caller closes. */
+    /** Returns null below the limit, and otherwise an unauthenticated connection, which the caller closes. */
     synchronized @Nullable ClientConnection addConnection(ClientConnection connection) {
         connections.add(connection);
-        unauthenticatedConnections.add(connection);
+        unauthenticatedConnections.addElement(Source.createSource(connection, false), connection);
         if (connections.size() <= connectionLimit) {
             return null;
         }
+        ClientConnection oldest = unauthenticatedConnections.getEvictionCandidate();
         if (warningLimiter.tryAcquire()) {
             LOGGER.warn(
-                    "Reached the limit of {} client connections, for {} file descriptors and {} MiB of direct memory; closing the oldest unauthenticated ones",
+                    "Reached the limit of {} client connections, for {} file descriptors and {} MiB of direct memory; closing unauthenticated ones, the first from {}",
                     connectionLimit,
                     descriptorLimit,
-                    PlatformDependent.maxDirectMemory() >> 20);
+                    PlatformDependent.maxDirectMemory() >> 20,
+                    oldest.channel.remoteAddress());
         }
-        ClientConnection oldest = unauthenticatedConnections.getFirst();
         removeConnection(oldest);
         return oldest;
     }
 
+    synchronized void recordHandshakeStart(ClientConnection connection) {
+        if (unauthenticatedConnections.removeElement(connection)) {
+            unauthenticatedConnections.addElement(Source.createSource(connection, true), connection);
+        }
+    }
+
     synchronized void protectConnection(ClientConnection connection) {
-        unauthenticatedConnections.remove(connection);
+        unauthenticatedConnections.removeElement(connection);
     }
 
     synchronized void removeConnection(ClientConnection connection) {
         connections.remove(connection);
-        unauthenticatedConnections.remove(connection);
+        unauthenticatedConnections.removeElement(connection);
     }
 }

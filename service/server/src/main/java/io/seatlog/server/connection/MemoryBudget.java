@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bounds one kind of memory for all client connections in this process. Above the limit, it evicts the connections that
- * hold the most, unauthenticated ones first. See journal/client-limits.md. Thread-safe.
+ * hold the most, unauthenticated ones first and stalled ones next. See journal/client-limits.md. Thread-safe.
  */
 public final class MemoryBudget {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemoryBudget.class);
@@ -26,7 +26,7 @@ public final class MemoryBudget {
     public static final MemoryBudget REQUESTS = new MemoryBudget("Open requests", REQUEST_LIMIT_BYTES);
     public static final MemoryBudget RESPONSES = new MemoryBudget("Unsent responses", RESPONSE_LIMIT_BYTES);
 
-    private record Candidate(ClientConnection connection, boolean isAuthenticated, long byteCount) {}
+    private record Candidate(ClientConnection connection, boolean isAuthenticated, boolean isReading, long byteCount) {}
 
     private final String description;
     private final long limitBytes;
@@ -44,6 +44,10 @@ public final class MemoryBudget {
         return new Account(connection);
     }
 
+    public long getLimitBytes() {
+        return limitBytes;
+    }
+
     public long getUsedBytes() {
         return totalBytes.get();
     }
@@ -56,9 +60,13 @@ public final class MemoryBudget {
     private synchronized void evictConnections() {
         List<Candidate> candidates = accounts.stream()
                 .filter(account -> account.publishedBytes > 0 && !account.connection.isEvicted())
-                .map(account ->
-                        new Candidate(account.connection, account.connection.isAuthenticated(), account.publishedBytes))
+                .map(account -> new Candidate(
+                        account.connection,
+                        account.connection.isAuthenticated(),
+                        !account.connection.isStalled(),
+                        account.publishedBytes))
                 .sorted(Comparator.comparing(Candidate::isAuthenticated)
+                        .thenComparing(Candidate::isReading)
                         .thenComparingLong(candidate -> -candidate.byteCount()))
                 .toList();
         long remainingBytes =

@@ -8,9 +8,10 @@ import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFeedGrpc;
 import io.seatlog.api.WatchRequest;
 import io.seatlog.command.LogStatus;
+import io.seatlog.server.connection.ResponseStream;
+import io.seatlog.server.connection.TransferLimiter;
 import io.seatlog.server.stream.StreamSender;
 import io.seatlog.server.submission.InvalidInputException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -26,7 +27,8 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
     private final CursorCodec cursors;
     private final Supplier<@Nullable LogStatus> getStatus;
     private final LongSupplier readClusterMicros;
-    private final Semaphore subscriberPermits = new Semaphore(FeedReader.MAX_SUBSCRIBER_COUNT);
+    private final TransferLimiter subscribers =
+            new TransferLimiter("the change feed", FeedReader.MAX_SUBSCRIBER_COUNT, FeedReader.MAX_SUBSCRIBER_COUNT);
     private final AtomicLong totalPendingBytes = new AtomicLong();
     private final AtomicLong expiredCursorCount = new AtomicLong();
     private volatile boolean isClosed;
@@ -50,7 +52,8 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
             boolean startsNow = request.getCursor().isEmpty();
             long cursorMicros = startsNow ? getCurrentCursorMicros(status) : cursors.parseCursor(request.getCursor());
             var reader = new FeedReader(log, cursors, totalPendingBytes, cursorMicros);
-            if (!subscriberPermits.tryAcquire()) {
+            TransferLimiter.Permit permit = subscribers.acquirePermit(ResponseStream.CURRENT_CALL.get(), 1);
+            if (permit == null) {
                 throw Status.RESOURCE_EXHAUSTED
                         .withDescription(
                                 "the change feed has its limit of " + FeedReader.MAX_SUBSCRIBER_COUNT + " subscribers")
@@ -66,7 +69,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
                         }
                         endStream(call, sendBatches(reader, sender));
                     },
-                    subscriberPermits::release);
+                    permit::releasePermit);
         } catch (InvalidInputException exception) {
             responses.onError(exception.createGrpcError());
         } catch (StatusException exception) {
@@ -82,7 +85,7 @@ public final class ChangeFeedService extends ChangeFeedGrpc.ChangeFeedImplBase i
     }
 
     public long getSubscriberCount() {
-        return FeedReader.MAX_SUBSCRIBER_COUNT - (long) subscriberPermits.availablePermits();
+        return subscribers.getUsedAmount();
     }
 
     public long getExpiredCursorCount() {

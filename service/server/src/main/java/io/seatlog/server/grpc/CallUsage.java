@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import io.seatlog.server.connection.MemoryBudget;
+import io.seatlog.server.connection.ResponseStream;
 import io.seatlog.server.submission.StreamCodec;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -24,6 +25,7 @@ final class CallUsage extends ServerStreamTracer {
     private static final Context.Key<CallUsage> CURRENT_CALL = Context.key("seatlog-call-usage");
 
     private final MemoryBudget.Account requestMemory;
+    private final ResponseStream responses;
     private final LongConsumer onResponseBytes;
     private boolean clientSendsOneMessage = true;
     private boolean hasReadMessage;
@@ -43,8 +45,9 @@ final class CallUsage extends ServerStreamTracer {
     private Runnable oversizedMessageListener = () -> {};
 
     /** @param onResponseBytes receives the size of each response, on the thread that sends it */
-    CallUsage(String methodName, MemoryBudget.Account requestMemory, LongConsumer onResponseBytes) {
-        this.requestMemory = requestMemory;
+    CallUsage(String methodName, ResponseStream responses, LongConsumer onResponseBytes) {
+        requestMemory = responses.connection().requestMemory;
+        this.responses = responses;
         this.onResponseBytes = onResponseBytes;
         parsedRequestBytes = methodName.length();
     }
@@ -59,7 +62,7 @@ final class CallUsage extends ServerStreamTracer {
 
     @Override
     public Context filterContext(Context context) {
-        return context.withValue(CURRENT_CALL, this);
+        return context.withValues(CURRENT_CALL, this, ResponseStream.CURRENT_CALL, responses);
     }
 
     /** Returns true, and notifies the listener, if gRPC must get no further input of this call. */

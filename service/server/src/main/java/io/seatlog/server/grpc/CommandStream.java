@@ -7,10 +7,12 @@ import io.grpc.StatusRuntimeException;
 import io.netty.channel.Channel;
 import io.seatlog.server.connection.ClientConnection;
 import io.seatlog.server.connection.ClientConnections;
+import io.seatlog.server.connection.ResponseStream;
 import io.seatlog.server.submission.MalformedBatchException;
 import io.seatlog.server.submission.StreamCodec;
 import io.seatlog.server.submission.StreamSession;
 import java.io.InputStream;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> implements St
     private final ServerCall<InputStream, InputStream> call;
     private final ClientConnections connections;
     private final ClientConnection connection;
+    private final ResponseStream responses;
     private final Set<CommandStream> openStreams;
     private final StreamSession session;
     private boolean readingPaused;
@@ -38,6 +41,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> implements St
         this.call = call;
         this.connections = connections;
         connection = ClientConnection.getConnection(channel);
+        responses = Objects.requireNonNullElse(ResponseStream.CURRENT_CALL.get(), connection.socketOutput);
         this.openStreams = openStreams;
         session = new StreamSession(resources, this);
     }
@@ -91,7 +95,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> implements St
     public void sendMessage(InputStream message) {
         call.sendMessage(message);
         if (!call.isReady()) {
-            connections.addSlowReader(this, connection.channel);
+            connections.addSlowReader(responses);
         }
     }
 
@@ -99,7 +103,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> implements St
     public void onReady() {
         // The notification can be stale.
         if (call.isReady()) {
-            connections.removeSlowReader(this);
+            connections.removeSlowReader(responses);
             if (readingPaused) {
                 readingPaused = false;
                 call.request(1);
@@ -134,7 +138,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> implements St
     @Override
     public void onComplete() {
         closed = true;
-        connections.removeSlowReader(this);
+        connections.removeSlowReader(responses);
         openStreams.remove(this);
     }
 }

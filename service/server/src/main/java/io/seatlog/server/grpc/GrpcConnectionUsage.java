@@ -17,6 +17,7 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
@@ -24,6 +25,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 import io.seatlog.server.connection.ClientConnection;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.MemoryBudget;
+import io.seatlog.server.connection.ResponseStream;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -159,9 +161,7 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
     }
 
     private CallUsage createCallUsage(String methodName) {
-        var call = new CallUsage(methodName, connection.requestMemory, this::addQueuedResponse);
-        Objects.requireNonNull(frameListener).attachToNewestStream(call);
-        return call;
+        return Objects.requireNonNull(frameListener).createUsageOfNewestStream(methodName);
     }
 
     private void addQueuedResponse(long byteCount) {
@@ -188,19 +188,52 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
     private final class DataFrameListener extends Http2FrameListenerDecorator {
         private final Http2Connection streams;
         private final Http2Connection.PropertyKey usageKey;
+        private final Http2Connection.PropertyKey windowUpdateCountKey;
 
         DataFrameListener(Http2ConnectionHandler handler) {
             super(handler.decoder().frameListener());
             streams = handler.connection();
             usageKey = streams.newKey();
+            windowUpdateCountKey = streams.newKey();
         }
 
-        void attachToNewestStream(CallUsage call) {
+        CallUsage createUsageOfNewestStream(String methodName) {
             Http2Stream stream = streams.stream(streams.remote().lastStreamCreated());
+            var responses = new ResponseStream(
+                    connection, () -> stream == null ? connection.getSocketProgress() : getProgress(stream));
+            var call = new CallUsage(methodName, responses, GrpcConnectionUsage.this::addQueuedResponse);
             // Repeated headers of an older stream must not replace the usage of the newest one.
             if (stream != null && stream.getProperty(usageKey) == null) {
                 stream.setProperty(usageKey, call);
             }
+            return call;
+        }
+
+        /** Observes what the output of {@code stream} waits for: its window, the connection's window or the socket. */
+        private long getProgress(Http2Stream stream) {
+            Http2RemoteFlowController flowController = streams.remote().flowController();
+            if (stream.state() != Http2Stream.State.CLOSED && flowController.hasFlowControlled(stream)) {
+                for (Http2Stream level : List.of(stream, streams.connectionStream())) {
+                    if (flowController.windowSize(level) <= 0) {
+                        return ((long) level.id() << Integer.SIZE) + getWindowUpdateCount(level);
+                    }
+                }
+            }
+            return connection.getSocketProgress();
+        }
+
+        private int getWindowUpdateCount(Http2Stream stream) {
+            return Objects.requireNonNullElse(stream.<Integer>getProperty(windowUpdateCountKey), 0);
+        }
+
+        @Override
+        public void onWindowUpdateRead(ChannelHandlerContext context, int streamId, int increment)
+                throws Http2Exception {
+            Http2Stream stream = streams.stream(streamId);
+            if (stream != null) {
+                stream.setProperty(windowUpdateCountKey, getWindowUpdateCount(stream) + 1);
+            }
+            super.onWindowUpdateRead(context, streamId, increment);
         }
 
         @Override

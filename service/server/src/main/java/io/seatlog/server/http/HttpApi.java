@@ -3,6 +3,7 @@ package io.seatlog.server.http;
 import static io.seatlog.server.submission.InvalidInputException.quoteText;
 
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -43,6 +44,13 @@ public final class HttpApi {
     private static final List<String> JSON_CONTENT_TYPES =
             List.of("application/json", "application/x-www-form-urlencoded", "text/plain");
 
+    /** Receives the response to one request. */
+    interface Responder extends Consumer<FullHttpResponse> {
+        /** Holds the permit of {@link HttpResource#reserveResponse} until the response is sent. */
+        void acquirePermit(HttpResource resource, Map<String, List<String>> parameters)
+                throws InvalidInputException, StatusException;
+    }
+
     private final CommandLog log;
     private final Dispatcher dispatcher;
     private final MetricsExporter metrics;
@@ -57,7 +65,7 @@ public final class HttpApi {
     }
 
     /** Calls {@code responder} exactly once, on the event loop. */
-    void handleRequest(HttpRequest request, byte[] body, Consumer<FullHttpResponse> responder) {
+    void handleRequest(HttpRequest request, byte[] body, Responder responder) {
         String path = new QueryStringDecoder(request.uri()).rawPath();
         try {
             if (path.equals(COMMANDS_PATH)) {
@@ -157,13 +165,19 @@ public final class HttpApi {
                 .thenAcceptAsync(responder, dispatcher.getEventLoop());
     }
 
-    private void readResource(HttpResource resource, HttpRequest request, Consumer<FullHttpResponse> responder)
+    private void readResource(HttpResource resource, HttpRequest request, Responder responder)
             throws InvalidInputException {
         Map<String, List<String>> parameters;
         try {
             parameters = new QueryStringDecoder(request.uri()).parameters();
         } catch (IllegalArgumentException _) {
             throw new InvalidInputException("URI", quoteText(request.uri()), "valid percent-encoding");
+        }
+        try {
+            responder.acquirePermit(resource, parameters);
+        } catch (StatusException exception) {
+            responder.accept(convertFailure(exception));
+            return;
         }
         var _ = resource.readContent(parameters)
                 .thenApply(HttpApi::convertContent)

@@ -1,7 +1,9 @@
 package io.seatlog.server.http;
 
+import io.grpc.StatusException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -22,12 +24,14 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.seatlog.server.connection.ClientConnection;
-import io.seatlog.server.connection.ClientConnections;
 import io.seatlog.server.connection.ClientSecurity;
+import io.seatlog.server.connection.TransferLimiter;
 import io.seatlog.server.submission.InvalidInputException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -58,12 +62,18 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private static final class PendingResponse {
         private int weight;
         private @Nullable FullHttpResponse response;
+        private TransferLimiter.@Nullable Permit permit;
+
+        private void releasePermit() {
+            if (permit != null) {
+                permit.releasePermit();
+            }
+        }
     }
 
     private final SocketChannel channel;
     private final ClientConnection connection;
     private final HttpApi api;
-    private final ClientConnections connections;
     private final @Nullable ClientSecurity security;
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>(4);
     private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
@@ -74,28 +84,25 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     private boolean lingerRequired;
     private boolean closing;
 
-    private HttpConnection(
-            SocketChannel channel, HttpApi api, ClientConnections connections, @Nullable ClientSecurity security) {
+    private HttpConnection(SocketChannel channel, HttpApi api, @Nullable ClientSecurity security) {
         this.channel = channel;
         connection = ClientConnection.getConnection(channel);
         this.api = api;
-        this.connections = connections;
         this.security = security;
     }
 
-    public static void installHandlers(
-            SocketChannel channel, HttpApi api, ClientConnections connections, @Nullable ClientSecurity security) {
+    public static void installHandlers(SocketChannel channel, HttpApi api, @Nullable ClientSecurity security) {
         channel.config().setAllowHalfClosure(true);
-        channel.pipeline()
-                .addLast(
-                        new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
-                        new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
-                        new BoundedRequestDecoder(),
-                        new HttpResponseEncoder(),
-                        new HttpConnection(channel, api, connections, security));
         if (security != null) {
             security.installTlsHandler(channel);
         }
+        channel.pipeline()
+                .addLast(
+                        new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
+                        new IdleStateHandler(/* observeOutput= */ true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
+                        new BoundedRequestDecoder(),
+                        new HttpResponseEncoder(),
+                        new HttpConnection(channel, api, security));
     }
 
     @Override
@@ -176,9 +183,18 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         PendingResponse pending = reserveResponse();
         pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
         pendingWeight += pending.weight;
-        api.handleRequest(head, body.toByteArray(), response -> {
-            HttpUtil.setKeepAlive(response.headers(), version, keepAlive);
-            completeResponse(pending, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response);
+        api.handleRequest(head, body.toByteArray(), new HttpApi.Responder() {
+            @Override
+            public void acquirePermit(HttpResource resource, Map<String, List<String>> parameters)
+                    throws InvalidInputException, StatusException {
+                pending.permit = resource.reserveResponse(parameters, connection.socketOutput);
+            }
+
+            @Override
+            public void accept(FullHttpResponse response) {
+                HttpUtil.setKeepAlive(response.headers(), version, keepAlive);
+                completeResponse(pending, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response);
+            }
         });
         updateReading();
     }
@@ -229,7 +245,10 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             pendingResponses.remove();
             pendingWeight -= next.weight;
             connection.responseMemory.addBytes(-estimateBytes(next.response));
-            var _ = channel.writeAndFlush(next.response);
+            ChannelFuture write = channel.writeAndFlush(next.response);
+            if (next.permit != null) {
+                write.addListener(_ -> next.releasePermit());
+            }
         }
         if (!acceptingRequests && pendingResponses.isEmpty() && !closing) {
             closing = true;
@@ -264,16 +283,16 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (channel.isWritable()) {
-            connections.removeSlowReader(this);
             // This event can fire in the middle of a write, and Netty's encoder is not re-entrant.
             channel.eventLoop().execute(this::writeResponses);
-        } else if (channel.isActive()) {
-            connections.addSlowReader(this, channel);
         }
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    public void userEventTriggered(ChannelHandlerContext context, Object event) throws ReflectiveOperationException {
+        if (event instanceof ChannelInputShutdownEvent) {
+            EpollHalfClosure.keepRegistration(channel);
+        }
         if (event instanceof IdleStateEvent || channel.isShutdown()) {
             closeChannel();
         } else if (event == DRAIN_EVENT || event instanceof ChannelInputShutdownEvent) {
@@ -284,7 +303,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        connections.removeSlowReader(this);
+        pendingResponses.forEach(PendingResponse::releasePermit);
     }
 
     @Override

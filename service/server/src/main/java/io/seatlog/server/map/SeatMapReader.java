@@ -2,10 +2,14 @@ package io.seatlog.server.map;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.Status;
+import io.grpc.StatusException;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.PackedSeatMap;
 import io.seatlog.command.LogStatus;
 import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.connection.MemoryBudget;
+import io.seatlog.server.connection.ResponseStream;
+import io.seatlog.server.connection.TransferLimiter;
 import io.seatlog.server.feed.CursorCodec;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -27,6 +31,15 @@ public final class SeatMapReader implements AutoCloseable {
     /** The responses leave on the event loops that also carry the commands. */
     private static final int MAX_BYTES_PER_SECOND = 128 << 20;
 
+    /** Further maps are refused before the budget would close a connection in the middle of one. */
+    static final long MAX_UNSENT_BYTES = MemoryBudget.RESPONSES.getLimitBytes() / 4 * 3;
+
+    static final long MAX_UNSENT_BYTES_PER_CONNECTION = MAX_UNSENT_BYTES / 3;
+    /** One connection then takes at most half of the queue. */
+    private static final long MIN_RESERVED_BYTES = 2 * MAX_UNSENT_BYTES_PER_CONNECTION / MAX_QUEUED_REQUESTS;
+
+    private final TransferLimiter unsentBytes =
+            new TransferLimiter("a seat map", MAX_UNSENT_BYTES, MAX_UNSENT_BYTES_PER_CONNECTION);
     private final int inventorySize;
     private final LongSupplier getWatermarkMicros;
     private final LongSupplier getTimeMicros;
@@ -62,7 +75,7 @@ public final class SeatMapReader implements AutoCloseable {
     }
 
     /** Returns the number of seats that {@code request} asks for. */
-    int checkRequest(GetSeatMapRequest request) throws InvalidInputException {
+    private int checkRequest(GetSeatMapRequest request) throws InvalidInputException {
         int firstSeat = request.getFirstSeat();
         if (firstSeat < 0 || firstSeat >= inventorySize) {
             throw new InvalidInputException("first_seat", firstSeat, "a seat from 0 to " + (inventorySize - 1));
@@ -73,6 +86,20 @@ public final class SeatMapReader implements AutoCloseable {
             throw new InvalidInputException("seat_count", seatCount, "1 to " + maxSeatCount);
         }
         return seatCount;
+    }
+
+    /** Returns a permit for the response, which the caller releases once it is sent. */
+    TransferLimiter.Permit reserveResponse(GetSeatMapRequest request, @Nullable ResponseStream stream)
+            throws InvalidInputException, StatusException {
+        int byteCount = Math.ceilDiv(checkRequest(request), SeatMapCache.SEATS_PER_BYTE);
+        TransferLimiter.Permit permit = unsentBytes.acquirePermit(stream, Math.max(byteCount, MIN_RESERVED_BYTES));
+        if (permit == null) {
+            throw Status.RESOURCE_EXHAUSTED
+                    .withDescription("the seat map has its limit of " + MAX_UNSENT_BYTES + " unsent bytes, or of "
+                            + MAX_UNSENT_BYTES_PER_CONNECTION + " on this connection")
+                    .asException();
+        }
+        return permit;
     }
 
     /** The future fails with the gRPC status UNAVAILABLE or RESOURCE_EXHAUSTED. */

@@ -2,8 +2,11 @@ package io.seatlog.server.map;
 
 import static io.seatlog.server.submission.InvalidInputException.quoteText;
 
+import io.grpc.StatusException;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.PackedSeatMap;
+import io.seatlog.server.connection.ResponseStream;
+import io.seatlog.server.connection.TransferLimiter;
 import io.seatlog.server.http.HttpResource;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.List;
@@ -21,7 +24,17 @@ public final class SeatMapResource implements HttpResource {
     }
 
     @Override
+    public TransferLimiter.Permit reserveResponse(Map<String, List<String>> parameters, ResponseStream stream)
+            throws InvalidInputException, StatusException {
+        return reader.reserveResponse(parseRequest(parameters), stream);
+    }
+
+    @Override
     public CompletableFuture<Content> readContent(Map<String, List<String>> parameters) throws InvalidInputException {
+        return reader.readSeatMap(parseRequest(parameters)).thenApply(SeatMapResource::convertSeatMap);
+    }
+
+    private static GetSeatMapRequest parseRequest(Map<String, List<String>> parameters) throws InvalidInputException {
         var request = GetSeatMapRequest.newBuilder();
         for (Map.Entry<String, List<String>> parameter : parameters.entrySet()) {
             String name = parameter.getKey();
@@ -32,7 +45,7 @@ public final class SeatMapResource implements HttpResource {
                 default -> throw new InvalidInputException("parameter", quoteText(name), "firstSeat or seatCount");
             }
         }
-        return reader.readSeatMap(request.build()).thenApply(SeatMapResource::convertSeatMap);
+        return request.build();
     }
 
     private static Content convertSeatMap(PackedSeatMap seatMap) {

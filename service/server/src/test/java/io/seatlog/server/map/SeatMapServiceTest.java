@@ -119,7 +119,8 @@ class SeatMapServiceTest {
         List<ClientCall<GetSeatMapRequest, PackedSeatMap>> unreadCalls = new ArrayList<>();
         // Each call waits for a later one, so that the limit is reached by unsent responses, not by queued requests.
         while (getStatusCode() == Status.Code.OK) {
-            assertThat(unreadCalls).hasSizeLessThanOrEqualTo(SeatMapService.MAX_UNSENT_BYTES / 2_000_000);
+            assertThat(unreadCalls)
+                    .hasSizeLessThanOrEqualTo((int) (SeatMapReader.MAX_UNSENT_BYTES_PER_CONNECTION / 2_000_000));
             var call = channel.newCall(SeatMapsGrpc.getGetSeatMapMethod(), CallOptions.DEFAULT);
             call.start(new ClientCall.Listener<>() {}, new Metadata());
             call.sendMessage(LARGEST_REQUEST);
