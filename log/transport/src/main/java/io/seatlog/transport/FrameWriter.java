@@ -17,18 +17,21 @@ final class FrameWriter {
         return output.writeInt(message.length).writeBytes(message);
     }
 
-    /** Writes until {@code source} is empty or {@code channel} is not writable. */
-    static void writeMessages(MessageSource source, Channel channel) {
+    /** Writes until {@code source} is empty or {@code channel} is not writable, and returns the number of frames. */
+    static int writeMessages(MessageSource source, Channel channel) {
+        int frameCount = 0;
         try {
             byte[] message;
             while (channel.isWritable() && (message = source.pollMessage()) != null) {
                 ByteBuf output = channel.alloc().directBuffer(HEADER_BYTES + message.length);
                 channel.write(encodeFrame(message, output)).addListener(FrameWriter::reportWriteFailure);
+                frameCount++;
             }
             channel.flush();
         } catch (OutOfMemoryError e) {
             channel.pipeline().fireExceptionCaught(e);
         }
+        return frameCount;
     }
 
     private static void reportWriteFailure(Future<? super Void> write) {

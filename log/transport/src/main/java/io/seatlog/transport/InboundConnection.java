@@ -39,6 +39,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             Unpooled.wrappedBuffer(new byte[Hello.BYTES]).clear();
     private final FrameDecoder decoder = new FrameDecoder();
     private @Nullable Hello acceptedHello;
+    private boolean hasReadBytes;
+    private int receivedFrameCount;
 
     InboundConnection(Endpoint endpoint, Acceptor acceptor, Transport.Receiver receiver) {
         this.endpoint = endpoint;
@@ -52,10 +54,18 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             readHello(context.channel(), input);
             return;
         }
+        hasReadBytes = true;
         byte[] message;
         while (context.channel().isActive() && (message = decoder.decode(input)) != null) {
+            receivedFrameCount++;
             deliverMessage(context.channel(), acceptedHello.sender(), message);
         }
+    }
+
+    /** Also follows a part of a TLS record, which can take seconds as a whole on a slow link. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        hasReadBytes = true;
     }
 
     private void deliverMessage(Channel channel, int peer, byte[] message) {
@@ -98,15 +108,18 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         // The peer sends nothing until the first keepalive, so no frame is read while the channel changes threads.
         acceptor.finishHandshake(channel, hello, streamFactory, () -> {
             acceptedHello = hello;
+            hasReadBytes = false;
             endpoint.network().finishInboundHandshake(channel, hello);
             sendKeepalive(channel);
         });
     }
 
-    private static void sendKeepalive(Channel channel) {
+    private void sendKeepalive(Channel channel) {
         if (channel.isActive()) {
             if (channel.isWritable()) {
-                var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+                var _ = channel.writeAndFlush(
+                        Unpooled.wrappedBuffer(new byte[] {Keepalive.encodeByte(hasReadBytes, receivedFrameCount)}));
+                hasReadBytes = false;
             }
             var _ = channel.eventLoop().schedule(() -> sendKeepalive(channel), KEEPALIVE_MILLIS, TimeUnit.MILLISECONDS);
         }

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ByteProcessor;
 import io.seatlog.transport.datagram.MessageSource;
 import io.seatlog.transport.datagram.OutboundStream;
 import java.io.IOException;
@@ -43,6 +44,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private volatile boolean isSilent;
     private int silentChecks;
     private int checksWithoutKeepalive;
+    private int writtenFrameCount;
 
     OutboundConnection(Endpoint endpoint, LinkKey key, InetSocketAddress address, Owner owner) {
         this.endpoint = endpoint;
@@ -75,7 +77,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (stream != null) {
             stream.sendDatagrams();
         } else if (connection != null) {
-            FrameWriter.writeMessages(owner, connection);
+            writtenFrameCount += FrameWriter.writeMessages(owner, connection);
         }
     }
 
@@ -136,9 +138,9 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf keepalive) throws IOException {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf keepalives) throws IOException {
         checksWithoutKeepalive = 0;
-        if (streamId == Hello.NO_STREAM || !isEstablished) {
+        if (!isEstablished || (stream == null && showsProgress(keepalives, context.channel()))) {
             silentChecks = 0;
         }
         if (isEstablished) {
@@ -159,6 +161,13 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         owner.onEstablished(this);
     }
 
+    /** Keepalives can pass while frames do not, and the kernel then delays its retransmissions by up to two minutes. */
+    private boolean showsProgress(ByteBuf keepalives, Channel channel) {
+        ByteProcessor isStalled = keepalive -> !Keepalive.hasReadBytes(keepalive)
+                && !(channel.isWritable() && Keepalive.matchesFrameCount(keepalive, writtenFrameCount));
+        return keepalives.forEachByte(isStalled) >= 0;
+    }
+
     private void checkSilence(Channel channel) {
         if (!channel.isActive()) {
             return;
@@ -166,7 +175,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
         checksWithoutKeepalive++;
         isSilent = ++silentChecks > MAX_SILENT_CHECKS;
         if (silentChecks > (stream == null ? MAX_SILENT_CHECKS : MAX_SILENT_STREAM_CHECKS)) {
-            var _ = channel.close();
+            // Skips the TLS handler, which would wait 3 s for room for its close_notify.
+            var _ = channel.pipeline().firstContext().close();
             return;
         }
         var _ = channel.eventLoop()

@@ -2,11 +2,17 @@ package io.seatlog.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBufUtil;
 import io.seatlog.transport.Transport.Lane;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -65,6 +71,30 @@ class StalledPeerTest {
         }
     }
 
+    /** The test forwards the hello and the keepalives, but no frame, like a path that drops large packets. */
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void replacesConnectionThatCarriesOnlyKeepalives() throws IOException {
+        try (TestCluster cluster = new TestCluster();
+                ServerSocket proxy = bindPeer(cluster);
+                Socket toReceiver = new Socket()) {
+            var addresses = new ArrayList<>(cluster.addresses);
+            Collections.swap(addresses, 1, 2);
+            cluster.startNode(Transports.create(new TransportOptions(cluster.clusterId, 7, 1, addresses)));
+            Transport sender = cluster.startNode(0).transport();
+            toReceiver.connect(addresses.get(1));
+            byte[] hello = ByteBufUtil.getBytes(
+                    Hello.encode(cluster.createOptions(0, null), 1, Lane.CONSENSUS, Hello.NO_STREAM));
+            try (Socket fromSender = acceptConnection(proxy, bytes -> Arrays.equals(bytes, hello))) {
+                toReceiver.getOutputStream().write(hello);
+                var _ = Thread.startVirtualThread(
+                        new FutureTask<>(() -> toReceiver.getInputStream().transferTo(fromSender.getOutputStream())));
+                sender.send(1, Lane.CONSENSUS, new byte[2_000]);
+                acceptConnection(proxy, bytes -> Arrays.equals(bytes, hello)).close();
+            }
+        }
+    }
+
     @Test
     void dropsStaleFramesAndFreesTheirSpace() {
         SendQueue queue = new SendQueue(2_500);
@@ -86,12 +116,17 @@ class StalledPeerTest {
     }
 
     private static Socket acceptConsensusLane(ServerSocket server) throws IOException {
+        Socket socket =
+                acceptConnection(server, hello -> hello[Hello.BYTES - Long.BYTES - 1] == Lane.CONSENSUS.ordinal());
+        socket.getOutputStream().write(0);
+        return socket;
+    }
+
+    private static Socket acceptConnection(ServerSocket server, Predicate<byte[]> isExpectedHello) throws IOException {
         while (true) {
             Socket socket = server.accept();
             socket.setSoTimeout(server.getSoTimeout());
-            byte[] hello = socket.getInputStream().readNBytes(Hello.BYTES);
-            if (hello[Hello.BYTES - Long.BYTES - 1] == Lane.CONSENSUS.ordinal()) {
-                socket.getOutputStream().write(0);
+            if (isExpectedHello.test(socket.getInputStream().readNBytes(Hello.BYTES))) {
                 return socket;
             }
             socket.close();
