@@ -10,10 +10,11 @@ import java.util.List;
  */
 record LinkReport(long sequence, List<Link> links) {
     /**
-     * @param skewedDelayMicros the receiver's clock at an arrival minus the sender's at the departure. Along a route, the
-     *     clock offsets of the forwarders cancel, so the sums of two routes with the same ends are comparable.
+     * @param skewedCostMicros the receiver's clock at an arrival minus the sender's at the departure, plus the penalty of
+     *     {@link LinkCost}. Along a route, the clock offsets of the forwarders cancel, so the sums
+     *     of two routes with the same ends are comparable.
      */
-    record Link(LinkState state, long skewedDelayMicros) {}
+    record Link(LinkState state, long skewedCostMicros) {}
 
     List<LinkState> listStates() {
         return links.stream().map(Link::state).toList();

@@ -5,5 +5,12 @@ enum LinkState {
     DOWN,
     /** It delivers, but has done so for less than {@link RelayTimeouts#SETTLING_TICKS}. */
     RECOVERING,
-    STABLE
+    /** It has delivered for longer, but recently lost or delayed probes. See {@link LinkCost}. */
+    DEGRADED,
+    STABLE;
+
+    /** Whether a new route may use the link. */
+    boolean isSettled() {
+        return compareTo(DEGRADED) >= 0;
+    }
 }

@@ -1,20 +1,23 @@
 package io.seatlog.transport.relay;
 
 import io.seatlog.transport.relay.LinkReport.Link;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Queue;
 
 /**
  * The latest report of each replica. The inbound links of a replica without a current report count as stable, so nothing
  * is relayed to a dead one. Nothing is relayed through it either, because its peers report its outbound links.
  */
 final class LinkStateTable {
+    /** Each forwarder costs bandwidth, and can fail. */
+    private static final long HOP_COST_MICROS = 200_000;
+
     private final List<Link> defaultLinks;
     private final List<LinkReport> reports;
     private final long[] ageTicks;
@@ -61,39 +64,63 @@ final class LinkStateTable {
         return worst;
     }
 
-    /** Returns the route over stable links with the fewest hops, and among those the lowest delay. */
-    Optional<Route> findShortestRoute(int source, int destination) {
-        var unvisited = new BitSet();
-        unvisited.set(0, reports.size());
-        List<Route> frontier = List.of(new Route(List.of(source)));
-        while (!frontier.isEmpty()) {
-            for (Route route : frontier) {
-                if (route.getDestination() == destination) {
-                    return Optional.of(route);
+    /** Whether a link between two replicas with current reports is not stable. */
+    boolean hasImpairedLink() {
+        for (int receiver = 0; receiver < reports.size(); receiver++) {
+            for (int sender = 0; sender < reports.size(); sender++) {
+                if (sender != receiver
+                        && hasCurrentReport(sender)
+                        && reports.get(receiver).links().get(sender).state() != LinkState.STABLE) {
+                    return true;
                 }
-                unvisited.clear(route.getDestination());
             }
-            List<Route> prefixes = frontier;
-            frontier = unvisited.stream()
-                    .boxed()
-                    .flatMap(replica -> findFastestExtension(prefixes, replica))
-                    .toList();
         }
-        return Optional.empty();
+        return false;
     }
 
-    private Stream<Route> findFastestExtension(List<Route> prefixes, int replica) {
-        return prefixes.stream()
-                .map(prefix -> prefix.appendReplica(replica))
-                .filter(route -> getState(route) == LinkState.STABLE)
-                .min(Comparator.comparingLong(this::sumSkewedDelays))
-                .stream();
+    /** Searches the settled links with the Bellman-Ford algorithm, since a skewed cost can be negative. */
+    Optional<Route> findCheapestRoute(int source, int destination) {
+        Map<Integer, Route> cheapestRoutes = new HashMap<>();
+        Queue<Route> prefixes = new ArrayDeque<>(List.of(new Route(List.of(source))));
+        for (Route prefix = prefixes.poll(); prefix != null; prefix = prefixes.poll()) {
+            for (int replica = 0; replica < reports.size(); replica++) {
+                if (prefix.replicas().contains(replica) || !isSettled(prefix.getDestination(), replica)) {
+                    continue;
+                }
+                Route route = prefix.appendReplica(replica);
+                Route cheapest = cheapestRoutes.get(replica);
+                if (cheapest == null || sumSkewedCosts(route) < sumSkewedCosts(cheapest)) {
+                    cheapestRoutes.put(replica, route);
+                    if (replica != destination) {
+                        prefixes.add(route);
+                    }
+                }
+            }
+        }
+        return Optional.ofNullable(cheapestRoutes.get(destination));
     }
 
-    private long sumSkewedDelays(Route route) {
-        return IntStream.range(0, route.getHopCount())
-                .mapToLong(hop -> getLink(route, hop).skewedDelayMicros())
-                .sum();
+    /** The result is comparable only among routes with the same ends. */
+    long sumSkewedCosts(Route route) {
+        long costMicros = 0;
+        for (int hop = 0; hop < route.getHopCount(); hop++) {
+            costMicros += HOP_COST_MICROS + getLink(route, hop).skewedCostMicros();
+        }
+        return costMicros;
+    }
+
+    /** Whether current reports show every link of {@code route} as settled, so that its cost is known. */
+    boolean isSettled(Route route) {
+        return getState(route).isSettled() && route.listForwarders().stream().allMatch(this::hasCurrentReport);
+    }
+
+    private boolean isSettled(int sender, int receiver) {
+        return hasCurrentReport(receiver)
+                && reports.get(receiver).links().get(sender).state().isSettled();
+    }
+
+    private boolean hasCurrentReport(int replica) {
+        return reports.get(replica).sequence() > 0 && ageTicks[replica] < RelayTimeouts.EXPIRY_TICKS;
     }
 
     private Link getLink(Route route, int hop) {

@@ -68,6 +68,7 @@ public final class Relay {
             return;
         }
         switch (RelayCodec.decodeFrame(bytes, replicaCount)) {
+            case RelayFrame.Probe probe -> router.onProbe(peer, probe);
             case Reports reports -> router.onReports(peer, reports);
             case Routed routed -> receiveRouted(peer, routed, bytes, receiver);
         }

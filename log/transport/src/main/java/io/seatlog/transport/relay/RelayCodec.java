@@ -1,6 +1,7 @@
 package io.seatlog.transport.relay;
 
 import io.seatlog.transport.Transport.Lane;
+import io.seatlog.transport.relay.RelayFrame.Probe;
 import io.seatlog.transport.relay.RelayFrame.Reports;
 import io.seatlog.transport.relay.RelayFrame.Routed;
 import java.nio.BufferUnderflowException;
@@ -13,6 +14,7 @@ final class RelayCodec {
     private static final byte MARKER = 0;
     private static final byte ROUTED_TYPE = 0;
     private static final byte REPORTS_TYPE = 1;
+    private static final byte PROBE_TYPE = 2;
     private static final List<Lane> LANES = List.of(Lane.values());
     private static final List<LinkState> STATES = List.of(LinkState.values());
 
@@ -32,16 +34,25 @@ final class RelayCodec {
         return output.put(message).array();
     }
 
-    static byte[] encodeReports(long sentMicros, List<LinkReport> reports) {
+    static byte[] encodeProbe(Probe probe) {
+        return encodeLinkFrame(PROBE_TYPE, probe, List.of());
+    }
+
+    static byte[] encodeReports(Probe probe, List<LinkReport> reports) {
+        return encodeLinkFrame(REPORTS_TYPE, probe, reports);
+    }
+
+    private static byte[] encodeLinkFrame(byte type, Probe probe, List<LinkReport> reports) {
         int reportBytes = Long.BYTES + reports.size() * (1 + Long.BYTES);
-        ByteBuffer output = ByteBuffer.allocate(2 + Long.BYTES + reports.size() * reportBytes)
+        ByteBuffer output = ByteBuffer.allocate(2 + Integer.BYTES + Long.BYTES + reports.size() * reportBytes)
                 .put(MARKER)
-                .put(REPORTS_TYPE)
-                .putLong(sentMicros);
+                .put(type)
+                .putInt(probe.number())
+                .putLong(probe.sentMicros());
         for (LinkReport report : reports) {
             output.putLong(report.sequence());
             for (LinkReport.Link link : report.links()) {
-                output.put((byte) STATES.indexOf(link.state())).putLong(link.skewedDelayMicros());
+                output.put((byte) STATES.indexOf(link.state())).putLong(link.skewedCostMicros());
             }
         }
         return output.array();
@@ -51,9 +62,11 @@ final class RelayCodec {
     static RelayFrame decodeFrame(byte[] frame, int replicaCount) {
         ByteBuffer input = ByteBuffer.wrap(frame).position(1);
         try {
-            return readIndex(input, "type", REPORTS_TYPE + 1) == ROUTED_TYPE
-                    ? readRouted(input, replicaCount)
-                    : readReports(input, replicaCount);
+            return switch (readIndex(input, "type", PROBE_TYPE + 1)) {
+                case ROUTED_TYPE -> readRouted(input, replicaCount);
+                case REPORTS_TYPE -> readReports(input, replicaCount);
+                default -> readProbe(input);
+            };
         } catch (BufferUnderflowException exception) {
             throw new IllegalArgumentException("relay frame is truncated after " + frame.length + " bytes", exception);
         }
@@ -73,8 +86,12 @@ final class RelayCodec {
         return new Routed(new Route(replicas), lane, input);
     }
 
+    private static Probe readProbe(ByteBuffer input) {
+        return new Probe(input.getInt(), input.getLong());
+    }
+
     private static Reports readReports(ByteBuffer input, int replicaCount) {
-        long sentMicros = input.getLong();
+        Probe probe = readProbe(input);
         List<LinkReport> reports = new ArrayList<>(replicaCount);
         while (reports.size() < replicaCount) {
             long sequence = input.getLong();
@@ -88,7 +105,7 @@ final class RelayCodec {
         if (input.hasRemaining()) {
             throw new IllegalArgumentException(input.remaining() + " bytes follow the last report of a relay frame");
         }
-        return new Reports(sentMicros, reports);
+        return new Reports(probe, reports);
     }
 
     private static int readIndex(ByteBuffer input, String field, int count) {

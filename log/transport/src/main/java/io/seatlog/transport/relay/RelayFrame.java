@@ -10,8 +10,11 @@ sealed interface RelayFrame {
     record Routed(Route route, Lane lane, ByteBuffer message) implements RelayFrame {}
 
     /**
+     * @param number rises by one in each tick in which the sender probes all its links
      * @param sentMicros the sender's monotonic time
-     * @param reports the sender's whole table, by replica
      */
-    record Reports(long sentMicros, List<LinkReport> reports) implements RelayFrame {}
+    record Probe(int number, long sentMicros) implements RelayFrame {}
+
+    /** @param reports the sender's whole table, by replica */
+    record Reports(Probe probe, List<LinkReport> reports) implements RelayFrame {}
 }

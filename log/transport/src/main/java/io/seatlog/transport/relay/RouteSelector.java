@@ -1,7 +1,12 @@
 package io.seatlog.transport.relay;
 
+import java.util.Optional;
+
 /** Chooses the route to one peer. It changes routes reluctantly, since each change reorders or delays messages. */
 final class RouteSelector {
+    /** A working route is replaced only by one that is cheaper by this much. */
+    private static final long MIN_GAIN_MICROS = 150_000;
+
     private final int self;
     private final LinkStateTable table;
     private final Route directRoute;
@@ -34,7 +39,8 @@ final class RouteSelector {
     boolean updateRoute(boolean hasJustResumed) {
         Route selected = switch (table.getState(directRoute)) {
             case STABLE -> directRoute;
-            case RECOVERING -> table.getState(route) == LinkState.STABLE ? route : directRoute;
+            case RECOVERING -> table.isSettled(route) ? route : directRoute;
+            case DEGRADED -> selectWithDegradedDirectLink();
             case DOWN -> selectWithoutDirectLink(hasJustResumed);
         };
         if (selected.equals(route)) {
@@ -51,9 +57,21 @@ final class RouteSelector {
         if (hasJustResumed && mayBeTransient) {
             return route;
         }
-        boolean isStable = table.getState(route) == LinkState.STABLE;
-        return table.findShortestRoute(self, route.getDestination())
-                .map(shortest -> isStable && shortest.getHopCount() == route.getHopCount() ? route : shortest)
-                .orElse(mayBeTransient ? route : directRoute);
+        return findPreferredRoute().orElse(mayBeTransient ? route : directRoute);
+    }
+
+    /** Starts no relaying over degraded links, which would add to the congestion that may be their cause. */
+    private Route selectWithDegradedDirectLink() {
+        return findPreferredRoute()
+                .filter(preferred -> preferred.equals(route) || table.getState(preferred) == LinkState.STABLE)
+                .orElse(directRoute);
+    }
+
+    private Optional<Route> findPreferredRoute() {
+        return table.findCheapestRoute(self, route.getDestination())
+                .map(cheapest -> table.isSettled(route)
+                                && table.sumSkewedCosts(route) - table.sumSkewedCosts(cheapest) < MIN_GAIN_MICROS
+                        ? route
+                        : cheapest);
     }
 }

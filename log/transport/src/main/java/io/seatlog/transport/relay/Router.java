@@ -5,6 +5,7 @@ import static io.seatlog.transport.relay.RelayTimeouts.SETTLING_TICKS;
 import static io.seatlog.transport.relay.RelayTimeouts.TICK_MICROS;
 
 import io.seatlog.transport.Transport.Lane;
+import io.seatlog.transport.relay.RelayFrame.Probe;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -27,6 +28,7 @@ final class Router {
     private long tickCount;
     private long lastTickMicros;
     private long resumedTick;
+    private int probeNumber;
 
     Router(int self, int replicaCount, Links links, LongSupplier monotonicMicros, Consumer<Route> onRouteChanged) {
         this.self = self;
@@ -71,21 +73,31 @@ final class Router {
         if (isReportDue) {
             table.mergeReport(self, report);
         }
+        // While every route is direct, the periodic reports are enough to notice a degraded link.
+        boolean isProbing = table.hasImpairedLink();
+        probeNumber += isProbing || isReportDue ? 1 : 0;
         for (Peer peer : peers) {
             peer.selector.countTick();
             if (peer.outbound.countTick() >= KEEPALIVE_TICKS || isReportDue) {
                 peer.outbound.resetTicks();
                 sendReports(peer);
+            } else if (isProbing) {
+                links.send(peer.index, Lane.CONSENSUS, RelayCodec.encodeProbe(createProbe()));
             }
         }
         updateRoutes();
     }
 
+    synchronized void onProbe(int sender, Probe probe) {
+        replicas.get(sender).inbound.recordProbe(probe, monotonicMicros.getAsLong(), false, hasJustResumed());
+    }
+
     synchronized void onReports(int sender, RelayFrame.Reports frame) {
+        LinkMonitor inbound = replicas.get(sender).inbound;
         long sequence = frame.reports().get(sender).sequence();
-        if (sequence >= table.getReport(sender).sequence()) {
-            replicas.get(sender).inbound.recordReport(sequence, frame.sentMicros(), monotonicMicros.getAsLong());
-        }
+        boolean isCurrent = sequence >= table.getReport(sender).sequence()
+                && inbound.recordReport(sequence, frame.probe().sentMicros());
+        inbound.recordProbe(frame.probe(), monotonicMicros.getAsLong(), isCurrent, hasJustResumed());
         boolean hasChanged = false;
         for (Peer peer : peers) {
             hasChanged |= table.mergeReport(peer.index, frame.reports().get(peer.index));
@@ -104,8 +116,15 @@ final class Router {
     }
 
     private void sendReports(Peer peer) {
-        links.send(
-                peer.index, Lane.CONSENSUS, RelayCodec.encodeReports(monotonicMicros.getAsLong(), table.listReports()));
+        links.send(peer.index, Lane.CONSENSUS, RelayCodec.encodeReports(createProbe(), table.listReports()));
+    }
+
+    private Probe createProbe() {
+        return new Probe(probeNumber, monotonicMicros.getAsLong());
+    }
+
+    private boolean hasJustResumed() {
+        return isTickOverdue() || tickCount - resumedTick < SETTLING_TICKS;
     }
 
     /** Whether this replica has been paused for long enough to miss a keepalive. */
@@ -114,7 +133,7 @@ final class Router {
     }
 
     private void updateRoutes() {
-        boolean hasJustResumed = isTickOverdue() || tickCount - resumedTick < SETTLING_TICKS;
+        boolean hasJustResumed = hasJustResumed();
         for (Peer peer : peers) {
             if (peer.selector.updateRoute(hasJustResumed)) {
                 onRouteChanged.accept(peer.selector.getRoute());

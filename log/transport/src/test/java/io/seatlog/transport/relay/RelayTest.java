@@ -47,7 +47,8 @@ class RelayTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             00                   | truncated after 1 bytes
-            00 02                | type is 2, expected 0 to 1
+            00 03                | type is 3, expected 0 to 2
+            00 02 00             | truncated after 3 bytes
             00 00 ff             | lane is 255, expected 0 to 1
             00 00 00 03          | hop count is 3, expected 0 to 2
             00 00 00 02 00 01    | truncated after 6 bytes
@@ -67,7 +68,7 @@ class RelayTest {
 
     @Test
     void bytesAfterTheReportsAreRejected() {
-        byte[] frame = RelayCodec.encodeReports(0, new LinkStateTable(3).listReports());
+        byte[] frame = RelayCodec.encodeReports(new RelayFrame.Probe(0, 0), new LinkStateTable(3).listReports());
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> receiveBytes(0, Arrays.copyOf(frame, frame.length + 2)))
                 .withMessageContaining("2 bytes follow the last report");

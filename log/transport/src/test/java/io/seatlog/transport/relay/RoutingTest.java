@@ -88,6 +88,58 @@ class RoutingTest {
     }
 
     @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.3, 0.6})
+    void routeLeavesALossyForwarder(double lossRatio) {
+        mesh.isCut = (sender, receiver) -> sender + receiver == 1;
+        mesh.advanceTime(1_000);
+        assertThat(mesh.getRoute(0, 1)).containsExactly(0, 3, 1);
+        var random = new Random(1);
+        mesh.isCut = mesh.isCut.or((sender, _) -> sender == 3 && random.nextDouble() < lossRatio);
+        mesh.advanceTime(1_500);
+        assertRouteStays(0, 2, 1);
+    }
+
+    @Test
+    void routeLeavesASlowForwarder() {
+        mesh.isCut = (sender, receiver) -> sender + receiver == 1;
+        mesh.advanceTime(1_000);
+        int startMillis = mesh.nowMillis;
+        mesh.extraDelayMillis = (sender, _) -> sender == 3 ? Math.min(600, (mesh.nowMillis - startMillis) / 2) : 0;
+        mesh.advanceTime(1_500);
+        assertRouteStays(0, 2, 1);
+    }
+
+    @Test
+    void routePrefersTwoHealthyForwardersToOneLossyForwarder() {
+        var random = new Random(1);
+        Set<Set<Integer>> healthyLinks = Set.of(Set.of(0, 2), Set.of(2, 4), Set.of(4, 1));
+        mesh.isCut = (sender, receiver) -> (sender == 3 || receiver == 3)
+                ? random.nextDouble() < 0.3
+                : !healthyLinks.contains(Set.of(sender, receiver));
+        mesh.advanceTime(2_000);
+        assertRouteStays(0, 2, 4, 1);
+    }
+
+    @Test
+    void routeAvoidsALossyDirectLinkUntilItsRepair() {
+        var random = new Random(1);
+        mesh.isCut = (sender, receiver) -> sender == 0 && receiver == 1 && random.nextDouble() < 0.5;
+        mesh.advanceTime(3_000);
+        assertRouteStays(0, 3, 1);
+        mesh.isCut = (_, _) -> false;
+        assertEveryMessageArrivesOnce(() -> mesh.advanceTime(6_000));
+        assertRouteStays(0, 1);
+    }
+
+    @Test
+    void queuesOnAllLinksChangeNoRoute() {
+        int startMillis = mesh.nowMillis;
+        mesh.extraDelayMillis = (sender, _) -> Math.min(400 + 100 * sender, (mesh.nowMillis - startMillis) / 2);
+        mesh.advanceTime(10_000);
+        assertThat(mesh.routeChanges).isEmpty();
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {60, 140, 150, 160, 170, 400, 1_000, 4_000})
     void pauseChangesNoRoute(int pauseMillis) {
         for (int replica = 0; replica < REPLICA_COUNT; replica++) {
@@ -151,6 +203,14 @@ class RoutingTest {
         assertThat(mesh.sentPackets)
                 .filteredOn(packet -> Relay.isRelayFrame(packet.bytes()))
                 .hasSize(10 * LINK_COUNT);
+    }
+
+    private void assertRouteStays(Integer... replicas) {
+        for (int step = 0; step < 100; step++) {
+            assertThat(mesh.getRoute(replicas[0], replicas[replicas.length - 1]))
+                    .containsExactly(replicas);
+            mesh.advanceTime(100);
+        }
     }
 
     private void pauseReplica(int replica, int pauseMillis) {
