@@ -15,10 +15,11 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Submits random seat commands, and retries each under its request ID until it has a final reply. */
 final class Clients {
-    /** The promise: a connected quorum executes a command within this time. */
+    /** The promise: a connected quorum executes or refuses a command within this time. */
     static final long PROGRESS_TIMEOUT = 5 * SECOND;
 
     private static final int MAX_OPEN_REQUESTS = 200;
@@ -64,7 +65,10 @@ final class Clients {
         isLoadStopped = true;
     }
 
-    /** Starts one client per host that uses only that host, and requires each command to execute in time. */
+    /**
+     * Starts one client per host that uses only that host. Each command must execute within {@code timeoutMicros}, and
+     * within {@link #PROGRESS_TIMEOUT} of its first attempt that is not refused.
+     */
     void startProbes(List<Host> hosts, long timeoutMicros) {
         probeTimeoutMicros = timeoutMicros;
         isProbing = true;
@@ -88,7 +92,7 @@ final class Clients {
         }
         Request request = createRequest();
         var isAnswered = new AtomicBoolean();
-        submitProbe(host, request, () -> {
+        submitProbe(host, request, null, () -> {
             isAnswered.set(true);
             context.scheduler().schedule(Scenario.PROBE_GAP, () -> startProbe(host));
         });
@@ -105,8 +109,28 @@ final class Clients {
         });
     }
 
-    private void submitProbe(Host host, Request request, Runnable onAnswered) {
+    /** Returns a flag that must be set within {@link #PROGRESS_TIMEOUT}. */
+    private AtomicBoolean startOutcomeDeadline(Host host, Request request) {
+        var hasOutcome = new AtomicBoolean();
+        context.scheduler().schedule(PROGRESS_TIMEOUT, () -> {
+            if (!hasOutcome.get()) {
+                throw new Violation(
+                        Property.PROGRESS,
+                        "R%d has neither executed nor refused %s within %d s%s",
+                        host.index,
+                        request,
+                        PROGRESS_TIMEOUT / SECOND,
+                        cluster.describeReplicas());
+            }
+        });
+        return hasOutcome;
+    }
+
+    /** @param openDeadline that of an earlier attempt with an unknown outcome, which a refusal of this one does not meet */
+    private void submitProbe(Host host, Request request, @Nullable AtomicBoolean openDeadline, Runnable onAnswered) {
+        AtomicBoolean hasOutcome = openDeadline == null ? startOutcomeDeadline(host, request) : openDeadline;
         submitRequests(host, List.of(request), (_, reply) -> {
+            hasOutcome.set(reply.isFinal() || (reply.isRefusal() && openDeadline == null));
             // An ID that is rejected within its window is no progress, so a new one follows under the same deadline.
             boolean isRejected = (reply.outcome() == Outcome.REQUEST_EXPIRED
                             && context.getTime() - request.submittedAt
@@ -118,7 +142,11 @@ final class Clients {
                 context.scheduler()
                         .schedule(
                                 PROBE_RETRY_DELAY,
-                                () -> submitProbe(host, isRejected ? createRequest() : request, onAnswered));
+                                () -> submitProbe(
+                                        host,
+                                        isRejected ? createRequest() : request,
+                                        hasOutcome.get() ? null : hasOutcome,
+                                        onAnswered));
             }
         });
     }

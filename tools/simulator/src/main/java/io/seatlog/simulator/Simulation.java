@@ -33,7 +33,7 @@ final class Simulation {
         }
     }
 
-    private static final long PROMISED_ROUND_TRIP = 250 * MILLISECOND;
+    private static final long MAX_DIRECT_ROUND_TRIP = 250 * MILLISECOND;
     private static final long REJOIN_TIMEOUT = 30 * SECOND;
 
     /** A rejoin waits up to 5 s for the old limits to pass, and then the usual 5 s apply. */
@@ -154,8 +154,7 @@ final class Simulation {
         Topology topology = createTopology.apply(quorumMask);
         long timeoutMicros = scaleTimeout(Clients.PROGRESS_TIMEOUT, topology);
         faults.healReplicas(topology, hasOperator);
-        // A route avoids only silent links, so it could lead through a replica whose links are lossy or slow.
-        if (random.drawBoolean(0.5) || topology.computeDiameter() > 1) {
+        if (random.drawBoolean(0.5)) {
             faults.stopUnhealedReplicas();
         }
         clients.startProbes(cluster.listHosts(quorumMask), timeoutMicros);
@@ -180,10 +179,10 @@ final class Simulation {
         return topology;
     }
 
-    /** The promised times cover a number of round trips of up to 250 ms, so they grow with a route that is longer. */
+    /** Execution takes a number of round trips. The 5 s within which a probe executes or is refused are never scaled. */
     private long scaleTimeout(long timeoutMicros, Topology topology) {
         long roundTripMicros = 2 * context.scenario().maxLatencyMicros() * topology.computeDiameter();
-        return Math.max(timeoutMicros, timeoutMicros * roundTripMicros / PROMISED_ROUND_TRIP);
+        return Math.max(timeoutMicros, timeoutMicros * roundTripMicros / MAX_DIRECT_ROUND_TRIP);
     }
 
     private void checkConvergence() {

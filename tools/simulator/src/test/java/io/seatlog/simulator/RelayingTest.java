@@ -27,7 +27,7 @@ class RelayingTest {
         startStar(true).assertProgress(ALL_MASK);
         assertThatThrownBy(() -> startStar(false).assertProgress(ALL_MASK))
                 .isInstanceOf(Violation.class)
-                .hasMessageContaining("has not executed");
+                .hasMessageContaining("has neither executed nor refused");
     }
 
     @ParameterizedTest

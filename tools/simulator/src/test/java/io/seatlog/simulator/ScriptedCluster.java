@@ -79,9 +79,14 @@ final class ScriptedCluster {
                 new Impairment(Effect.DROP, senderMask, receiverMask, type, 1, 0), durationMicros);
     }
 
+    /** See {@link Clients#startProbes}. */
+    void startProbes(int replicaMask, long executionTimeoutMicros) {
+        clients.startProbes(cluster.listHosts(replicaMask), executionTimeoutMicros);
+    }
+
     /** Asserts that each replica in {@code replicaMask} executes every command within 5 s, for 6 s from now. */
     void assertProgress(int replicaMask) {
-        clients.startProbes(cluster.listHosts(replicaMask), Clients.PROGRESS_TIMEOUT);
+        startProbes(replicaMask, Clients.PROGRESS_TIMEOUT);
         scheduler.advanceTime(6 * SECOND);
         clients.stopProbes();
         assertThat(scheduler.runUntil(() -> !clients.hasActiveProbes(), 6 * SECOND))

@@ -1,0 +1,84 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+import static io.seatlog.simulator.ScriptedCluster.FOREVER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.simulator.Network.BandwidthLimit;
+import io.seatlog.simulator.Network.Effect;
+import io.seatlog.simulator.Network.Impairment;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The 5 s promise beside replicas that are neither healthy nor silent. See journal/faulty-minority.md. */
+class FaultyMinorityTest {
+    private static final int ALL_MASK = 0b11111;
+
+    /** The faults of seed 675184: R2 and R4 keep proposing, and compete in recovery. */
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 20_000})
+    void quorumExecutesBesideALossyAndASlowReplica(int bytesPerSecond) {
+        ScriptedCluster script = startCluster();
+        script.cluster.network.addImpairment(
+                new Impairment(Effect.DROP, 0b11110, ALL_MASK, Message.class, 0.6, 0), FOREVER);
+        script.cluster.network.addBandwidthLimit(new BandwidthLimit(ALL_MASK, 0b10000, false, bytesPerSecond), FOREVER);
+        script.cluster.network.healLinks(new Topology(0b01011));
+        script.assertProgress(0b01011);
+    }
+
+    /** The faults of seed 899128: a healthy replica misses decisions of a lossy one, which the others soon truncate. */
+    @ParameterizedTest
+    @ValueSource(ints = {0b10011, 0b00111, 0b11100})
+    void quorumExecutesBesideTwoReplicasOnLossyLinks(int quorumMask) {
+        ScriptedCluster script = startCluster();
+        script.cluster.network.addImpairment(
+                new Impairment(Effect.DROP, ALL_MASK, ALL_MASK, Message.class, 0.6, 0), FOREVER);
+        script.cluster.network.healLinks(new Topology(quorumMask));
+        script.assertProgress(quorumMask);
+    }
+
+    @Test
+    void newCommandsAreRefusedWhileTheQuorumNeedsAFullLaggard() {
+        ScriptedCluster script = crashTwoBesideFullLaggard();
+        script.scheduler.advanceTime(SECOND);
+        assertOutcomesInTime(script);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A proposal cannot be refused, and the full laggard does not vote on it",
+            withExceptions = Violation.class)
+    void proposedCommandsAreDecidedWhileTheQuorumNeedsAFullLaggard() {
+        assertOutcomesInTime(crashTwoBesideFullLaggard());
+    }
+
+    /** A probe throws a {@link Violation} unless its command executes or is refused within 5 s. */
+    private static void assertOutcomesInTime(ScriptedCluster script) {
+        script.startProbes(0b00111, FOREVER);
+        script.scheduler.advanceTime(8 * SECOND);
+    }
+
+    private static ScriptedCluster crashTwoBesideFullLaggard() {
+        ScriptedCluster script = startCluster();
+        script.dropMessages(ALL_MASK, 0b00001, Message.class, 4 * SECOND);
+        script.cluster.network.addBandwidthLimit(new BandwidthLimit(ALL_MASK, 0b00001, true, 100), FOREVER);
+        script.scheduler.advanceTime(12 * SECOND);
+        assertThat(script.getHost(0).getProcess().getStatus().notices())
+                .anyMatch(notice -> notice.contains("backlog is full"));
+        script.cluster.listHosts(0b11000).forEach(Host::stopProcess);
+        return script;
+    }
+
+    private static ScriptedCluster startCluster() {
+        var script = new ScriptedCluster(
+                Regions.COUNT, Lookahead.ON, PlantedBug.NONE, 125 * MILLISECOND, /* isRelaying= */ false);
+        script.cluster.network.setLatencies(Regions::getOneWayMicros);
+        script.scheduler.advanceTime(SECOND);
+        return script;
+    }
+}
