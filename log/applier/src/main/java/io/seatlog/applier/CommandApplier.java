@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * commands while {@link #getTableBytes} is too large.
  */
 public final class CommandApplier {
+    /** The part of {@link #estimateEntryBytes} that no snapshot has. */
+    public static final int INDEX_BYTES_PER_ENTRY = EntryIndex.BYTES_PER_ENTRY;
+
     /** Version 1 has 32-bit fingerprints, and no record of the buckets that have expired. */
     private static final int FORMAT_VERSION = 2;
 
@@ -170,6 +173,11 @@ public final class CommandApplier {
                 table.getExpiredBuckets().selectBelow(maxExpiredMillis / (TimeBucket.DURATION_MICROS / 1000) + 1);
         table = new DeduplicationTable(hashSeed, 0, expiredBuckets, expiredBuckets, chunks);
         return expiredBuckets.listTimeRanges();
+    }
+
+    /** Returns what a command with a result of {@code resultBytes} adds to {@link #getTableBytes}. */
+    public static int estimateEntryBytes(int resultBytes) {
+        return EntryArena.countEntryBytes(resultBytes) + INDEX_BYTES_PER_ENTRY;
     }
 
     /** Returns the size of the deduplication table's arrays. Takes one step per 256 ms of the retry window. */

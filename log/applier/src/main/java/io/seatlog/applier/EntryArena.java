@@ -58,6 +58,10 @@ final class EntryArena {
         return (long) LONG_VIEW.get(chunk, 0) << Byte.SIZE >>> Byte.SIZE;
     }
 
+    static int countEntryBytes(int resultBytes) {
+        return getHeaderBytes(LENGTH_OFFSET, resultBytes) + resultBytes;
+    }
+
     /** Appends an entry whose result is a range of {@code results}, and returns its address. */
     long appendEntry(long idHigh, long idLow, long fingerprint, byte[] results, int resultStart, int resultBytes) {
         int headerBytes = getHeaderBytes(LENGTH_OFFSET, resultBytes);
@@ -98,7 +102,8 @@ final class EntryArena {
         sealChunk();
         // Sizes double anew after each snapshot, so the unused end of a sealed chunk is never most of the memory.
         int chunkBytes = Math.clamp(allocatedBytes - allocatedBytesAtSnapshot, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-        openChunk = new byte[Math.max(chunkBytes, CHUNK_HEADER_BYTES + entryBytes)];
+        boolean fitsTwoEntries = chunkBytes >= CHUNK_HEADER_BYTES + 2 * entryBytes;
+        openChunk = new byte[fitsTwoEntries ? chunkBytes : CHUNK_HEADER_BYTES + entryBytes];
         LONG_VIEW.set(openChunk, 0, bucketNumber);
         openChunk[0] = CHUNK_VERSION;
         openOffset = CHUNK_HEADER_BYTES;

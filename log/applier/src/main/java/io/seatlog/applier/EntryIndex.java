@@ -17,6 +17,8 @@ final class EntryIndex implements IndexSegment.Directory {
     private static final double TARGET_LOAD = 0.72;
     private static final int MAX_GROWTH_FACTOR = 16;
 
+    static final int BYTES_PER_ENTRY = (int) (Long.BYTES / TARGET_LOAD);
+
     private final EntryArena arena;
     private final IntSupplier expectedEntryCount;
     private final LongConsumer onAllocation;

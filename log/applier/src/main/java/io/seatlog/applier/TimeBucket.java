@@ -54,7 +54,9 @@ final class TimeBucket {
         return indexBytes > 0;
     }
 
+    /** Includes the index of a restored bucket, which any lookup can build. */
     long getAllocatedBytes() {
-        return arena.getAllocatedBytes() + indexBytes;
+        return arena.getAllocatedBytes()
+                + (hasIndexes() ? indexBytes : (long) EntryIndex.BYTES_PER_ENTRY * arena.getEntryCount());
     }
 }

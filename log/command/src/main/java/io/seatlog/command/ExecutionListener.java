@@ -20,6 +20,11 @@ public interface ExecutionListener {
      */
     default void onSnapshotRestored(long watermarkMicros, long horizonMicros) {}
 
+    /** Returns a constant bound on the heap that this listener keeps in use. The replica leaves that much free. */
+    default long getMaxRetainedBytes() {
+        return 0;
+    }
+
     /** Returns a listener that reports each event to {@code first} and then to {@code second}. */
     static ExecutionListener combineListeners(ExecutionListener first, ExecutionListener second) {
         return new ExecutionListener() {
@@ -39,6 +44,11 @@ public interface ExecutionListener {
             public void onSnapshotRestored(long watermarkMicros, long horizonMicros) {
                 first.onSnapshotRestored(watermarkMicros, horizonMicros);
                 second.onSnapshotRestored(watermarkMicros, horizonMicros);
+            }
+
+            @Override
+            public long getMaxRetainedBytes() {
+                return first.getMaxRetainedBytes() + second.getMaxRetainedBytes();
             }
         };
     }

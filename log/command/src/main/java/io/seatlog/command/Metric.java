@@ -37,7 +37,9 @@ public enum Metric {
     GRAPH_INSTANCES("Instances in the dependency graph"),
     LARGEST_COMPONENT_INSTANCES("Instances in the largest strongly connected component since process start"),
     RETAINED_BYTES("Memory of the instances that the protocol retains"),
-    DEDUPLICATION_BYTES("Memory of the deduplication table");
+    DEDUPLICATION_BYTES("Memory of the deduplication table"),
+    DEDUPLICATION_LIMIT_BYTES(
+            "Size of the deduplication table from which commands are refused; the smallest heap sets it");
 
     private final String description;
 

@@ -1,6 +1,7 @@
 package io.seatlog.command;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The application that the log replicates. One thread calls all methods.
@@ -35,4 +36,20 @@ public interface StateMachine {
 
     /** Replaces the whole state with the parts of a snapshot, which must not be modified. */
     void restoreSnapshot(List<byte[]> parts);
+
+    /**
+     * Returns a constant bound on the size of a result. Admission reserves that much heap for each command in flight, so
+     * a lower bound allows a higher throughput.
+     */
+    default int getMaxResultBytes() {
+        return MAX_RESULT_BYTES;
+    }
+
+    /**
+     * Returns a constant bound on the heap that the state takes, and on the size of its snapshot. Without one, the replica
+     * assumes a twelfth of the heap.
+     */
+    default OptionalLong getMaxStateBytes() {
+        return OptionalLong.empty();
+    }
 }

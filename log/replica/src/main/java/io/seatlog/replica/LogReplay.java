@@ -4,7 +4,9 @@ import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.LogPosition;
+import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.core.protocol.store.InstanceStore;
 import io.seatlog.storage.CorruptedStorageException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,16 +15,26 @@ import org.jspecify.annotations.Nullable;
 final class LogReplay {
     private final ReplicaCore core;
     private final EnvelopeDecoder decoder;
+    private final long truncatedThrough;
+    private long availableBytes;
     private LogPosition end = new LogPosition(0, 0);
     private @Nullable RuntimeException failure;
 
-    LogReplay(ReplicaCore core, int replicaCount) {
+    /** @param maxStoreBytes the core gets no further instance once those above {@code snapshotWatermark} exceed this */
+    LogReplay(ReplicaCore core, int replicaCount, long snapshotWatermark, long maxStoreBytes) {
+        truncatedThrough = snapshotWatermark - Proposal.STALENESS_BOUND_MICROS;
+        availableBytes = maxStoreBytes;
         this.core = core;
         this.decoder = new EnvelopeDecoder(replicaCount);
     }
 
     LogPosition getEnd() {
         return end;
+    }
+
+    /** Whether the core lacks instances that did not fit. It must not start then. */
+    boolean hasOverflowed() {
+        return availableBytes < 0;
     }
 
     void replayRecord(byte[] bytes) {
@@ -33,7 +45,13 @@ final class LogReplay {
                     "the log has %s after %s, expected consecutive positions".formatted(position, end));
         }
         end = position;
-        if (failure == null) {
+        for (Message message : record.messages()) {
+            if (message instanceof Message.Payload(Proposal proposal)
+                    && proposal.id().timestamp() > truncatedThrough) {
+                availableBytes -= InstanceStore.getByteCount(proposal);
+            }
+        }
+        if (failure == null && !hasOverflowed()) {
             try {
                 core.replayRecord(record);
                 return;
@@ -41,11 +59,9 @@ final class LogReplay {
                 failure = exception;
             }
         }
-        // The cause may be another owner or a missing snapshot, which only these records show.
-        List<Message> messages = record.messages().stream()
-                .filter(message ->
-                        message instanceof Message.MembershipState || message instanceof Message.SnapshotSaved)
-                .toList();
+        // These records show another owner, a missing snapshot or a divergence.
+        List<Message> messages =
+                record.messages().stream().filter(Message::isLogOnly).toList();
         core.replayRecord(new Envelope(record.incarnation(), record.position(), messages));
     }
 

@@ -33,6 +33,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -49,6 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class Replica implements CommandLog, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final int SEGMENT_BYTES = 32 << 20;
+    private static final int HEAP_RESERVE_BYTES = 4 << 20;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
     private final FileDisk disk;
@@ -63,6 +65,9 @@ public final class Replica implements CommandLog, AutoCloseable {
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
+    /** Freed at a failure, so that it can be reported on a full heap. */
+    private final AtomicReference<byte @Nullable []> heapReserve = new AtomicReference<>(new byte[HEAP_RESERVE_BYTES]);
+
     private Replica(
             FileDisk disk,
             MarkerFile marker,
@@ -74,7 +79,12 @@ public final class Replica implements CommandLog, AutoCloseable {
         this.marker = marker;
         this.transport = transport;
         storage = ReplicaStorage.open(
-                new ThrottledDisk(disk, faults), marker, config, SEGMENT_BYTES, new SecureRandom().nextLong());
+                new ThrottledDisk(disk, faults),
+                marker,
+                config,
+                SEGMENT_BYTES,
+                new SecureRandom().nextLong(),
+                stateMachine);
         decoder = ThreadLocal.withInitial(() -> new EnvelopeDecoder(config.getReplicaCount()));
         var machine = new Machine(transport, faults::readWallClock, this::stopAfterFailure);
         pipeline = new Pipeline(
@@ -148,7 +158,14 @@ public final class Replica implements CommandLog, AutoCloseable {
     /** Replays the data directory and starts. Takes ownership of {@code transport} and of an empty state machine. */
     public static Replica start(
             ReplicaOptions options, StateMachine stateMachine, Transport transport, ExecutionListener listener) {
-        return start(options, options.createCoreConfig(), stateMachine, transport, listener);
+        CoreConfig config;
+        try {
+            config = options.createCoreConfig(stateMachine, listener);
+        } catch (RuntimeException exception) {
+            transport.close();
+            throw exception;
+        }
+        return start(options, config, stateMachine, transport, listener);
     }
 
     static Replica start(
@@ -304,15 +321,19 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     private void stopAfterFailure(Throwable cause) {
-        // A disk failure names the file and the reason, so its stack trace would only bury them.
-        LOGGER.error(
-                "The replica has failed and stops: {}",
-                cause.getMessage(),
-                cause instanceof StorageException ? null : cause);
-        pipeline.stopAdmission();
-        workers.forEach(Worker::requestStop);
-        termination.completeExceptionally(cause);
-        pendingSubmissions.abortSubmissions();
+        heapReserve.set(null);
+        try {
+            pipeline.stopAdmission();
+            // A disk failure names the file and the reason, so its stack trace would only bury them.
+            LOGGER.error(
+                    "The replica has failed and stops: {}",
+                    cause.getMessage(),
+                    cause instanceof StorageException ? null : cause);
+        } finally {
+            workers.forEach(Worker::requestStop);
+            termination.completeExceptionally(cause);
+            pendingSubmissions.abortSubmissions();
+        }
     }
 
     private static Backup createBackup(Snapshot snapshot) {

@@ -1,6 +1,9 @@
 package io.seatlog.replica;
 
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.StateMachine;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
 import java.nio.file.Path;
@@ -25,8 +28,7 @@ public record ReplicaOptions(
         int maxBatchCommands,
         Lookahead lookahead) {
     private static final long SNAPSHOT_INTERVAL_MICROS = 10_000_000;
-    private static final long RETENTION_BYTES = 256L << 20;
-    private static final long MAX_STORE_BYTES = 3L << 30;
+
     private static final int ADMISSION_HEADROOM_PER_CORE = 32_768;
     private static final int EARLY_EXECUTION_FILTER_BITS = 21;
 
@@ -52,11 +54,23 @@ public record ReplicaOptions(
         });
     }
 
+    /** Returns the settings for work on the files of a stopped replica, which admits no command. */
     CoreConfig createCoreConfig() {
-        return createCoreConfig(Runtime.getRuntime().maxMemory());
+        long maxStoreBytes = Runtime.getRuntime().maxMemory() / 8;
+        return createCoreConfig(new HeapBudget(0, maxStoreBytes, 0, 0, 0, StateMachine.MAX_RESULT_BYTES));
     }
 
-    CoreConfig createCoreConfig(long heapBytes) {
+    /** @throws IllegalArgumentException if the heap is too small */
+    CoreConfig createCoreConfig(StateMachine stateMachine, ExecutionListener listener) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        return createCoreConfig(HeapBudget.divideHeap(
+                heapBytes,
+                stateMachine.getMaxStateBytes().orElse(heapBytes / 12),
+                listener.getMaxRetainedBytes(),
+                stateMachine.getMaxResultBytes()));
+    }
+
+    CoreConfig createCoreConfig(HeapBudget heap) {
         long retryWindowMicros = TimeUnit.MICROSECONDS.convert(retryWindow);
         // The log stores this value, so the formula is part of its format.
         long identity = 0;
@@ -80,11 +94,9 @@ public record ReplicaOptions(
                 maxBatchCommands,
                 lookahead,
                 SNAPSHOT_INTERVAL_MICROS,
-                Math.min(RETENTION_BYTES, heapBytes / 8),
-                Math.min(MAX_STORE_BYTES, heapBytes / 4),
+                heap,
                 // Tiny batches have a much lower capacity.
                 ADMISSION_HEADROOM_PER_CORE * runtime.availableProcessors() / (1 + 3 / maxBatchCommands),
-                heapBytes / 2,
                 EARLY_EXECUTION_FILTER_BITS);
     }
 }

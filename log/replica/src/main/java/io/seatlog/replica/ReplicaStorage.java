@@ -1,6 +1,8 @@
 package io.seatlog.replica;
 
+import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
@@ -8,6 +10,7 @@ import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.core.protocol.results.ReplayExecutor;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.DurableStore;
 import io.seatlog.storage.CorruptedStorageException;
@@ -18,6 +21,7 @@ import io.seatlog.storage.WriteAheadLog;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +29,10 @@ import org.slf4j.LoggerFactory;
 public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore snapshotStore, PositionMarker marker)
         implements DurableStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
+
+    /** @param hasOverflowed see {@link LogReplay#hasOverflowed} */
+    private record Replayed(
+            ReplicaStorage storage, @Nullable Snapshot snapshot, boolean hasOverflowed) {}
 
     /** Makes {@code disk} that of a founding member of a cluster. */
     public static void initializeDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
@@ -48,7 +56,14 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
 
     /** Lets the next start vote without a rejoin. Returns false, and changes nothing, if records are known to be missing. */
     public static boolean trustDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
-        ReplicaStorage storage = replayFiles(disk, marker, config, 0, marker.readAllPositions());
+        ReplicaStorage storage = replayFiles(
+                        disk,
+                        marker,
+                        config,
+                        0,
+                        marker.readAllPositions(),
+                        config.heap().maxStoreBytes())
+                .storage;
         if (!storage.core.trustDisk()) {
             return false;
         }
@@ -69,9 +84,56 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
     /** Replays the files. Damaged files are moved aside, and the replica then rejoins as if its disk were empty. */
     public static ReplicaStorage open(
             Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes, long seed) {
-        ReplicaStorage storage;
+        return openFiles(disk, marker, config, segmentBytes, seed, Long.MAX_VALUE).storage;
+    }
+
+    /**
+     * Like {@link #open(Disk, PositionMarker, CoreConfig, int, long)}, for a log of any length. One that exceeds the instance
+     * store's limit is first executed on {@code stateMachine}, and the start then restores the resulting snapshot.
+     */
+    public static ReplicaStorage open(
+            Disk disk,
+            PositionMarker marker,
+            CoreConfig config,
+            int segmentBytes,
+            long seed,
+            StateMachine stateMachine) {
+        ReplicaStorage storage = openOrAdvanceSnapshot(disk, marker, config, segmentBytes, seed, stateMachine);
+        // What could not execute was all in memory at once before the restart.
+        return storage != null ? storage : open(disk, marker, config, segmentBytes, seed);
+    }
+
+    /** Returns null if the log was too long. */
+    private static @Nullable ReplicaStorage openOrAdvanceSnapshot(
+            Disk disk,
+            PositionMarker marker,
+            CoreConfig config,
+            int segmentBytes,
+            long seed,
+            StateMachine stateMachine) {
+        long maxStoreBytes = config.heap().maxStoreBytes();
+        Replayed replayed = openFiles(disk, marker, config, segmentBytes, seed, maxStoreBytes);
+        if (!replayed.hasOverflowed) {
+            return replayed.storage;
+        }
+        LOGGER.info(
+                "The log needs more than its {} MiB of the heap; executing it before the start", maxStoreBytes >> 20);
+        replayed.storage.log.close();
+        var executor = new ReplayExecutor(config, stateMachine, replayed.snapshot);
+        var decoder = new EnvelopeDecoder(config.getReplicaCount());
+        WriteAheadLog.read(disk, config.identity(), record -> executor.replayRecord(decoder.decode(record)));
+        Snapshot snapshot = executor.captureSnapshot();
+        if (snapshot != null) {
+            replayed.storage.saveSnapshotUrgently(snapshot);
+        }
+        return null;
+    }
+
+    private static Replayed openFiles(
+            Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes, long seed, long maxStoreBytes) {
+        Replayed replayed;
         try {
-            storage = replayFiles(disk, marker, config, seed, List.of());
+            replayed = replayFiles(disk, marker, config, seed, List.of(), maxStoreBytes);
         } catch (CorruptedStorageException exception) {
             String prefix = Quarantine.moveFilesAside(disk);
             LOGGER.error(
@@ -79,10 +141,10 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                     disk,
                     exception.getMessage(),
                     prefix);
-            storage = replayFiles(disk, marker, config, seed, List.of());
+            replayed = replayFiles(disk, marker, config, seed, List.of(), maxStoreBytes);
         }
-        storage.startWriting(segmentBytes);
-        return storage;
+        replayed.storage.startWriting(segmentBytes);
+        return replayed;
     }
 
     /**
@@ -90,13 +152,20 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
      *
      * @param requiredPositions further positions without which the log counts as lost
      */
-    private static ReplicaStorage replayFiles(
-            Disk disk, PositionMarker marker, CoreConfig config, long seed, List<LogPosition> requiredPositions) {
+    private static Replayed replayFiles(
+            Disk disk,
+            PositionMarker marker,
+            CoreConfig config,
+            long seed,
+            List<LogPosition> requiredPositions,
+            long maxStoreBytes) {
         DiskInitializer.checkNotInterrupted(disk);
         var snapshotStore = new SnapshotStore(disk, config.identity());
         List<byte[]> parts = snapshotStore.read();
-        var core = new ReplicaCore(config, parts == null ? null : Snapshot.decodeParts(parts), seed);
-        var replay = new LogReplay(core, config.getReplicaCount());
+        Snapshot snapshot = parts == null ? null : Snapshot.decodeParts(parts);
+        var core = new ReplicaCore(config, snapshot, seed);
+        var replay = new LogReplay(
+                core, config.getReplicaCount(), snapshot == null ? 0 : snapshot.watermark(), maxStoreBytes);
         var log = WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
         replay.checkComplete(parts != null);
         PositionMarker.Value value = marker.readValue();
@@ -108,7 +177,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                         ? value.position()
                         : null);
         requiredPositions.stream().filter(replay.getEnd()::isBefore).forEach(core::checkMarker);
-        return new ReplicaStorage(core, log, snapshotStore, marker);
+        return new Replayed(new ReplicaStorage(core, log, snapshotStore, marker), snapshot, replay.hasOverflowed());
     }
 
     private void startWriting(int segmentBytes) {

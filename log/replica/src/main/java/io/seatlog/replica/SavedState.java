@@ -77,7 +77,11 @@ public final class SavedState {
         CoreConfig config = findOwner(disk, options, records);
         List<byte[]> parts = new SnapshotStore(disk, config.identity()).read();
         Snapshot snapshot = parts == null ? null : Snapshot.decodeParts(parts);
-        var replay = new LogReplay(new ReplicaCore(config, snapshot, 0), config.getReplicaCount());
+        var replay = new LogReplay(
+                new ReplicaCore(config, snapshot, 0),
+                config.getReplicaCount(),
+                0,
+                config.heap().maxStoreBytes());
         WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
         replay.checkComplete(snapshot != null);
 

@@ -75,7 +75,7 @@ class HungReplicaTest {
         };
     }
 
-    private static Transport createUnusedTransport() {
+    static Transport createUnusedTransport() {
         return new Transport() {
             @Override
             public void start(Receiver receiver) {}

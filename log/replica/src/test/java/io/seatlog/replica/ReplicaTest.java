@@ -240,7 +240,7 @@ class ReplicaTest {
             Replica.restoreDataDirectory(options, backup);
             replicas[index] = Replica.start(
                     options,
-                    disablePeriodicSnapshots(options.createCoreConfig()),
+                    disablePeriodicSnapshots(options.createCoreConfig(state, new ExecutionListener() {})),
                     index == 0 ? state : new ConstantValue(),
                     createTransport(index),
                     new ExecutionListener() {});
@@ -328,10 +328,8 @@ class ReplicaTest {
                 config.maxBatchCommands(),
                 config.lookahead(),
                 Duration.ofDays(1).toNanos() / 1000,
-                config.retentionBytes(),
-                config.maxStoreBytes(),
+                config.heap(),
                 config.admissionHeadroom(),
-                config.maxDeduplicationBytes(),
                 config.earlyExecutionFilterBits());
     }
 

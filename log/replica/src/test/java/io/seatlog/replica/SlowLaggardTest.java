@@ -8,6 +8,7 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.StateMachine;
+import io.seatlog.core.model.HeapBudget;
 import io.seatlog.transport.NetworkEmulation;
 import io.seatlog.transport.TransportOptions;
 import io.seatlog.transport.Transports;
@@ -93,7 +94,8 @@ class SlowLaggardTest {
         Replica.initializeDataDirectory(options);
         replicas.add(Replica.start(
                 options,
-                options.createCoreConfig(HEAP_BYTES),
+                options.createCoreConfig(
+                        new HeapBudget(HEAP_BYTES / 8, HEAP_BYTES / 4, 256L << 20, HEAP_BYTES / 2, 0, 0)),
                 state,
                 Transports.createEmulated(new TransportOptions(clusterId, 0, index, addresses), emulation),
                 new ExecutionListener() {}));

@@ -8,6 +8,7 @@ import io.seatlog.command.Command;
 import io.seatlog.command.StateMachine;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * The seat inventory. A command's keys are seat numbers, and it changes all of its seats or none.
@@ -35,6 +36,16 @@ public final class SeatInventory implements StateMachine {
 
     public int getSeatCount() {
         return seatCount;
+    }
+
+    @Override
+    public int getMaxResultBytes() {
+        return SeatResult.MAX_BYTES;
+    }
+
+    @Override
+    public OptionalLong getMaxStateBytes() {
+        return OptionalLong.of((long) SeatPages.SEAT_BYTES * seatCount);
     }
 
     /** Returns a seat without clearing its expired hold. Clients must use {@link SeatOperation#READ} instead. */

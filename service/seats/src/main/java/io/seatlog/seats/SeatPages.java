@@ -20,7 +20,7 @@ final class SeatPages {
     private static final VarHandle LONG_VIEW =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle PAGE_VIEW = MethodHandles.arrayElementVarHandle(byte[][].class);
-    private static final int SEAT_BYTES = 2 * Long.BYTES;
+    static final int SEAT_BYTES = 2 * Long.BYTES;
     // Small pages spread the copying after a snapshot over many commands; see journal/seat-pages.md.
     private static final int PAGE_SHIFT = 9;
     private static final int SEATS_PER_PAGE = 1 << PAGE_SHIFT;

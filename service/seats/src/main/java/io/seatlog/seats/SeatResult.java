@@ -11,6 +11,8 @@ import io.seatlog.command.ByteWriter;
  * the expiry (the remaining bytes).
  */
 public final class SeatResult {
+    static final int MAX_BYTES = 1 + 2 * Long.BYTES;
+
     private static final SeatStatus[] STATUSES = SeatStatus.values();
     private static final SeatState[] STATES = SeatState.values();
     private static final int STATUS_BITS = 3;
@@ -39,7 +41,7 @@ public final class SeatResult {
      */
     public SeatResult decode(ByteReader result) {
         int byteCount = result.getRemaining();
-        if (byteCount == 0 || byteCount > 1 + 2 * Long.BYTES) {
+        if (byteCount == 0 || byteCount > MAX_BYTES) {
             throw new IllegalArgumentException("seat result has " + byteCount + " bytes; expected 1 to 17");
         }
         if (byteCount > Long.BYTES) {

@@ -144,6 +144,7 @@ final class BugInjector {
                 heartbeat.hasQuorum(),
                 heartbeat.stuckMask(),
                 heartbeat.load(),
+                heartbeat.table(),
                 heartbeat.truncatedThrough(),
                 heartbeat.knownThrough(),
                 heartbeat.decidedThrough(),

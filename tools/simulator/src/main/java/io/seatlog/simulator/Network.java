@@ -64,7 +64,6 @@ final class Network {
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
     private final EnvelopeDecoder decoder;
     private Topology healedTopology = new Topology(0);
-    private int heartbeatFaultMask;
 
     Network(Context context, Receiver receiver) {
         this.context = context;
@@ -97,7 +96,7 @@ final class Network {
     void addImpairment(Impairment impairment, long durationMicros) {
         context.trace().printEvent(() -> "FAULT " + impairment + " for " + Trace.formatSeconds(durationMicros));
         impairments.add(impairment);
-        heartbeatFaultMask |= impairment.messageType == Message.Heartbeat.class ? impairment.receiverMask : 0;
+
         context.scheduler().schedule(durationMicros, () -> impairments.remove(impairment));
     }
 
@@ -105,11 +104,6 @@ final class Network {
         context.trace().printEvent(() -> "FAULT " + limit + " for " + Trace.formatSeconds(durationMicros));
         bandwidthLimits.add(limit);
         context.scheduler().schedule(durationMicros, () -> bandwidthLimits.remove(limit));
-    }
-
-    /** Whether heartbeats to {@code replica} have been impaired apart from other messages, which no real link does. */
-    boolean hasHadHeartbeatFault(int replica) {
-        return (heartbeatFaultMask >> replica & 1) != 0;
     }
 
     /** Exempts the links of {@code topology} from all impairments, although delayed packets still arrive. Its cuts drop everything. */

@@ -4,6 +4,7 @@ import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
 import java.util.EnumSet;
@@ -158,10 +159,15 @@ record Scenario(
                 maxBatchCommands,
                 lookahead,
                 snapshotIntervalMicros,
-                retentionBytes,
-                getMaxStoreBytes(),
+                // Every other replica has room for only one snapshot in transfer.
+                new HeapBudget(
+                        retentionBytes,
+                        getMaxStoreBytes(),
+                        256L << 20,
+                        1L << 40,
+                        replica % 2 == 0 ? 0 : Long.MAX_VALUE,
+                        0),
                 ADMISSION_HEADROOM,
-                Long.MAX_VALUE,
                 filterBits);
     }
 }

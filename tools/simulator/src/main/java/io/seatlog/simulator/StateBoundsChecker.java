@@ -49,7 +49,7 @@ final class StateBoundsChecker {
     private static void sampleStore(Cluster cluster, Host host, Sample previous, LongAccumulator peakExcessBytes) {
         long maxBytes = cluster.context.scenario().getMaxStoreBytes();
         ReplicaProcess process = host.getProcess();
-        if (process != null && getRetainedBytes(host) > maxBytes && !cluster.network.hasHadHeartbeatFault(host.index)) {
+        if (process != null && getRetainedBytes(host) > maxBytes) {
             // A new process holds its whole log, whose size follows the snapshot interval.
             if (process.equals(previous.process)) {
                 cluster.checkers.coverage.addCount(Coverage.Event.FULL_STORE, 1);

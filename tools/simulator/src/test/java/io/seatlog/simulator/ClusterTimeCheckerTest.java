@@ -8,6 +8,7 @@ import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LoadReport;
+import io.seatlog.core.message.Message.TableReport;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.StoredTime;
@@ -72,6 +73,7 @@ class ClusterTimeCheckerTest {
                 true,
                 0,
                 LoadReport.IDLE,
+                new TableReport(1, false),
                 0,
                 zero,
                 zero,

@@ -33,6 +33,11 @@ public final class Ledger implements StateMachine {
         result.writeLong(command.getKeyCount() == 0 ? 0 : getBalance(command.getKey(0)));
     }
 
+    @Override
+    public int getMaxResultBytes() {
+        return 1 + Long.BYTES;
+    }
+
     /** An exception would stop every replica, so invalid input is a result. */
     private Status moveAmount(Command command) {
         ByteReader payload = command.readPayload();

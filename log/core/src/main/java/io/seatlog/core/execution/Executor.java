@@ -28,6 +28,9 @@ public final class Executor {
     private static final long EXPIRY_INTERVAL_MICROS = 50_000;
     private static final int MAX_INSTANCES_PER_WATERMARK = 64;
 
+    /** Large results can fill the table between two expiries. */
+    private static final long MAX_UNMEASURED_RESULT_BYTES = 1 << 20;
+
     private final CoreConfig config;
     private final CommandApplier applier;
     private final ExecutionListener listener;
@@ -51,6 +54,7 @@ public final class Executor {
     private RetryJoiner joiner;
     private long watermark;
     private long deduplicationBytes;
+    private long measuredCommandCount;
     private long executedCommandCount;
     private int instancesSinceWatermark;
     private long sampledWatermark;
@@ -152,10 +156,14 @@ public final class Executor {
         applyOrderedBatches(newWatermark);
         ownResults.reportDelayedResults(newWatermark);
         instancesSinceWatermark = 0;
+        if ((executedCommandCount - measuredCommandCount) * config.heap().maxResultBytes()
+                > MAX_UNMEASURED_RESULT_BYTES) {
+            measureTable();
+        }
         if (newWatermark > watermark) {
             if (newWatermark / EXPIRY_INTERVAL_MICROS != watermark / EXPIRY_INTERVAL_MICROS) {
                 applier.expireResults(newWatermark);
-                deduplicationBytes = applier.getTableBytes();
+                measureTable();
                 sampleRate(newWatermark);
             }
             watermark = newWatermark;
@@ -163,6 +171,11 @@ public final class Executor {
             accumulator.advanceWatermark(watermark);
             listener.onWatermarkAdvanced(watermark);
         }
+    }
+
+    private void measureTable() {
+        deduplicationBytes = applier.getTableBytes();
+        measuredCommandCount = executedCommandCount;
     }
 
     private void sampleRate(long newWatermark) {
@@ -220,6 +233,7 @@ public final class Executor {
 
     private void restoreSnapshot(Snapshot snapshot) {
         applier.restoreSnapshot(snapshot.applierParts());
+        measureTable();
         accumulator.restoreSnapshot(snapshot);
         watermark = snapshot.watermark();
         executedCommands.clear();

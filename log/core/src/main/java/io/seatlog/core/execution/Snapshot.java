@@ -45,6 +45,10 @@ public record Snapshot(
         return new Snapshot(watermark, executedCommands, copiedSums, partialSums, applierParts);
     }
 
+    public long countBytes() {
+        return applierParts.stream().mapToLong(part -> part.length).sum();
+    }
+
     /** Returns the timestamp above which this snapshot reflects no command. */
     long getHorizon() {
         return findHorizon(watermark, executedCommands);

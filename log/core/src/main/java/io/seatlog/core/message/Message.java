@@ -25,6 +25,14 @@ public sealed interface Message {
         return this instanceof Probe || this instanceof ProbeReply;
     }
 
+    /** Whether this is one of the types of the last section. */
+    default boolean isLogOnly() {
+        return switch (this) {
+            case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _, Disputes _ -> true;
+            default -> false;
+        };
+    }
+
     // Committing an instance.
 
     record PreAccept(Proposal proposal) implements Message {}
@@ -154,6 +162,7 @@ public sealed interface Message {
             boolean hasQuorum,
             int stuckMask,
             LoadReport load,
+            TableReport table,
             long truncatedThrough,
             TimestampVector knownThrough,
             TimestampVector decidedThrough,
@@ -163,6 +172,13 @@ public sealed interface Message {
             DiskState diskState,
             boolean isWarm)
             implements Message {}
+
+    /**
+     * The state of the sender's deduplication table.
+     *
+     * @param isFull false while the sender lags, since its table then says nothing about the present
+     */
+    record TableReport(long maxBytes, boolean isFull) {}
 
     /** @param commandRate the commands per second that the sender has recently proposed */
     record LoadReport(StageDelay delay, long commandRate) {

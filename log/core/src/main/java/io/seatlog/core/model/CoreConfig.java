@@ -8,10 +8,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param self the index of this replica
  * @param identity a hash of cluster ID, shared settings and {@code self}; a log with another identity is rejected
  * @param maxBatchCommands 1 gives one instance per command
- * @param retentionBytes memory for executed instances, from which a lagging peer catches up without a snapshot
- * @param maxStoreBytes memory for all instances while this replica or a peer catches up from a snapshot
  * @param admissionHeadroom the commands per second by which the load can rise at once without waiting for admission
- * @param maxDeduplicationBytes commands are refused while the deduplication table is larger
  * @param earlyExecutionFilterBits log2 of the slot count of the filter that finds independent commands
  */
 public record CoreConfig(
@@ -22,10 +19,9 @@ public record CoreConfig(
         int maxBatchCommands,
         Lookahead lookahead,
         long snapshotIntervalMicros,
-        long retentionBytes,
-        long maxStoreBytes,
+        HeapBudget heap,
         int admissionHeadroom,
-        long maxDeduplicationBytes,
+
         int earlyExecutionFilterBits) {
     public CoreConfig {
         checkArgument(self >= 0 && self < thresholds.replicaCount(), "self is not a replica index: %s", self);

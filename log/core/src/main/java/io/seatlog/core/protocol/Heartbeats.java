@@ -5,6 +5,7 @@ import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.admission.ClusterLoad;
+import io.seatlog.core.protocol.admission.TableLimit;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.LookaheadPolicy;
 import io.seatlog.core.protocol.commit.TimestampAllocator;
@@ -27,6 +28,7 @@ final class Heartbeats {
     private final TimestampLead lead;
     private final FailureDetector detector;
     private final ClusterLoad load;
+    private final TableLimit tableLimit;
     private final ClusterClock clock;
     private final Outbox outbox;
     private long sentAt;
@@ -38,6 +40,7 @@ final class Heartbeats {
             Rejoin rejoin,
             FailureDetector detector,
             ClusterLoad load,
+            TableLimit tableLimit,
             ClusterClock clock,
             Outbox outbox) {
         this.config = config;
@@ -48,6 +51,7 @@ final class Heartbeats {
         this.lead = new TimestampLead(config, store, detector, clock);
         this.detector = detector;
         this.load = load;
+        this.tableLimit = tableLimit;
         this.clock = clock;
         this.outbox = outbox;
     }
@@ -85,6 +89,7 @@ final class Heartbeats {
                             hasQuorum,
                             stuckMask,
                             load.createReport(),
+                            tableLimit.createReport(),
                             store.getTruncatedThrough(),
                             knownThrough,
                             decidedThrough,

@@ -23,6 +23,7 @@ import io.seatlog.core.protocol.admission.AdmissionController;
 import io.seatlog.core.protocol.admission.ClusterLoad;
 import io.seatlog.core.protocol.admission.Readiness;
 import io.seatlog.core.protocol.admission.Submissions;
+import io.seatlog.core.protocol.admission.TableLimit;
 import io.seatlog.core.protocol.catchup.BacklogLimit;
 import io.seatlog.core.protocol.catchup.CatchUp;
 import io.seatlog.core.protocol.catchup.CatchUpMonitor;
@@ -38,6 +39,7 @@ import io.seatlog.core.protocol.commit.LookaheadPolicy;
 import io.seatlog.core.protocol.commit.Proposer;
 import io.seatlog.core.protocol.commit.TimestampAllocator;
 import io.seatlog.core.protocol.liveness.AnnouncementDeadline;
+import io.seatlog.core.protocol.liveness.DecisionMonitor;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.recovery.Abstentions;
 import io.seatlog.core.protocol.recovery.Recovery;
@@ -83,6 +85,7 @@ public final class ReplicaCore {
     private final FailureDetector detector;
     private final AnnouncementDeadline announcementDeadline;
     private final Rejoin rejoin;
+    private final DecisionMonitor decisionMonitor;
     private final Learner learner;
     private final LookaheadPolicy policy;
     private final EarlyMessages earlyMessages;
@@ -101,6 +104,7 @@ public final class ReplicaCore {
     private final Compaction compaction;
     private final Submissions submissions;
     private final ClusterLoad load;
+    private final TableLimit tableLimit;
     private final Readiness readiness;
     private final AdmissionController admission;
     private final Heartbeats heartbeats;
@@ -131,6 +135,7 @@ public final class ReplicaCore {
         detector = new FailureDetector(config, clock, counters);
         announcementDeadline = new AnnouncementDeadline(config, detector, clock);
         rejoin = new Rejoin(config, store, clock, outbox, random);
+        decisionMonitor = new DecisionMonitor(store, detector, clock);
         var acceptor = new Acceptor(store, rejoin, detector, clock, outbox);
         learner = new Learner(config.thresholds(), store, counters);
         policy = new LookaheadPolicy(config.lookahead(), clock);
@@ -142,19 +147,21 @@ public final class ReplicaCore {
         recovery = new Recovery(config, store, rejoin, detector, clock, outbox, counters, random);
         rejoinNotices = new RejoinNotices(config.thresholds(), rejoin, detector, recovery);
         snapshotFetcher = new SnapshotFetcher(detector, clock, outbox);
-        snapshotSender = new SnapshotSender(store, detector, clock, outbox, random);
+        snapshotSender = new SnapshotSender(config, store, detector, clock, outbox, random);
         backlogLimit = new BacklogLimit(config, store, detector, clock, outbox);
         catchUp = new CatchUp(store, detector, snapshotFetcher, backlogLimit, clock, outbox);
         catchUpMonitor = new CatchUpMonitor(config, store, detector, backlogLimit, snapshotFetcher, clock);
         feed = new ExecutorFeed(store, clock, outbox);
         compaction = new Compaction(config, store, feed, snapshotSender, clock, outbox);
-        submissions = new Submissions(config.maxBatchCommands(), clock, counters);
+        submissions = new Submissions(
+                Math.min(config.maxBatchCommands(), config.heap().getMaxBatchCommands()), clock, counters);
         load = new ClusterLoad(config, detector, clock);
+        tableLimit = new TableLimit(config, detector, feed, clock);
         comparison = new ResultComparison(config, feed, rejoin, clock, outbox, this::onComparisonChanged);
-        readiness =
-                new Readiness(config, rejoin, detector, announcementDeadline, allocator, feed, comparison, load, clock);
-        admission = new AdmissionController(config, readiness, load, submissions, proposer, clock);
-        heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, clock, outbox);
+        readiness = new Readiness(
+                rejoin, detector, announcementDeadline, allocator, feed, comparison, load, tableLimit, clock);
+        admission = new AdmissionController(config, readiness, load, tableLimit, submissions, proposer, clock);
+        heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, tableLimit, clock, outbox);
         dispatcher = new MessageDispatcher(
                 self,
                 store,
@@ -437,6 +444,7 @@ public final class ReplicaCore {
         metrics.put(Metric.DISK_LOST, rejoin.getDiskState() == DiskState.LOST ? 1L : 0L);
         metrics.put(Metric.RETAINED_BYTES, store.getRetainedBytes());
         metrics.put(Metric.DEDUPLICATION_BYTES, progress.deduplicationBytes());
+        metrics.put(Metric.DEDUPLICATION_LIMIT_BYTES, tableLimit.findMaxBytes());
         List<Integer> suspected = detector.getPeers().stream()
                 .filter(peer -> peer.isSuspected)
                 .map(peer -> peer.index)
@@ -453,7 +461,7 @@ public final class ReplicaCore {
     }
 
     private void runChecks() {
-        rejoin.runChecks();
+        rejoin.runChecks(decisionMonitor.checkDecisionsPossible(rejoin.isVoting()));
         clock.adjustOffset();
         detector.updateSuspicions(
                 inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * load.getQuorumStallMicros());

@@ -26,16 +26,11 @@ class AdmissionTest extends Scenario {
         long maxBytes = 100_000;
         long retryWindowMicros = 4 * SECOND;
         startCluster(new Settings().setMaxDeduplicationBytes(maxBytes).setRetryWindowMicros(retryWindowMicros));
-        // The limit applies per replica, so R1 still answers retries while R0 refuses.
-        getReplica(R1).config =
-                new Settings().setRetryWindowMicros(retryWindowMicros).createConfig(R1);
-        restartReplicas(R1);
-        runUntil(() -> cluster.replicas.stream().allMatch(replica -> replica.getState() == LogStatus.State.SERVING));
 
         List<Attempt> attempts = new ArrayList<>();
         while (getReplica(R0).getState() == LogStatus.State.SERVING && requestCount < 10_000) {
             attempts.addAll(submitBatch(R0));
-            runFor(10 * MILLISECOND);
+            runFor(20 * MILLISECOND);
         }
         runFor(200 * MILLISECOND);
         long tableBytes = getReplica(R0).getMetric(Metric.DEDUPLICATION_BYTES);
@@ -43,14 +38,20 @@ class AdmissionTest extends Scenario {
         assertThat(submitBatch(R0)).allMatch(attempt -> attempt.outcome == Outcome.OVERLOADED);
 
         assertThat(attempts).isNotEmpty().allMatch(attempt -> attempt.outcome == Outcome.EXECUTED);
+        // Retries are refused too until the oldest results expire. The later half is still within the window then.
+        runUntil(() -> getReplica(R1).getState() == LogStatus.State.SERVING);
         List<Attempt> retries = cluster.submitRequests(
-                R1, attempts.stream().map(attempt -> attempt.request).toList());
+                R1,
+                attempts.stream()
+                        .skip(attempts.size() / 2)
+                        .map(attempt -> attempt.request)
+                        .toList());
         runUntil(() -> retries.getLast().outcome != null && hasExecuted(R0, retries.getLast().request));
         runFor(200 * MILLISECOND);
         assertThat(retries).allMatch(retry -> retry.outcome == Outcome.DUPLICATE);
         assertThat(getReplica(R0).stateMachine.getHistories())
                 .isEqualTo(getReplica(R1).stateMachine.getHistories());
-        assertThat(getReplica(R0).getMetric(Metric.DEDUPLICATION_BYTES)).isEqualTo(tableBytes);
+        assertThat(getReplica(R0).getMetric(Metric.DEDUPLICATION_BYTES)).isLessThanOrEqualTo(tableBytes);
 
         runFor(retryWindowMicros);
         requireProgress(R0);

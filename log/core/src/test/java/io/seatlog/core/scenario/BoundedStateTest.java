@@ -2,8 +2,11 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.ByteReader;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.SnapshotPart;
@@ -12,9 +15,11 @@ import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +150,54 @@ class BoundedStateTest extends Scenario {
     }
 
     @Test
+    void logsStopGrowingWhileReplicasInContactCannotDecide() {
+        startCluster();
+        restartWithEmptyDisk(R2);
+        runFor(SECOND);
+        crashReplicas(R3, R4);
+        runFor(70 * SECOND);
+        assertThat(getReplica(R2).getState()).isEqualTo(LogStatus.State.REJOINING);
+
+        IntStream.of(R0, R1, R2).forEach(this::assertLogIsConstant);
+
+        getReplica(R3).startProcess();
+        requireProgress(R0, R1, R3);
+        runUntilServing(R2);
+    }
+
+    @Test
+    void boundsLaggardThatReceivesNoHeartbeats() {
+        startLaggard(createSettings());
+        cluster.addDropRule(packet -> packet.receiver() == R4 && packet.hasType(Heartbeat.class));
+
+        runLoad(8 * SECOND, _ -> false);
+
+        assertThat(peakBytes[R4]).isLessThanOrEqualTo(MAX_PEAK_BYTES);
+        settleCluster();
+    }
+
+    @Test
+    void laggardsShareOneSnapshotIfTwoDoNotFit() {
+        startCluster(createSettings().setMaxSnapshotBytes(0));
+        cluster.addDropRule(packet -> packet.sender() >= R3 || packet.receiver() >= R3);
+        runLoad(3 * SECOND, _ -> false);
+
+        List<Long> watermarks = new ArrayList<>();
+        for (int laggard : new int[] {R3, R4}) {
+            cluster.deliverPacket(new Packet(laggard, R0, 0, 0, new SnapshotRequest(0, 0)));
+            var pack =
+                    ByteReader.wrap(listSent(SnapshotPart.class, R0).getLast().data());
+            watermarks.add(Snapshot.decodeParts(List.of(pack.readBytes(pack.readCount())))
+                    .watermark());
+            runLoad(SECOND, _ -> false);
+        }
+
+        assertThat(listSent(SnapshotPart.class, R0)).hasSize(2);
+        assertThat(watermarks.getLast()).isEqualTo(watermarks.getFirst());
+        settleCluster();
+    }
+
+    @Test
     void sourceRetainsInstancesWhileLaggardPullsThemAfterInstallation() {
         startLaggard(createSettings().setMaxStoreBytes(16 * MAX_STORE_BYTES));
         // R4 gets each proposal only by a pull, and only once it is 3 s old.
@@ -232,7 +285,11 @@ class BoundedStateTest extends Scenario {
     private void assertLogIsConstant(int replica) {
         int recordCount = getReplica(replica).log.size();
         runFor(5 * SECOND);
-        assertThat(getReplica(replica).log.size()).as("log records").isEqualTo(recordCount);
+        assertThat(getReplica(replica).log.size())
+                .as(
+                        "log records of R%d, ending with %s",
+                        replica, getReplica(replica).log.getLast())
+                .isEqualTo(recordCount);
     }
 
     private long countLoggedBytes(int replica) {

@@ -1,6 +1,7 @@
 package io.seatlog.core.testing;
 
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
 import java.util.List;
@@ -16,6 +17,8 @@ public final class Settings {
     private long maxStoreBytes = 1L << 30;
     private int admissionHeadroom = 100_000;
     private long maxDeduplicationBytes = 1L << 30;
+    private long maxSnapshotBytes = 1L << 30;
+    private int maxResultBytes;
     private int filterBits = 10;
 
     public Settings setReplicaCount(int count) {
@@ -46,6 +49,16 @@ public final class Settings {
 
     public Settings setMaxDeduplicationBytes(long byteCount) {
         maxDeduplicationBytes = byteCount;
+        return this;
+    }
+
+    public Settings setMaxSnapshotBytes(long byteCount) {
+        maxSnapshotBytes = byteCount;
+        return this;
+    }
+
+    public Settings setMaxResultBytes(int byteCount) {
+        maxResultBytes = byteCount;
         return this;
     }
 
@@ -84,10 +97,14 @@ public final class Settings {
                 maxBatchCommands,
                 lookaheads.get(Math.min(self, lookaheads.size() - 1)),
                 snapshotIntervalMicros,
-                retentionBytes,
-                maxStoreBytes,
+                new HeapBudget(
+                        retentionBytes,
+                        maxStoreBytes,
+                        Long.MAX_VALUE,
+                        maxDeduplicationBytes,
+                        maxSnapshotBytes,
+                        maxResultBytes),
                 admissionHeadroom,
-                maxDeduplicationBytes,
                 filterBits);
     }
 }

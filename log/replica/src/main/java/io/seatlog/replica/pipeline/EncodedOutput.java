@@ -6,6 +6,9 @@ import java.util.List;
 
 /** An output of the protocol, with the bytes of each of its records and transmissions. */
 public record EncodedOutput(Output output, List<byte[]> records, List<byte[]> messages) {
+    /** The objects of an output, which are most of the heap that a small one takes. */
+    private static final long OVERHEAD_BYTES = 1024;
+
     static EncodedOutput encodeOutput(Output output, EnvelopeEncoder encoder) {
         return new EncodedOutput(
                 output,
@@ -22,7 +25,7 @@ public record EncodedOutput(Output output, List<byte[]> records, List<byte[]> me
     }
 
     long countAllBytes() {
-        return sumLengths(records) + sumLengths(messages);
+        return OVERHEAD_BYTES + sumLengths(records) + sumLengths(messages);
     }
 
     private static long sumLengths(List<byte[]> arrays) {

@@ -3,6 +3,7 @@ package io.seatlog.replica.pipeline;
 import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,6 +11,9 @@ import java.util.function.Consumer;
 
 /** Group commit, and the one place that enforces the durability rule of {@link Output}. */
 final class LogStage implements Stage<EncodedOutput> {
+    /** Beyond this delay no peer waits for a message, and the heartbeats behind the sync would fill the heap. */
+    private static final long MAX_MESSAGE_DELAY_MICROS = 2 * Timeouts.MAX_SYNC_DELAY;
+
     private final Environment environment;
     private final DurableStore store;
     private final SnapshotPacer snapshotPacer;
@@ -41,6 +45,12 @@ final class LogStage implements Stage<EncodedOutput> {
     void addOutput(Output output) {
         for (Output.Transmission transmission : output.earlyTransmissions()) {
             environment.sendMessage(transmission, encoder.encode(transmission.envelope()));
+        }
+        if (getDelay(environment.readMonotonicMicros()).totalMicros() > MAX_MESSAGE_DELAY_MICROS) {
+            output = output.dropTransmissions();
+            if (output.isEmpty()) {
+                return;
+            }
         }
         EncodedOutput encoded = EncodedOutput.encodeOutput(output, encoder);
         backlogBytes.addAndGet(encoded.countAllBytes());

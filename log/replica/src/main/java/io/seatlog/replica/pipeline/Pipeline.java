@@ -48,7 +48,13 @@ public final class Pipeline implements CommandLog {
                 return environment.readMonotonicMicros() * 1000;
             }
         });
-        protocol = new ProtocolStage(environment, core, this::measureStageDelay, backlogBytes, this::onOutput);
+        protocol = new ProtocolStage(
+                environment,
+                core,
+                this::measureStageDelay,
+                backlogBytes,
+                config.heap().maxQueuedBytes(),
+                this::onOutput);
         log = new LogStage(environment, store, snapshotPacer, backlogBytes, this::onOutputDurable);
         backupCapture = new BackupCapture(this::getStatus);
         executor = new ExecutorStage(

@@ -17,8 +17,6 @@ import java.util.stream.IntStream;
 
 /** Owns the {@link ReplicaCore}, and limits what enters the pipeline. Only {@link #step} is bound to the stage's thread. */
 final class ProtocolStage implements Stage<ProtocolStage.Input> {
-    /** While more than this waits between the stages, commands are refused and messages are dropped like lost ones. */
-    private static final long MAX_BACKLOG_BYTES = 256L << 20;
 
     record Input(int byteCount, Consumer<ReplicaCore> action) {}
 
@@ -26,6 +24,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private final ReplicaCore core;
     private final Supplier<StageDelay> stageDelay;
     private final AtomicLong backlogBytes;
+    private final long maxBacklogBytes;
     private final Consumer<Output> onOutput;
     private final StatusPublisher publisher;
     private final IdleHeartbeats idleHeartbeats = new IdleHeartbeats();
@@ -39,17 +38,22 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long syncedPosition;
     private long coreMonotonicMicros;
 
-    /** @param stageDelay returns the delay of the slowest stage */
+    /**
+     * @param stageDelay returns the delay of the slowest stage
+     * @param maxBacklogBytes while more waits between the stages, commands are refused and messages are dropped like lost ones
+     */
     ProtocolStage(
             Environment environment,
             ReplicaCore core,
             Supplier<StageDelay> stageDelay,
             AtomicLong backlogBytes,
+            long maxBacklogBytes,
             Consumer<Output> onOutput) {
         this.environment = environment;
         this.core = core;
         this.stageDelay = stageDelay;
         this.backlogBytes = backlogBytes;
+        this.maxBacklogBytes = maxBacklogBytes;
         this.onOutput = onOutput;
         advanceTime(ClockReading.readClocks(environment));
         core.start();
@@ -172,7 +176,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     }
 
     private boolean offerInput(Input input) {
-        if (backlogBytes.get() > MAX_BACKLOG_BYTES) {
+        if (backlogBytes.get() > maxBacklogBytes) {
             return false;
         }
         backlogBytes.addAndGet(input.byteCount);

@@ -27,7 +27,7 @@ final class SnapshotStage implements Stage<Snapshot> {
 
     @Override
     public long countBytes(Snapshot snapshot) {
-        return snapshot.applierParts().stream().mapToLong(part -> part.length).sum();
+        return snapshot.countBytes();
     }
 
     @Override

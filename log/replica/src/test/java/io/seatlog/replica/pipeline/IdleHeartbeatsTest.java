@@ -8,6 +8,7 @@ import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LoadReport;
 import io.seatlog.core.message.Message.Probe;
+import io.seatlog.core.message.Message.TableReport;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
@@ -22,6 +23,7 @@ class IdleHeartbeatsTest {
             true,
             0,
             LoadReport.IDLE,
+            new TableReport(1, false),
             0,
             ZERO,
             ZERO,

@@ -25,11 +25,13 @@ class LogStageTest implements Environment, PositionMarker {
     private final SimulatedDisk disk = new SimulatedDisk(1);
     private final List<Object> releasedEffects = new ArrayList<>();
     private Runnable runStep;
+    private long monotonicMicros = 1;
+    private final AtomicLong backlogBytes = new AtomicLong();
     private final LogStage stage = new LogStage(
             this,
             new ReplicaStorage(null, WriteAheadLog.open(disk, 1 << 16, _ -> {}), null, this),
             new SnapshotPacer(Ticker.systemTicker()),
-            new AtomicLong(),
+            backlogBytes,
             releasedEffects::add);
 
     /** The disk fails only once, so a retry would succeed. */
@@ -64,6 +66,21 @@ class LogStageTest implements Environment, PositionMarker {
         assertThat(releasedEffects).containsExactly(first, first.transmissions().getFirst());
     }
 
+    @Test
+    void queuesNoFurtherMessagesBehindHungSync() {
+        stage.addOutput(createOutput(1, true));
+        long queuedBytes = backlogBytes.get();
+        monotonicMicros += 60_000_000;
+
+        stage.addOutput(createOutput(1, false));
+        assertThat(backlogBytes).hasValue(queuedBytes);
+
+        stage.addOutput(createOutput(2, true));
+        runStep.run();
+        assertThat(releasedEffects).contains(new LogPosition(0, 1), new LogPosition(0, 2));
+        assertThat(backlogBytes).hasValue(0);
+    }
+
     @Override
     public <T> StageQueue<T> scheduleStage(Stage<T> scheduled) {
         List<T> items = new ArrayList<>();
@@ -92,7 +109,7 @@ class LogStageTest implements Environment, PositionMarker {
 
     @Override
     public long readMonotonicMicros() {
-        return 1;
+        return monotonicMicros;
     }
 
     @Override

@@ -76,6 +76,11 @@ public final class ExecutionLog implements ExecutionListener {
         watermarkMicros = newWatermarkMicros;
     }
 
+    @Override
+    public long getMaxRetainedBytes() {
+        return capacityBytes;
+    }
+
     private void evictEntries(long maxRetainedBytes) {
         while (retainedBytes > maxRetainedBytes) {
             Entry oldest = Objects.requireNonNull(findEntry(start.sequence()));

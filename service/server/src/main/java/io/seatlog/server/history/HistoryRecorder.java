@@ -42,7 +42,7 @@ public final class HistoryRecorder implements ExecutionListener {
         this.inventory = inventory;
         this.bufferBytes = bufferBytes;
         if (retainStartup) {
-            startupBuffer = new HistoryBuffer(bufferBytes);
+            startupBuffer = new HistoryBuffer(bufferBytes, this::countQueuedBytes);
             buffers.add(startupBuffer);
             CompletableFuture.delayedExecutor(STARTUP_RETENTION_SECONDS, TimeUnit.SECONDS)
                     .execute(this::discardStartupBuffer);
@@ -59,7 +59,7 @@ public final class HistoryRecorder implements ExecutionListener {
         HistoryBuffer buffer = startupBuffer;
         startupBuffer = null;
         if (buffer == null && buffers.size() < MAX_SUBSCRIBER_COUNT) {
-            buffer = new HistoryBuffer(bufferBytes);
+            buffer = new HistoryBuffer(bufferBytes, this::countQueuedBytes);
             buffers.add(buffer);
         }
         return buffer;
@@ -67,6 +67,19 @@ public final class HistoryRecorder implements ExecutionListener {
 
     void removeSubscriber(HistoryBuffer buffer) {
         buffers.remove(buffer);
+    }
+
+    @Override
+    public long getMaxRetainedBytes() {
+        return bufferBytes;
+    }
+
+    private long countQueuedBytes() {
+        long byteCount = 0;
+        for (HistoryBuffer buffer : buffers) {
+            byteCount += buffer.getQueuedBytes();
+        }
+        return byteCount;
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.history.RecordedEvent.Gap;
 import io.seatlog.server.history.RecordedEvent.State;
 import io.seatlog.server.history.RecordedEvent.Watermark;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -83,6 +84,22 @@ class HistoryRecorderTest {
                 .filteredOn(State.class::isInstance)
                 .extracting(event -> ((State) event).bounds())
                 .containsExactly(new Gap(2, 0));
+    }
+
+    @Test
+    void stalledSubscribersShareOneBuffer() {
+        var recorder = new HistoryRecorder(new SeatInventory(1), false, 64 * RecordedEvent.OVERHEAD_BYTES);
+        List<HistoryBuffer> buffers = new ArrayList<>();
+        for (int watermark = 0; watermark < 400; watermark++) {
+            if (watermark % 100 == 0) {
+                buffers.add(recorder.addSubscriber());
+            }
+            recorder.onWatermarkAdvanced(watermark);
+        }
+
+        assertThat(buffers).allMatch(buffer -> buffer.getQueuedBytes() > 0);
+        assertThat(buffers.stream().mapToLong(HistoryBuffer::getQueuedBytes).sum())
+                .isLessThanOrEqualTo(recorder.getMaxRetainedBytes() * 5 / 4);
     }
 
     @Test

@@ -25,6 +25,7 @@ public final class AdmissionController {
 
     private final Readiness readiness;
     private final ClusterLoad load;
+    private final TableLimit tableLimit;
     private final Submissions submissions;
     private final Proposer proposer;
     private final ClusterClock clock;
@@ -44,11 +45,13 @@ public final class AdmissionController {
             CoreConfig config,
             Readiness readiness,
             ClusterLoad load,
+            TableLimit tableLimit,
             Submissions submissions,
             Proposer proposer,
             ClusterClock clock) {
         this.readiness = readiness;
         this.load = load;
+        this.tableLimit = tableLimit;
         this.submissions = submissions;
         this.proposer = proposer;
         this.clock = clock;
@@ -113,6 +116,7 @@ public final class AdmissionController {
         updatedAt = now;
         proposer.updateWindow();
         submissions.setDeadlineMicros(Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros());
+        submissions.setMaxProposedCommands(tableLimit.computeMaxProposedCommands());
         readiness.updateState();
         limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
 
@@ -127,6 +131,7 @@ public final class AdmissionController {
         addTokens(newCommands, elapsedMicros);
         // A refusal now is a better answer than an unknown outcome at the deadline.
         submissions.refuseFailed(now + Timeouts.COMMIT, getRefusal());
+        submissions.refuseOverdue(now + Timeouts.COMMIT, getRefusal());
         while (submissions.hasFailedCommands() && retries.getTokenCount() > 0 && hasRoom()) {
             retries.takeTokens(submissions.requeueFailed(retries.getTokenCount()));
         }
@@ -175,7 +180,7 @@ public final class AdmissionController {
     }
 
     private boolean hasRoom() {
-        return submissions.getQueuedByteCount() < proposer.getAvailableBytes();
+        return submissions.hasRoom() && submissions.getQueuedByteCount() < proposer.getAvailableBytes();
     }
 
     private void proposeEntry(Entry entry) {

@@ -1,7 +1,6 @@
 package io.seatlog.core.protocol.admission;
 
 import io.seatlog.command.LogStatus.State;
-import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.TimestampAllocator;
 import io.seatlog.core.protocol.liveness.AnnouncementDeadline;
@@ -13,7 +12,7 @@ import io.seatlog.core.protocol.runtime.Timeouts;
 
 /** Decides whether this replica can execute a command in time, however few it is offered. */
 public final class Readiness {
-    private final CoreConfig config;
+
     private final Rejoin rejoin;
     private final FailureDetector detector;
     private final AnnouncementDeadline deadline;
@@ -21,6 +20,7 @@ public final class Readiness {
     private final ExecutorFeed feed;
     private final ResultComparison comparison;
     private final ClusterLoad load;
+    private final TableLimit tableLimit;
     private final ClusterClock clock;
 
     private State state = State.STARTING;
@@ -30,7 +30,6 @@ public final class Readiness {
     private long stalledUntil;
 
     public Readiness(
-            CoreConfig config,
             Rejoin rejoin,
             FailureDetector detector,
             AnnouncementDeadline deadline,
@@ -38,8 +37,9 @@ public final class Readiness {
             ExecutorFeed feed,
             ResultComparison comparison,
             ClusterLoad load,
+            TableLimit tableLimit,
             ClusterClock clock) {
-        this.config = config;
+
         this.rejoin = rejoin;
         this.detector = detector;
         this.deadline = deadline;
@@ -47,6 +47,7 @@ public final class Readiness {
         this.feed = feed;
         this.comparison = comparison;
         this.load = load;
+        this.tableLimit = tableLimit;
         this.clock = clock;
     }
 
@@ -109,8 +110,7 @@ public final class Readiness {
                 || getExecutionLagMicros() > Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros()) {
             state = isClusterStalled() ? State.OVERLOADED : State.CATCHING_UP;
         } else {
-            boolean isTableFull = feed.getProgress().deduplicationBytes() > config.maxDeduplicationBytes();
-            state = isTableFull ? State.OVERLOADED : State.SERVING;
+            state = tableLimit.isReached() ? State.OVERLOADED : State.SERVING;
         }
     }
 }

@@ -53,6 +53,8 @@ public final class Submissions {
     private long queuedCommandCount;
     private long queuedByteCount;
     private long inFlightCommandCount;
+    private long proposedCommandCount;
+    private long maxProposedCommands = Long.MAX_VALUE;
     private long executedCommandCount;
 
     public Submissions(int maxBatchCommands, ClusterClock clock, Counters counters) {
@@ -80,12 +82,23 @@ public final class Submissions {
         deadlineMicros = newDeadlineMicros;
     }
 
+    /** Commands stay queued while this many are proposed and unreported. */
+    void setMaxProposedCommands(long commandCount) {
+        maxProposedCommands = commandCount;
+    }
+
+    /** Whether one more command could be proposed without waiting for results. */
+    boolean hasRoom() {
+        return queuedCommandCount + proposedCommandCount < maxProposedCommands;
+    }
+
+    /** Whether {@link #takeBatch} has a batch. */
     public boolean hasQueuedCommands() {
-        return !queue.isEmpty();
+        return !queue.isEmpty() && proposedCommandCount < maxProposedCommands;
     }
 
     public boolean hasFullBatch() {
-        return queuedCommandCount >= maxBatchCommands;
+        return queuedCommandCount >= maxBatchCommands && hasQueuedCommands();
     }
 
     public void admit(Batch commands, Consumer<Results> submitter) {
@@ -133,6 +146,7 @@ public final class Submissions {
             deadline = Math.min(deadline, part.deadline);
         }
         queuedCommandCount -= commandCount;
+        proposedCommandCount += commandCount;
         queuedByteCount -= byteCount;
         flightsByTimestamp.put(timestamp, new Flight(parts, commandCount, deadline, new BitSet()));
         return Batch.concatenate(parts.stream().map(Part::commands).toList());
@@ -178,6 +192,7 @@ public final class Submissions {
                 maxBatchBytes = Math.clamp(byteCount / 4, MIN_BATCH_BYTES, maxBatchBytes);
                 resizedAt = clock.getMonotonicMicros();
             }
+            proposedCommandCount -= flight.commandCount;
             failedParts.addAll(flight.parts);
         }
     }
@@ -207,6 +222,16 @@ public final class Submissions {
         }
     }
 
+    /** Refuses the queued commands whose deadline is at most {@code monotonicMicros}. */
+    void refuseOverdue(long monotonicMicros, Outcome outcome) {
+        while (!queue.isEmpty() && queue.element().deadline <= monotonicMicros) {
+            Part part = queue.remove();
+            queuedCommandCount -= part.commands.commandCount();
+            queuedByteCount -= part.commands.getByteCount();
+            refusePart(part, outcome);
+        }
+    }
+
     /** Reports OUTCOME_UNKNOWN for the proposed commands whose deadline is at most {@code monotonicMicros}. */
     public void expireFlights(long monotonicMicros) {
         for (var iterator = flightsByTimestamp.values().iterator(); iterator.hasNext(); ) {
@@ -231,6 +256,7 @@ public final class Submissions {
 
     private void reportResults(Flight flight, Results results) {
         inFlightCommandCount -= results.getCount();
+        proposedCommandCount -= results.getCount();
         int batchIndex = 0;
         for (Part part : flight.parts) {
             Results selected = results.selectCommands(batchIndex, part.commands.commandCount(), part.firstIndex);

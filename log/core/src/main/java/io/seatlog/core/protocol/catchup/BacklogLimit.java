@@ -60,11 +60,16 @@ public final class BacklogLimit {
 
     /** Of an ignored peer, only the messages that add no state are handled. Its heartbeat may only show contact. */
     public boolean canHandle(int sender, Message message) {
-        return !isIgnored(sender)
+        return !(isIgnored(sender) || mayHaveTruncated(sender))
                 || switch (message) {
                     case Heartbeat _, Truncated _, Pull _, PullDone _, SnapshotRequest _, SnapshotPart _ -> true;
                     default -> message.isProbeTraffic();
                 };
+    }
+
+    /** Only heartbeats tell what a peer has truncated, and its other messages may arrive without them. */
+    private boolean mayHaveTruncated(int peer) {
+        return !detector.getPeer(peer).isHeard(clock.getMonotonicMicros()) && isFull();
     }
 
     int getIgnoredMask() {
@@ -87,6 +92,7 @@ public final class BacklogLimit {
             byteCount += INTERVAL_BYTES * store.getLog(coordinator).decided.getIntervalCount();
         }
         long recordCount = outbox.getPosition() - advancedPosition;
-        return Math.max(byteCount, recordCount * STORE_BYTES_PER_RECORD) > config.maxStoreBytes();
+        return Math.max(byteCount, recordCount * STORE_BYTES_PER_RECORD)
+                > config.heap().maxStoreBytes();
     }
 }

@@ -95,6 +95,7 @@ public final class CatchUpMonitor {
     private boolean willStoreFillDuringTransfer() {
         double receivedRatio = fetcher.getReceivedRatio();
         return receivedRatio > 0
-                && store.getRetainedBytes() - transferStartBytes > receivedRatio * config.maxStoreBytes();
+                && store.getRetainedBytes() - transferStartBytes
+                        > receivedRatio * config.heap().maxStoreBytes();
     }
 }

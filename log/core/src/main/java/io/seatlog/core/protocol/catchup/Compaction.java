@@ -111,9 +111,9 @@ public final class Compaction {
         // Every undecided instance covers all up to here, so no vote or validation needs them.
         long limit = watermark - Proposal.STALENESS_BOUND_MICROS;
         long pinnedLimit = snapshotSender.findPinnedWatermark(limit) - Proposal.STALENESS_BOUND_MICROS;
-        truncateOldest(Math.min(limit, pinnedLimit), config.retentionBytes(), watermark - Timeouts.RETENTION);
+        truncateOldest(Math.min(limit, pinnedLimit), config.heap().retentionBytes(), watermark - Timeouts.RETENTION);
         // A peer that needs more than this must start again with a newer snapshot.
-        truncateOldest(limit, config.maxStoreBytes(), 0);
+        truncateOldest(limit, config.heap().maxStoreBytes(), 0);
     }
 
     /** Drops instances up to {@code limit} while the instance store exceeds {@code maxBytes} or has any below {@code minTimestamp}. */

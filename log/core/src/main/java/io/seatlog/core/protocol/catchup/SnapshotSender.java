@@ -5,6 +5,7 @@ import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
@@ -12,10 +13,12 @@ import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Serves snapshots to lagging peers. Each is captured on request and sent from memory. */
 public final class SnapshotSender {
@@ -27,6 +30,10 @@ public final class SnapshotSender {
 
     private static final class Transfer {
         final long snapshotId;
+
+        /** Null once {@link #packs} is empty. */
+        @Nullable
+        Snapshot snapshot;
 
         /** Empty once the peer has stopped requesting them. */
         List<List<byte[]>> packs;
@@ -40,11 +47,19 @@ public final class SnapshotSender {
 
         Transfer(long snapshotId, Snapshot snapshot) {
             this.snapshotId = snapshotId;
+
             this.watermark = snapshot.watermark();
+            this.snapshot = snapshot;
             this.packs = SnapshotPacks.groupParts(snapshot.encodeParts());
+        }
+
+        void releaseSnapshot() {
+            snapshot = null;
+            packs = List.of();
         }
     }
 
+    private final long maxBytes;
     private final InstanceStore store;
     private final FailureDetector detector;
     private final ClusterClock clock;
@@ -54,7 +69,13 @@ public final class SnapshotSender {
     private final Set<Integer> waitingPeers = new TreeSet<>();
 
     public SnapshotSender(
-            InstanceStore store, FailureDetector detector, ClusterClock clock, Outbox outbox, RandomGenerator random) {
+            CoreConfig config,
+            InstanceStore store,
+            FailureDetector detector,
+            ClusterClock clock,
+            Outbox outbox,
+            RandomGenerator random) {
+        maxBytes = config.heap().maxSnapshotBytes();
         this.store = store;
         this.detector = detector;
         this.clock = clock;
@@ -78,7 +99,12 @@ public final class SnapshotSender {
         }
     }
 
-    public void onSnapshotCaptured(Snapshot snapshot) {
+    public void onSnapshotCaptured(Snapshot captured) {
+        if (waitingPeers.isEmpty()) {
+            return;
+        }
+        transfers.keySet().removeAll(waitingPeers);
+        Snapshot snapshot = selectSnapshot(captured);
         for (int peer : waitingPeers) {
             var transfer = new Transfer(random.nextLong() | 1, snapshot);
             transfers.put(peer, transfer);
@@ -101,7 +127,7 @@ public final class SnapshotSender {
                 transfer.advancedAt = decidedWatermark < currentWatermark ? now : transfer.advancedAt;
             }
             if (now - transfer.requestedAt > TRANSFER_LIFETIME) {
-                transfer.packs = List.of();
+                transfer.releaseSnapshot();
             }
         });
         transfers
@@ -113,11 +139,36 @@ public final class SnapshotSender {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /**
+     * A snapshot keeps in memory what the executor has since replaced. If another does not fit, the peers share one that
+     * is still usable, or else the earlier transfers end.
+     */
+    private Snapshot selectSnapshot(Snapshot captured) {
+        List<Snapshot> snapshots = transfers.values().stream()
+                .map(transfer -> transfer.snapshot)
+                .filter(Objects::nonNull)
+                .toList();
+        if (snapshots.stream().mapToLong(Snapshot::countBytes).sum() + captured.countBytes() <= maxBytes) {
+            return captured;
+        }
+        for (Snapshot snapshot : snapshots) {
+            if (retainsInstancesAfter(snapshot.watermark())) {
+                return snapshot;
+            }
+        }
+        transfers.values().forEach(Transfer::releaseSnapshot);
+        return captured;
+    }
+
+    private boolean retainsInstancesAfter(long watermark) {
+        return store.getTruncatedThrough() <= watermark - Proposal.STALENESS_BOUND_MICROS;
+    }
+
     private boolean canContinue(Transfer transfer) {
         return !transfer.hasSentLastPart
                 && !transfer.packs.isEmpty()
                 && transfer.advancedAt == 0
-                && store.getTruncatedThrough() <= transfer.watermark - Proposal.STALENESS_BOUND_MICROS;
+                && retainsInstancesAfter(transfer.watermark);
     }
 
     private void sendPart(int peer, Transfer transfer, int index) {

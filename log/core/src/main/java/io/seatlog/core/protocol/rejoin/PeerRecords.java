@@ -12,7 +12,7 @@ import java.util.Arrays;
 
 /** The incarnation, timestamp limit and log position that this replica stores for each replica. */
 public final class PeerRecords {
-    /** About a minute of requests. Each is a log record, and a replica that is cut off cannot truncate its log. */
+    /** About a minute of requests. Each is a log record, and a replica that decides nothing cannot truncate its log. */
     private static final int MAX_UNCONFIRMED_LIMIT_COUNT = 150;
 
     private final CoreConfig config;
@@ -27,6 +27,7 @@ public final class PeerRecords {
     private long inheritedLimit;
     private long confirmedLimit;
     private int unconfirmedLimitCount;
+    private int unusedLimitCount;
 
     PeerRecords(CoreConfig config) {
         this.config = config;
@@ -154,11 +155,16 @@ public final class PeerRecords {
     }
 
     boolean canRequestLimit() {
-        return unconfirmedLimitCount < MAX_UNCONFIRMED_LIMIT_COUNT;
+        return Math.max(unconfirmedLimitCount, unusedLimitCount) < MAX_UNCONFIRMED_LIMIT_COUNT;
+    }
+
+    void markLimitsUsed() {
+        unusedLimitCount = 0;
     }
 
     void requestLimit(long limit) {
         unconfirmedLimitCount++;
+        unusedLimitCount++;
         limits[config.self()] = limit;
         updateConfirmedLimit();
     }

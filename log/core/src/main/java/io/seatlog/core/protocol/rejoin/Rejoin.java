@@ -260,8 +260,12 @@ public final class Rejoin {
         advanceProbing();
     }
 
-    /** Probes, renews the limit, and starts to vote when that is safe. */
-    public void runChecks() {
+    /**
+     * Probes, renews the limit, and starts to vote when that is safe.
+     *
+     * @param canDecide whether the replicas in contact may be able to decide anything
+     */
+    public void runChecks(boolean canDecide) {
         advanceProbing();
         long now = clock.getMonotonicMicros();
         // A reply that does not count yet may count once its sender has advanced.
@@ -272,6 +276,9 @@ public final class Rejoin {
         }
         if (!isVerified() || !clock.isSynchronized()) {
             return;
+        }
+        if (canDecide || (!isVoting() && hasLearnedEnough())) {
+            records.markLimitsUsed();
         }
         long limit = clock.getClusterMicros() + Timeouts.LIMIT_LEAD;
         if (limit - records.getLimit(self) >= Timeouts.LIMIT_STEP && records.canRequestLimit()) {

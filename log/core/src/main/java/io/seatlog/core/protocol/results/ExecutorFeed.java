@@ -68,7 +68,7 @@ public final class ExecutorFeed {
         feedProposals(clock.getClusterMicros());
     }
 
-    private void feedProposals(long limit) {
+    void feedProposals(long limit) {
         long previousMinimum = findMinimumFed();
         boolean hasAdvanced = false;
         for (int coordinator = 0; coordinator < fedThrough.length; coordinator++) {

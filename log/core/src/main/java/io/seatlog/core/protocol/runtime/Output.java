@@ -30,6 +30,11 @@ public record Output(
     /** @param isBulk whether this is catch-up traffic, which must not delay consensus */
     public record Transmission(int peer, boolean isBulk, Envelope envelope) {}
 
+    /** Has the effect of message loss. */
+    public Output dropTransmissions() {
+        return new Output(records, marker, List.of(), List.of(), executorInputs, snapshots, truncateLogThrough);
+    }
+
     public boolean isEmpty() {
         return records.isEmpty()
                 && transmissions.isEmpty()

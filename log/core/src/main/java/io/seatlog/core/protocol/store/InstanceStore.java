@@ -226,7 +226,7 @@ public final class InstanceStore {
         truncatedThrough = through;
         for (CoordinatorLog log : logs) {
             for (Instance instance : log.instances.listEntries(0, through)) {
-                retainedBytes -= getByteCount(instance);
+                retainedBytes -= getByteCount(instance.proposal);
             }
             log.instances.removeEntries(0, through);
             log.decided.add(new Interval(0, through));
@@ -257,7 +257,7 @@ public final class InstanceStore {
 
             log.known.add(Interval.createSingleton(timestamp));
             applyNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));
-            retainedBytes += getByteCount(instance);
+            retainedBytes += getByteCount(proposal);
         }
         return timestamp;
     }
@@ -309,7 +309,8 @@ public final class InstanceStore {
         return promise.through();
     }
 
-    private static long getByteCount(Instance instance) {
-        return INSTANCE_OVERHEAD_BYTES + instance.proposal.batch().getByteCount();
+    /** Returns what {@code proposal} adds to {@link #getRetainedBytes}. */
+    public static long getByteCount(Proposal proposal) {
+        return INSTANCE_OVERHEAD_BYTES + proposal.batch().getByteCount();
     }
 }

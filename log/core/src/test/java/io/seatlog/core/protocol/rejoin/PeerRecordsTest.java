@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LoadReport;
+import io.seatlog.core.message.Message.TableReport;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
@@ -48,6 +49,7 @@ class PeerRecordsTest {
                 true,
                 0,
                 LoadReport.IDLE,
+                new TableReport(1, false),
                 0,
                 ZERO,
                 ZERO,

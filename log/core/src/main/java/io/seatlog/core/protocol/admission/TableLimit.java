@@ -1,0 +1,46 @@
+package io.seatlog.core.protocol.admission;
+
+import io.seatlog.core.message.Message.TableReport;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.results.ExecutorFeed;
+import io.seatlog.core.protocol.runtime.Timeouts;
+
+/** Keeps the deduplication table within the heap of every replica, since each stores what any of them admits. */
+public record TableLimit(CoreConfig config, FailureDetector detector, ExecutorFeed feed, ClusterClock clock) {
+    public TableReport createReport() {
+        long maxBytes = config.heap().maxDeduplicationBytes();
+        boolean isCurrent = clock.getClusterMicros() - feed.getProgress().watermark() <= Timeouts.REQUEST_DEADLINE;
+        return new TableReport(maxBytes, isCurrent && feed.getProgress().deduplicationBytes() > maxBytes);
+    }
+
+    /** Returns the lowest limit of any replica. A silent peer counts too, since it needs the table when it returns. */
+    public long findMaxBytes() {
+        long maxBytes = config.heap().maxDeduplicationBytes();
+        for (Peer peer : detector.getPeers()) {
+            if (peer.heartbeat != null) {
+                maxBytes = Math.min(maxBytes, peer.heartbeat.table().maxBytes());
+            }
+        }
+        return maxBytes;
+    }
+
+    /** The same entries take more bytes on some replicas than on others, so the peers' reports count too. */
+    boolean isReached() {
+        long now = clock.getMonotonicMicros();
+        return feed.getProgress().deduplicationBytes() > findMaxBytes()
+                || detector.getPeerMask(peer -> peer.heartbeat != null
+                                && peer.isHeard(now)
+                                && peer.heartbeat.table().isFull())
+                        != 0;
+    }
+
+    /** Returns how many commands this replica may have proposed whose results are not yet in the table. */
+    long computeMaxProposedCommands() {
+        return isReached()
+                ? 0
+                : Math.max(1, config.heap().computeMaxInFlightCommands(findMaxBytes()) / config.getReplicaCount());
+    }
+}

@@ -1,0 +1,43 @@
+package io.seatlog.core.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HeapBudgetTest {
+    @ParameterizedTest
+    @CsvSource({
+        "512, 46, 96, 17",
+        "4096, 46, 512, 17",
+        "8192, 1526, 512, 17",
+        "1024, 85, 0, 65536",
+        "32768, 46, 512, 17"
+    })
+    void allLimitsTogetherLeaveSlack(long heapMib, long stateMib, long listenerMib, int maxResultBytes) {
+        var budget = HeapBudget.divideHeap(heapMib << 20, stateMib << 20, listenerMib << 20, maxResultBytes);
+
+        long totalBytes = ((2 * stateMib + listenerMib) << 20)
+                + budget.maxStoreBytes()
+                + budget.maxQueuedBytes()
+                + budget.maxDeduplicationBytes()
+                + budget.maxSnapshotBytes();
+        assertThat(totalBytes >> 20).isLessThan(heapMib * 11 / 12);
+    }
+
+    @Test
+    void documentedHeapHoldsTheReferenceLoad() {
+        var budget = HeapBudget.divideHeap(4L << 30, 16 * 3_000_000, 512 << 20, 17);
+
+        assertThat(budget.maxDeduplicationBytes()).isGreaterThan(400_000L * 60 * 40);
+    }
+
+    @Test
+    void rejectsStateWhoseSnapshotsDoNotFit() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> HeapBudget.divideHeap(4L << 30, 16 * 100_000_000L, 512 << 20, 17))
+                .withMessageContainingAll("4096 MiB", "1525 MiB", "-Xmx");
+    }
+}

@@ -1,0 +1,113 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.testing.Settings;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every replica stores the result of each command that any replica admits. */
+class TableLimitTest extends Scenario {
+    private static final long MAX_TABLE_BYTES = 200_000;
+
+    private int requestCount;
+
+    @ParameterizedTest(name = "paused: {0}")
+    @ValueSource(booleans = {false, true})
+    void replicaWithLargerHeapRespectsTheSmallestLimit(boolean isSmallestPaused) {
+        startCluster(new Settings().setReplicaCount(3));
+        getReplica(R2).config = createSmallSettings().createConfig(R2);
+        restartReplicas(R2);
+        runUntilServing(R0, R1, R2);
+        if (isSmallestPaused) {
+            getReplica(R2).pauseProcess();
+            runFor(2 * SECOND);
+        }
+
+        offerLoad(R0);
+
+        assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.OVERLOADED);
+        assertThat(getReplica(R0).getMetric(Metric.DEDUPLICATION_LIMIT_BYTES)).isEqualTo(MAX_TABLE_BYTES);
+        assertThat(getTableBytes(R0)).isBetween(MAX_TABLE_BYTES, MAX_TABLE_BYTES * 5 / 4);
+    }
+
+    @Test
+    void restartedReplicaAdmitsNothingWhileThePeersAreFull() {
+        startCluster(createSmallSettings().enableEagerCompaction());
+        offerLoad(R0);
+        runFor(SECOND);
+        long tableBytes = getTableBytes(R1);
+        assertThat(tableBytes).isGreaterThan(MAX_TABLE_BYTES / 2);
+
+        restartReplicas(R0);
+        runFor(3 * SECOND);
+        offerLoad(R0);
+
+        assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.OVERLOADED);
+        assertThat(getTableBytes(R1)).isEqualTo(tableBytes);
+    }
+
+    @Test
+    void proposesLargeSubmissionInStepsWhoseResultsFit() {
+        startClusterWithLargeResults();
+
+        List<Attempt> attempts = submitCommands(R0, 200);
+        runFor(100 * MILLISECOND, ALL_BUT_LIVENESS);
+
+        assertThat(getReplica(R0).listRecords(Payload.class))
+                .map(payload -> payload.proposal().batch().commandCount())
+                .containsExactly(8, 8, 8);
+        runFor(SECOND);
+        assertThat(attempts).allMatch(attempt -> attempt.outcome == Outcome.EXECUTED);
+    }
+
+    @Test
+    void refusesTheRestOfLargeSubmissionBeforeItsDeadline() {
+        startClusterWithLargeResults();
+        cluster.enableLatency();
+
+        List<Attempt> attempts = submitCommands(R0, 10_000);
+        runFor(2_500 * MILLISECOND);
+
+        assertThat(attempts).map(attempt -> attempt.outcome).containsOnly(Outcome.EXECUTED, Outcome.OVERLOADED);
+        assertThat(getReplica(R0).getMetric(Metric.IN_FLIGHT_COMMANDS)).isZero();
+    }
+
+    /** Each replica has room for 21 results in flight. */
+    private void startClusterWithLargeResults() {
+        startCluster(new Settings()
+                .setReplicaCount(3)
+                .setMaxDeduplicationBytes(64 << 20)
+                .setMaxResultBytes(64 << 10));
+    }
+
+    private static Settings createSmallSettings() {
+        return new Settings().setReplicaCount(3).setMaxDeduplicationBytes(MAX_TABLE_BYTES);
+    }
+
+    private long getTableBytes(int replica) {
+        return getReplica(replica).getMetric(Metric.DEDUPLICATION_BYTES);
+    }
+
+    private void offerLoad(int replica) {
+        for (int step = 0; step < 100; step++) {
+            submitCommands(replica, 100);
+            runFor(20 * MILLISECOND);
+        }
+    }
+
+    private List<Attempt> submitCommands(int replica, int commandCount) {
+        return cluster.submitRequests(
+                replica,
+                IntStream.range(0, commandCount)
+                        .mapToObj(_ -> createRequest("x" + ++requestCount, OTHER_KEY + requestCount))
+                        .toList());
+    }
+}

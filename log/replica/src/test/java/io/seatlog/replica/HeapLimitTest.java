@@ -1,0 +1,131 @@
+package io.seatlog.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Longs;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Metric;
+import io.seatlog.command.StateMachine;
+import io.seatlog.core.execution.Executor;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.HeapBudget;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.protocol.runtime.Output;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(30)
+class HeapLimitTest {
+    private static final long MAX_STORE_BYTES = 100_000;
+    private static final long STEP_MICROS = 100_000;
+
+    private static class CommandCounter implements StateMachine {
+        long commandCount;
+
+        @Override
+        public void execute(Command command, long timestampMicros, ByteWriter result) {
+            commandCount++;
+        }
+
+        @Override
+        public List<byte[]> captureSnapshot() {
+            return List.of(Longs.toByteArray(commandCount));
+        }
+
+        @Override
+        public void restoreSnapshot(List<byte[]> parts) {
+            commandCount = Longs.fromByteArray(parts.getFirst());
+        }
+    }
+
+    private final StoredReplica stored = new StoredReplica(1, 0, 1).initializeDisk();
+    private final CoreConfig config = new ReplicaOptions(new UUID(0, 1), 3, 0, Path.of("unused"))
+            .createCoreConfig(new HeapBudget(0, MAX_STORE_BYTES, 0, 0, 0, 0));
+    private long timestamp;
+
+    @Test
+    void replaysLogOfManyTimesTheStoreLimitWithinThatLimit() {
+        stored.startProcess();
+        // The second round continues the snapshot of the first.
+        for (int round = 1; round <= 2; round++) {
+            logCommands(500);
+
+            var counter = new CommandCounter();
+            stored.storage =
+                    ReplicaStorage.open(stored.disk, stored.marker, config, StoredReplica.SEGMENT_BYTES, 1, counter);
+            var core = stored.storage.core();
+            core.setTime(1, timestamp + STEP_MICROS);
+            core.start();
+
+            assertThat(core.getStatus().metrics().get(Metric.RETAINED_BYTES)).isLessThan(MAX_STORE_BYTES);
+            Output output = core.takeOutput();
+            assertThat(StoredReplica.findState(output.records().getFirst().envelope())
+                            .diskState())
+                    .isEqualTo(DiskState.CURRENT);
+            var executor = new Executor(config, counter, new ExecutionListener() {}, _ -> {});
+            output.executorInputs().forEach(executor::addInput);
+            executor.executeReadyInstances();
+            assertThat(counter.commandCount).isEqualTo(500L * round);
+        }
+    }
+
+    @Test
+    void terminatesAlthoughLoggingTheFailureRunsOutOfMemory(@TempDir Path directory) {
+        var options = new ReplicaOptions(UUID.randomUUID(), 1, 0, directory);
+        var stateMachine = new CommandCounter() {
+            @Override
+            public void execute(Command command, long timestampMicros, ByteWriter result) {
+                Thread failedThread = Thread.currentThread();
+                throw new IllegalStateException() {
+                    @Override
+                    public String getMessage() {
+                        if (Thread.currentThread().equals(failedThread)) {
+                            throw new OutOfMemoryError("simulated");
+                        }
+                        return "simulated";
+                    }
+                };
+            }
+        };
+        Replica.initializeDataDirectory(options);
+        try (Replica replica = Replica.start(
+                options, stateMachine, HungReplicaTest.createUnusedTransport(), new ExecutionListener() {})) {
+            var _ = replica.execute(Request.create(new byte[0], 1), Duration.ofSeconds(25));
+
+            assertThatThrownBy(replica::awaitTermination)
+                    .isInstanceOf(ExecutionException.class)
+                    .hasCauseInstanceOf(IllegalStateException.class);
+        }
+    }
+
+    private void logCommands(int commandCount) {
+        for (int index = 0; index < commandCount; index++) {
+            long previousTimestamp = timestamp;
+            timestamp = Math.max(timestamp, 100 * STEP_MICROS) + STEP_MICROS;
+            var id = new InstanceId(1, timestamp);
+            var deps = TimestampVector.create(3, _ -> timestamp);
+            var request = new Request(new UUID((timestamp / 1000) << 16, index), new long[] {1}, new byte[1000]);
+            List<Interval> unused = List.of(new Interval(previousTimestamp, timestamp));
+            stored.syncRecord(
+                    new Message.Payload(new Proposal(id, previousTimestamp, deps, request.encodeBatch())),
+                    new Message.Commit(id, deps),
+                    new Message.CommitNop(0, unused),
+                    new Message.CommitNop(2, unused));
+        }
+        stored.writeMarker();
+    }
+}
