@@ -147,10 +147,10 @@ final class Dispatcher implements ReplicaConnection.Listener {
         }
     }
 
-    /** Queues the unanswered commands of each attempt on {@code replica} that is at least {@code minAgeNanos} old. */
+    /** Queues the unanswered commands of each attempt on {@code replica} that is at least {@code minAgeNanos} old and not in transit. */
     private void supersedeAttempts(ReplicaConnection replica, long minAgeNanos, long nowNanos) {
         for (Attempt attempt = replica.attempts.findOldestActiveAttempt();
-                attempt != null && nowNanos - attempt.sentNanos >= minAgeNanos;
+                attempt != null && nowNanos - attempt.sentNanos >= minAgeNanos && !replica.isInTransit(attempt);
                 attempt = replica.attempts.findOldestActiveAttempt()) {
             replica.attempts.markSuperseded(attempt);
             var hedge = new Transmission(attempt.batch, /* mayHaveExecuted= */ true, attempt.triedReplicas, nowNanos);
@@ -186,7 +186,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         if (results.getResultCount() > 0) {
             synchronized (handler) {
                 handler.onGroupStart();
-                handleAnswers(replica.attempts, nowNanos);
+                handleAnswers(replica, nowNanos);
             }
             queueOpenRetry(nowNanos);
         }
@@ -195,7 +195,8 @@ final class Dispatcher implements ReplicaConnection.Listener {
         processDueWork(nowNanos);
     }
 
-    private void handleAnswers(AttemptTable attempts, long nowNanos) {
+    private void handleAnswers(ReplicaConnection replica, long nowNanos) {
+        AttemptTable attempts = replica.attempts;
         int errorIndex = 0;
         Attempt attempt = null;
         long attemptId = -1;
@@ -206,6 +207,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
             if (attemptId != Attempt.decodeId(sequence)) {
                 attemptId = Attempt.decodeId(sequence);
                 attempt = attempts.findAttempt(attemptId);
+                if (attempt != null) {
+                    replica.recordDelivery(attempt.sentNanos, nowNanos);
+                }
             }
             int position = Attempt.decodePosition(sequence);
             if (attempt != null && attempt.isUnanswered(position)) {

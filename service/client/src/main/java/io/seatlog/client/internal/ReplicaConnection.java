@@ -43,6 +43,7 @@ public final class ReplicaConnection {
     final Set<Runnable> unaryHedges = new LinkedHashSet<>();
 
     private final SilenceDetector silence = new SilenceDetector();
+    private final CongestionDetector congestion;
     private final Endpoint endpoint;
     private final TaskScheduler scheduler;
     private final Listener listener;
@@ -56,24 +57,34 @@ public final class ReplicaConnection {
     private @Nullable Stream stream;
     private @Nullable String accessDenial;
     private long reconnectNanos;
+    /** The send time of the latest message that the replica has answered. */
+    private long deliveredThroughNanos;
+
     private long usedCredits;
     private long creditLimit;
     private int unreportedRefusalCount;
     private long commitLatencyNanos;
 
     ReplicaConnection(
-            int index, ClientOptions options, TaskScheduler scheduler, ReplicaChannel channel, Listener listener) {
+            int index,
+            ClientOptions options,
+            TaskScheduler scheduler,
+            ReplicaChannel channel,
+            CongestionDetector congestion,
+            Listener listener) {
         this.index = index;
         this.bit = 1L << index;
         this.endpoint = options.endpoints().get(index);
         this.scheduler = scheduler;
         this.listener = listener;
         this.channel = channel;
+        this.congestion = congestion;
         pingDelayNanos = Math.min(options.silenceTimeout().toNanos() * 3 / 8, POLL_INTERVAL_NANOS);
         pingTimeoutNanos = options.silenceTimeout().toNanos() - pingDelayNanos;
         streamTimeoutNanos = Math.max(options.requestTimeout().toNanos(), MIN_STREAM_TIMEOUT_NANOS);
         reconnectNanos = scheduler.getTimeNanos();
         originNanos = reconnectNanos - 1;
+        deliveredThroughNanos = originNanos;
     }
 
     /** Returns true if the replica is ready and its stream is writable. */
@@ -117,6 +128,19 @@ public final class ReplicaConnection {
         unreportedRefusalCount += commandCount;
     }
 
+    /** Records an answer to the message that was sent at {@code sentNanos}. */
+    void recordDelivery(long sentNanos, long nowNanos) {
+        congestion.recordDelivery(sentNanos, nowNanos);
+        if (sentNanos - deliveredThroughNanos > 0) {
+            deliveredThroughNanos = sentNanos;
+        }
+    }
+
+    /** Returns true if the replica is still answering earlier messages, so that {@code attempt} may not have arrived. */
+    boolean isInTransit(Attempt attempt) {
+        return health.isReady() && attempt.sentNanos - deliveredThroughNanos >= 0;
+    }
+
     /** Records the arrival of a ResultBatch, and its state if it has one. */
     void recordMessage(@Nullable StreamState state, long nowNanos) {
         silence.recordMessage(nowNanos);
@@ -132,6 +156,7 @@ public final class ReplicaConnection {
             health.recordReady(nowNanos);
         }
         if (state.getPong() != 0) {
+            recordDelivery(originNanos + state.getPong(), nowNanos);
             roundTrip.recordSample(nowNanos - originNanos - state.getPong());
             if (!roundTrip.hasEnoughSamples()) {
                 sendPing(nowNanos);
@@ -157,13 +182,26 @@ public final class ReplicaConnection {
             // TCP takes minutes to notice that its peer has lost power.
             closeStream("the replica does not read or answer");
             channel.resetConnection();
-        } else if (health.isReachable()
-                && silence.isPingOverdue(pingTimeoutNanos + roundTrip.getRoundTripNanos() + silenceExtensionNanos)) {
+        } else if (health.isReachable() && detectSilence(nowNanos, silenceExtensionNanos)) {
             LOGGER.log(Level.DEBUG, "{0} is silent", endpoint);
             health.recordUnreachable(nowNanos);
         } else if (silence.isPingDue(nowNanos, getPingIntervalNanos(hasWaitingCommands))) {
             sendPing(nowNanos);
         }
+    }
+
+    private boolean detectSilence(long nowNanos, long extensionNanos) {
+        long timeoutNanos = pingTimeoutNanos + roundTrip.getRoundTripNanos();
+        if (!silence.isPingOverdue(timeoutNanos + extensionNanos)) {
+            return false;
+        }
+        if (attempts.findOldestActiveAttempt() != null) {
+            congestion.recordSilence(bit, nowNanos);
+        }
+        // An answer to a later message shows that the ping is no longer in the link's queue.
+        return !congestion.isCongested(nowNanos)
+                || (silence.isPingOverdue(timeoutNanos + CongestionDetector.SILENCE_EXTENSION_NANOS)
+                        && congestion.hasDeliveryAfter(silence.getPingNanos()));
     }
 
     private long getPingIntervalNanos(boolean hasWaitingCommands) {

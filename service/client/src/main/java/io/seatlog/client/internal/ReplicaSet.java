@@ -33,8 +33,10 @@ public final class ReplicaSet {
             ReplicaConnection.Listener listener) {
         this.order = order;
         startNanos = scheduler.getTimeNanos();
+        var congestion = new CongestionDetector(startNanos);
         connections = IntStream.range(0, options.endpoints().size())
-                .mapToObj(index -> new ReplicaConnection(index, options, scheduler, channels.get(index), listener))
+                .mapToObj(index ->
+                        new ReplicaConnection(index, options, scheduler, channels.get(index), congestion, listener))
                 .toList();
     }
 

@@ -36,6 +36,10 @@ final class SilenceDetector {
         tickCount++;
     }
 
+    long getPingNanos() {
+        return pingNanos;
+    }
+
     boolean isPingDue(long nowNanos, long intervalNanos) {
         return !isPingPending && nowNanos - lastMessageNanos >= intervalNanos;
     }

@@ -9,6 +9,7 @@ import io.seatlog.api.StreamState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /** A replica in virtual time. The test sets the fields that control its answers. */
 final class FakeReplica implements ReplicaChannel {
@@ -20,6 +21,7 @@ final class FakeReplica implements ReplicaChannel {
     Status status = Status.OK;
     long commitMillis = 200;
     long credits = 1_000_000;
+    ToLongFunction<CommandBatch> uplinkDelayNanos = batch -> 0;
     boolean advisesHedging;
     /** Whether the replica serves, and so grants credits, while it advises hedging. */
     boolean isOnlySlow;
@@ -91,7 +93,7 @@ final class FakeReplica implements ReplicaChannel {
         public void sendCommands(ByteString commands) {
             try {
                 CommandBatch batch = CommandBatch.parseFrom(commands);
-                scheduleTask(oneWayNanos, () -> receiveBatch(batch));
+                scheduleTask(oneWayNanos + uplinkDelayNanos.applyAsLong(batch), () -> receiveBatch(batch));
             } catch (InvalidProtocolBufferException exception) {
                 throw new AssertionError(exception);
             }

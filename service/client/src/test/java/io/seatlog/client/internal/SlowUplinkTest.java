@@ -1,0 +1,73 @@
+package io.seatlog.client.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.api.Status;
+import io.seatlog.client.internal.VirtualClient.Result;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** All streams share one FIFO uplink, on which each batch takes a fixed time. */
+class SlowUplinkTest {
+    private final VirtualClient client = new VirtualClient(options -> options, 0, 10, 20, 30, 40);
+    private long uplinkIdleMillis;
+
+    private void sendBursts(long batchMillis, int batchCount, long intervalMillis, int burstCount) {
+        for (FakeReplica replica : client.replicas) {
+            replica.uplinkDelayNanos = batch -> {
+                long nowMillis = client.scheduler.getElapsedMillis();
+                uplinkIdleMillis = Math.max(uplinkIdleMillis, nowMillis) + batchMillis * batch.getOwnersCount();
+                return TimeUnit.MILLISECONDS.toNanos(uplinkIdleMillis - nowMillis);
+            };
+        }
+        for (int burst = 0; burst < burstCount; burst++) {
+            for (int index = 0; index < batchCount; index++) {
+                client.sendCommand();
+            }
+            client.scheduler.runTasksFor(intervalMillis);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 1, 500", "300, 4, 2000", "10, 300, 4000"})
+    void sendsFewHedgesOnALinkThatCarriesTheLoad(long batchMillis, int batchCount, long intervalMillis) {
+        sendBursts(batchMillis, batchCount, intervalMillis, 30);
+
+        assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
+        assertThat(client.results.stream()
+                        .mapToInt(Result::attemptCount)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(1.2);
+    }
+
+    @Test
+    @ExpectedToFail("The burst that reveals the congestion is sent three times")
+    void completesBurstsThatOccupyTheLinkForSeconds() {
+        sendBursts(500, 9, 6_000, 10);
+
+        assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
+    }
+
+    @Test
+    void failsOverDuringCongestion() {
+        sendBursts(300, 1, 500, 30);
+        client.first.pauseProcess();
+        sendBursts(300, 1, 500, 30);
+
+        assertThat(client.awaitResults())
+                .allMatch(result -> result.status() == Status.OK && result.latencyMillis() < 3_000);
+    }
+
+    @Test
+    void restoresTheSilenceTimeoutAfterCongestion() {
+        sendBursts(300, 1, 500, 30);
+        sendBursts(0, 1, 500, 12);
+        client.first.pauseProcess();
+
+        assertThat(client.runCommand().latencyMillis()).isLessThan(300);
+    }
+}
