@@ -225,7 +225,22 @@ tests:
         exp_alerts:
           - exp_labels: {job: seatlog, instance: a, severity: critical}
             exp_annotations:
-              summary: The replica has restarted three times in 15 minutes.
+              summary: The replica has restarted three times in 15 minutes, or has completed no start in 3 minutes.
+              runbook: docs/operations.md#full-disk
+
+  - interval: 5s
+    input_series:
+      - {series: 'process_start_time_seconds{job="seatlog", instance="a"}', values: 1x10 stale}
+      - {series: 'up{job="seatlog", instance="a"}', values: 1x10 0x50}
+      - {series: 'up{job="seatlog", instance="b"}', values: 1x48 0x12}
+      - {series: 'up{job="seatlog", instance="c"}', values: _x55 0x5}
+    alert_rule_test:
+      - alertname: SeatlogRestarting
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: critical}
+            exp_annotations:
+              summary: The replica has restarted three times in 15 minutes, or has completed no start in 3 minutes.
               runbook: docs/operations.md#full-disk
 
   - interval: 5s

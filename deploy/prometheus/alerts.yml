@@ -149,9 +149,12 @@ groups:
           runbook: docs/operations.md#expired-feed-cursor
 
       - alert: SeatlogRestarting
-        expr: changes(process_start_time_seconds{job="seatlog"}[15m]) > 2
+        # A start that fails before the port opens, as on a full disk, is never scraped.
+        expr: >-
+          changes(process_start_time_seconds{job="seatlog"}[15m]) > 2
+          or (max_over_time(up{job="seatlog"}[3m]) == 0 and up{job="seatlog"} offset 3m)
         labels:
           severity: critical
         annotations:
-          summary: The replica has restarted three times in 15 minutes.
+          summary: The replica has restarted three times in 15 minutes, or has completed no start in 3 minutes.
           runbook: docs/operations.md#full-disk

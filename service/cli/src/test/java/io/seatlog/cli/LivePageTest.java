@@ -3,9 +3,14 @@ package io.seatlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import java.awt.image.BufferedImage;
 import java.io.File;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +42,7 @@ class LivePageTest {
     Path directory;
 
     /** Returns the document after its scripts have run, and saves a screenshot. */
-    private String loadPage(URI uri) throws Exception {
+    private String loadPage(URI uri, int virtualMillis) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 CHROMIUM.orElseThrow().toString(),
                 "--headless",
@@ -51,7 +56,7 @@ class LivePageTest {
                 "--user-data-dir=" + directory.resolve("profile"),
                 "--window-size=1280,800",
                 // Virtual time stands still while a request is pending, so a slow machine changes nothing.
-                "--virtual-time-budget=1500",
+                "--virtual-time-budget=" + virtualMillis,
                 "--screenshot=" + directory.resolve("page.png"),
                 "--dump-dom",
                 uri.toString()));
@@ -72,12 +77,13 @@ class LivePageTest {
         return Files.readString(documentFile);
     }
 
-    /** Reloads, because the page shows a state that is up to a second old. */
+    /** Reloads, because the page shows a state that is up to a second old, and no rate for the second in which it starts. */
     private String waitForPage(URI uri, String... expectedTexts) throws Exception {
-        Predicate<String> isComplete = document -> Arrays.stream(expectedTexts).allMatch(document::contains);
-        String document = loadPage(uri);
+        Predicate<String> isComplete = document ->
+                Arrays.stream(expectedTexts).allMatch(document::contains) && !document.contains("id=\"throughput\">–");
+        String document = loadPage(uri, 1500);
         for (int loadCount = 1; loadCount < MAX_LOAD_COUNT && !isComplete.test(document); loadCount++) {
-            document = loadPage(uri);
+            document = loadPage(uri, 1500);
         }
         assertThat(document).contains(expectedTexts);
         return document;
@@ -88,6 +94,46 @@ class LivePageTest {
         return Arrays.stream(image.getRGB(0, 0, image.getWidth(), image.getHeight(), null, 0, image.getWidth()))
                 .filter(pixel -> pixel == color)
                 .count();
+    }
+
+    /** Replaces fetch, because a pending network request would stop the browser's virtual time. */
+    @Test
+    void showsNothingAsCurrentOnceTheReplicaStopsAnswering() throws Exception {
+        assumeTrue(CHROMIUM.isPresent(), "chromium is not on the PATH");
+        String fetchScript = """
+                <script>
+                const responses = [
+                  Response.json({name: "a", state: "SERVING", seatCount: 4,
+                    regions: [{name: "a", suspected: false}, {name: "b", suspected: false}],
+                    samples: [[7, 7], null, [7, 7]].map((commandsPerSecond, index) =>
+                      ({timeMs: 1000 * index, commandsPerSecond, p50Ms: null, p99Ms: null}))}),
+                  new Response(new Uint8Array(1), {headers: {"seatlog-staleness-ms": "100"}})];
+                window.fetch = async () => responses.shift() ?? new Promise(() => {});
+                </script>""";
+        var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            String path = exchange.getRequestURI().getPath();
+            try (exchange;
+                    var file = getClass()
+                            .getResourceAsStream("/io/seatlog/server/page" + path.substring(path.lastIndexOf('/')))) {
+                exchange.getResponseHeaders().set("Content-Type", URLConnection.guessContentTypeFromName(path));
+                exchange.sendResponseHeaders(200, 0);
+                file.transferTo(exchange.getResponseBody());
+                if (path.endsWith(".html")) {
+                    exchange.getResponseBody().write(fetchScript.getBytes(StandardCharsets.UTF_8));
+                }
+            }
+        });
+        server.start();
+        try {
+            assertThat(loadPage(
+                            URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/index.html"), 3800))
+                    .contains("id=\"free-count\">4<", ">This replica does not answer<", ">Unknown<")
+                    .doesNotContain(">Reachable<", ">Serving<", "id=\"throughput\">14<")
+                    .containsPattern("as of [2-9][.\\d]* s ago");
+        } finally {
+            server.stop(0);
+        }
     }
 
     @Test

@@ -34,17 +34,20 @@ public final class Overview implements HttpResource {
             List<Long> commandCounts,
             ClassicHistogramBuckets latencies) {}
 
-    record Region(String name, boolean suspected) {}
+    /** @param suspected null if unknown, since a replica without a quorum starts no suspicion */
+    record Region(String name, @Nullable Boolean suspected) {}
 
-    /** The interval between two readings. A quantile or ratio is null if this replica executed no client's command. */
+    /** The interval between two readings. A quantile or ratio is null if this replica executed no client's command. The rates are null if it did not keep up with the cluster. */
     record Sample(
             long timeMs,
-            List<Long> commandsPerSecond,
+            @Nullable List<Long> commandsPerSecond,
             @Nullable Long p50Ms,
             @Nullable Long p99Ms,
             @Nullable Double fastPathRatio) {}
 
     record Document(String name, LogStatus.State state, int seatCount, List<Region> regions, List<Sample> samples) {}
+
+    private static final long MAX_CURRENT_LAG_MICROS = 1_000_000;
 
     private final String name;
     private final List<String> replicaNames;
@@ -76,7 +79,9 @@ public final class Overview implements HttpResource {
 
     private Document createDocument(LogStatus.State state, List<Integer> suspectedReplicas) {
         List<Region> regions = IntStream.range(0, replicaNames.size())
-                .mapToObj(index -> new Region(replicaNames.get(index), suspectedReplicas.contains(index)))
+                .mapToObj(index -> new Region(
+                        replicaNames.get(index),
+                        suspectedReplicas.contains(index) ? Boolean.TRUE : state.isServing() ? Boolean.FALSE : null))
                 .toList();
         return new Document(name, state, seatCount, regions, List.copyOf(samples));
     }
@@ -92,10 +97,15 @@ public final class Overview implements HttpResource {
         long totalCount = fastCount + computeIncrease(start, end, Metric.SLOW_PATH_COMMANDS_TOTAL);
         return new Sample(
                 end.unixMillis(),
-                rates,
+                isCurrent(start.status()) && isCurrent(end.status()) ? rates : null,
                 estimateQuantileMillis(start.latencies(), end.latencies(), 0.5),
                 estimateQuantileMillis(start.latencies(), end.latencies(), 0.99),
                 totalCount == 0 ? null : Double.valueOf((double) fastCount / totalCount));
+    }
+
+    private static boolean isCurrent(LogStatus status) {
+        return status.state().isServing()
+                && status.metrics().getOrDefault(Metric.EXECUTION_LAG_MICROS, 0L) <= MAX_CURRENT_LAG_MICROS;
     }
 
     private static long computeIncrease(Reading start, Reading end, Metric metric) {

@@ -65,11 +65,13 @@ export function drawChart(canvas, { timesMs, series, formatValue, isStacked = fa
       segment.forEach((point) => context.lineTo(...point));
       context.stroke();
       if (isStacked) {
-        lowerPoints.toReversed().forEach((point) => context.lineTo(...point));
+        const firstIndex = points.indexOf(segment[0]);
+        const lowerSegment = lowerPoints.slice(firstIndex, firstIndex + segment.length);
+        lowerSegment.toReversed().forEach((point) => context.lineTo(...point));
         context.fillStyle = `${color}66`;
         context.fill();
-        lowerPoints = points;
       }
     }
+    lowerPoints = points;
   }
 }

@@ -8,11 +8,16 @@ import { describeDots, drawStadium, summarizeSeats } from "./stadium.js";
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10_000;
 const MAX_SEATS_PER_REQUEST = 8_000_000;
-const MAX_NORMAL_STALENESS_MS = 2000;
+const MAX_NORMAL_STALENESS_MS = 3000;
+const MAX_RESPONSE_DELAY_MS = 1500;
+const STATUS_INTERVAL_MS = 500;
 
 const getElement = (id) => document.getElementById(id);
 let overview = null;
 let seats = null;
+let isAnswering = true;
+let overviewError = null;
+let seatsError = null;
 
 function setText(id, value, format = String) {
   getElement(id).textContent = value === null || value === undefined ? "–" : format(value);
@@ -35,25 +40,28 @@ async function fetchPath(path) {
 
 async function fetchSeats(seatCount) {
   const states = new Uint8Array(Math.ceil(seatCount / 4));
-  let stalenessMs = 0;
+  // On the scale of Date.now(), which unlike performance.now() advances while the computer sleeps.
+  let asOfMs = Infinity;
   for (let firstSeat = 0; firstSeat < seatCount; firstSeat += MAX_SEATS_PER_REQUEST) {
     const count = Math.min(MAX_SEATS_PER_REQUEST, seatCount - firstSeat);
+    const requestMs = Date.now();
     const response = await fetchPath(`v1/seat-map?firstSeat=${firstSeat}&seatCount=${count}`);
     states.set(new Uint8Array(await response.arrayBuffer()), firstSeat / 4);
-    stalenessMs = Math.max(stalenessMs, Number(response.headers.get("seatlog-staleness-ms")));
+    asOfMs = Math.min(asOfMs, requestMs - Number(response.headers.get("seatlog-staleness-ms")));
   }
-  return { ...summarizeSeats(states, seatCount), stalenessMs };
+  return { ...summarizeSeats(states, seatCount), asOfMs };
 }
 
 function renderOverview() {
   const { samples, regions } = overview;
   const timesMs = samples.map((sample) => sample.timeMs);
-  const latest = samples.at(-1);
+  const latest = isAnswering ? samples.at(-1) : null;
   document.title = `seatlog · ${overview.name}`;
   setText("replica-name", overview.name);
-  renderRegions(overview);
+  renderRegions(overview, isAnswering);
 
-  const sumRates = (sample, regionCount) => sample.commandsPerSecond.slice(0, regionCount).reduce((a, b) => a + b);
+  const sumRates = (sample, regionCount) =>
+    sample.commandsPerSecond?.slice(0, regionCount).reduce((a, b) => a + b) ?? null;
   setText("throughput", latest && sumRates(latest, regions.length), formatCount);
   drawChart(getElement("throughput-chart"), {
     timesMs,
@@ -82,38 +90,65 @@ function renderSeats() {
   setText("sold-count", seats.soldCount, formatCount);
   setText("held-count", seats.heldCount, formatCount);
   setText("free-count", seats.seatCount - seats.soldCount - seats.heldCount, formatCount);
-  setText("staleness", `as of ${formatMillis(seats.stalenessMs)} ago`);
   setText("stadium-caption", describeDots(seats));
   drawStadium(getElement("stadium"), seats);
 }
 
-async function refreshPage() {
-  try {
-    overview = await (await fetchPath("v1/overview")).json();
-    renderOverview();
-    seats = await fetchSeats(overview.seatCount);
-    renderSeats();
-    const isStale = seats.stalenessMs > MAX_NORMAL_STALENESS_MS;
-    setConnection(isStale ? "This replica is behind" : "Live", isStale ? "warning" : "good");
-  } catch (error) {
-    if (error.status === undefined) {
-      console.error(error);
-      setConnection("This replica does not answer", "bad");
-    } else {
-      setConnection(error.message, "warning");
-    }
+/** Also runs on a timer, so that the seats age while no response arrives. */
+function renderStatus() {
+  const stalenessMs = seats && Date.now() - seats.asOfMs;
+  if (seats) setText("staleness", `as of ${formatMillis(stalenessMs)} ago`);
+  if (!isAnswering) {
+    setConnection(overviewError?.status ? overviewError.message : "This replica does not answer", "bad");
+  } else if (seatsError) {
+    setConnection(seatsError.status ? seatsError.message : "The seat map did not arrive", "warning");
+  } else if (seats) {
+    const isStale = stalenessMs > MAX_NORMAL_STALENESS_MS;
+    setConnection(isStale ? "The seats are out of date" : "Live", isStale ? "warning" : "good");
   }
 }
 
-async function pollReplica() {
-  if (!document.hidden) {
-    await refreshPage();
+function setAnswering(value) {
+  isAnswering = value;
+  if (overview) renderOverview();
+  renderStatus();
+}
+
+async function refreshOverview() {
+  const delayTimer = setTimeout(setAnswering, MAX_RESPONSE_DELAY_MS, false);
+  try {
+    const isFirstResponse = !overview;
+    overview = await (await fetchPath("v1/overview")).json();
+    overviewError = null;
+    if (isFirstResponse) pollReplica(refreshSeats);
+  } catch (error) {
+    overviewError = error;
   }
-  setTimeout(pollReplica, POLL_INTERVAL_MS);
+  clearTimeout(delayTimer);
+  setAnswering(!overviewError);
+}
+
+async function refreshSeats() {
+  try {
+    seats = await fetchSeats(overview.seatCount);
+    seatsError = null;
+    renderSeats();
+  } catch (error) {
+    seatsError = error;
+  }
+  renderStatus();
+}
+
+async function pollReplica(refreshPart) {
+  if (!document.hidden) {
+    await refreshPart().catch(console.error);
+  }
+  setTimeout(pollReplica, POLL_INTERVAL_MS, refreshPart);
 }
 
 new ResizeObserver(() => {
   if (overview) renderOverview();
   if (seats) renderSeats();
 }).observe(document.querySelector("main"));
-pollReplica();
+setInterval(renderStatus, STATUS_INTERVAL_MS);
+pollReplica(refreshOverview);

@@ -14,13 +14,21 @@ import tools.jackson.databind.json.JsonMapper;
 class OverviewTest {
     private final Overview overview = new Overview("a", List.of("a", "b"), 10);
 
+    private LogStatus.State state = LogStatus.State.SERVING;
+    private long lagMicros;
+
     private void addReading(long second, long commandCount, long... latencyCounts) {
         var metrics = Map.of(
-                Metric.FAST_PATH_COMMANDS_TOTAL, 3 * commandCount, Metric.SLOW_PATH_COMMANDS_TOTAL, commandCount);
+                Metric.FAST_PATH_COMMANDS_TOTAL,
+                3 * commandCount,
+                Metric.SLOW_PATH_COMMANDS_TOTAL,
+                commandCount,
+                Metric.EXECUTION_LAG_MICROS,
+                lagMicros);
         overview.addReading(new Overview.Reading(
                 1000 * second,
                 1_000_000_000 * second,
-                new LogStatus(LogStatus.State.SERVING, List.of(1), metrics),
+                new LogStatus(state, List.of(1), metrics),
                 List.of(commandCount, 0L),
                 ClassicHistogramBuckets.of(new double[] {0.1, 0.2, Double.POSITIVE_INFINITY}, latencyCounts)));
     }
@@ -42,6 +50,24 @@ class OverviewTest {
                    {"timeMs": 2000, "commandsPerSecond": [100, 0], "p50Ms": 152, "p99Ms": 200, "fastPathRatio": 0.75},
                    {"timeMs": 3000, "commandsPerSecond": [0, 0], "p50Ms": null, "p99Ms": null, "fastPathRatio": null}]}
                 """));
+    }
+
+    @Test
+    void reportsNoPeerAsReachableWithoutAQuorum() {
+        state = LogStatus.State.NO_QUORUM;
+        addReading(0, 0, 0, 0, 0);
+        assertThat(readJson().findValues("suspected")).map(JsonNode::toString).containsExactly("null", "true");
+    }
+
+    @Test
+    void reportsNoClusterRateWhileItLagsOrCatchesUp() {
+        for (int second = 0; second < 4; second++) {
+            lagMicros = second == 1 ? 2_000_000 : 200_000;
+            addReading(second, 100L * second, 0, 0, 0);
+        }
+        assertThat(readJson().findValues("commandsPerSecond"))
+                .map(JsonNode::toString)
+                .containsExactly("null", "null", "[100,0]");
     }
 
     @Test
