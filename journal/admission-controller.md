@@ -63,6 +63,10 @@ Five replicas and the generator shared the machine, at 3,000,000 commands/s with
 The slowest answer took 5.5 to 10.8 s, 9 of 23 runs had unknown outcomes, and 114,000 to 294,000 commands/s executed. The generator itself
 submitted up to 2.1 s late. This was not traced. Release 0.3.0 had unknown outcomes in 2 of 18 such runs, with the cheaper TCP emulation.
 
+With [bounded recovery traffic](outage-stops-cluster-on-slow-links.md), one run of seed 101 with a kill took 5.7 s and had no unknown outcome.
+Its slowest commands date from the first 2 s, and from second 8 none executed later than 1.5 s after its submission. The likely cause is
+that the first credits assume 8 cores for each replica, and that commands which were hedged or sent to the killed replica cannot be refused.
+
 ## The unbatched recovery storm
 
 Without the controller, one run of `recovery-storm-unbatched` decided the storm in 1.5 s, and its slowest answer took 3.3 s. With it, four runs

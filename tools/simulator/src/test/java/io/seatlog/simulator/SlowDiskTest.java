@@ -5,6 +5,7 @@ import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.Metric;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,10 +25,30 @@ class SlowDiskTest {
         assertExecution(0b00111, (1 << slowCount) - 1, 700, rate, timeoutSeconds);
     }
 
+    /** No replica has measured the first slow sync yet, and the ballots after a false suspicion would take many more. */
+    @Test
+    void noReplicaIsSuspectedWhenAllDisksBecomeSlow() {
+        LoadedCluster.runScript(script -> {
+            script.runLoad(ALL, 100, 20, 3 * SECOND);
+            script.setSyncDelay(ALL, 700 * MILLISECOND);
+            script.runLoad(ALL, 100, 20, 5 * SECOND);
+
+            assertThat(script.cluster.allProcessesMatch(
+                            ALL, process -> process.getMetric(Metric.SUSPICIONS_TOTAL) == 0))
+                    .isTrue();
+        });
+    }
+
     @Test
     @ExpectedToFail("the timestamp limit lapses before a quorum has stored the next one")
     void lightLoadKeepsExecutingWithSyncsOfTwoSeconds() {
         assertExecution(ALL, ALL, 2_000, 5, 20);
+    }
+
+    @Test
+    @ExpectedToFail("the timestamp limit lapses before a quorum has stored the next one")
+    void lightLoadKeepsExecutingOnThreeReplicasWithSyncsOfOneSecond() {
+        assertExecution(0b00111, 0b00111, 1_000, 5, 20);
     }
 
     /** Once the timeouts have adapted, every request must execute within {@code timeoutSeconds}. */

@@ -112,7 +112,10 @@ public final class AdmissionController {
         long now = clock.getMonotonicMicros();
         // A longer gap is a pause of this process, which says nothing about the load.
         long elapsedMicros = Math.min(now - updatedAt, Timeouts.IDLE_HEARTBEAT_INTERVAL);
-        load.updateEstimates(Math.round(newCommands.getAverageRate() + retries.getAverageRate()), elapsedMicros);
+        load.updateEstimates(
+                Math.round(newCommands.getAverageRate() + retries.getAverageRate()),
+                proposer.getSyncWaitMicros(),
+                elapsedMicros);
         updatedAt = now;
         proposer.updateWindow();
         submissions.setDeadlineMicros(Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros());

@@ -31,6 +31,8 @@ public final class ClusterLoad {
     private long totalRate;
     private long quorumDelayMicros;
     private long queueingMicros;
+    private long syncDelayMicros;
+    private long linksSaturatedUntil;
 
     public ClusterLoad(CoreConfig config, FailureDetector detector, ClusterClock clock) {
         quorumSize = config.thresholds().getQuorumSize();
@@ -56,9 +58,9 @@ public final class ClusterLoad {
         return Math.max(0, quorumDelayMicros - Timeouts.HEARTBEAT_INTERVAL);
     }
 
-    /** See {@link FailureDetector#getSyncDelayMicros}. */
+    /** Returns what slow syncs in every quorum add to each message. Slow disks of a minority count as a fault instead. */
     long getSyncDelayMicros() {
-        return detector.getSyncDelayMicros();
+        return syncDelayMicros;
     }
 
     /** Returns the longest queueing delay among the replicas that are not faulty. */
@@ -81,7 +83,7 @@ public final class ClusterLoad {
     }
 
     /** @param elapsedMicros limits each rise: no wait grows faster than time passes, but a pause of this process looks so */
-    void updateEstimates(long newOwnRate, long elapsedMicros) {
+    void updateEstimates(long newOwnRate, long syncWaitMicros, long elapsedMicros) {
         ownRate = newOwnRate;
         totalRate = ownRate;
         delays.clear();
@@ -96,18 +98,26 @@ public final class ClusterLoad {
         delays.sort(Comparator.comparingLong(StageDelay::totalMicros));
         quorumDelayMicros = Math.min(
                 delays.get(Math.min(quorumSize, delays.size()) - 1).totalMicros(), quorumDelayMicros + elapsedMicros);
+        // A report is up to two syncs old, so a peer that is as late as this replica is assumed to be so for the same
+        // cause.
         long[] syncLatencies = delays.stream()
-                .mapToLong(delay -> delay.totalMicros() - delay.queueingMicros())
+                .mapToLong(delay ->
+                        Math.max(getSyncLatency(delay), Math.min(delay.totalMicros(), getSyncLatency(ownDelay))))
                 .sorted()
                 .toArray();
-        detector.recordSyncLatency(syncLatencies[Math.min(quorumSize, delays.size()) - 1], elapsedMicros);
+        updateSyncDelay(syncLatencies[Math.min(quorumSize, delays.size()) - 1], syncWaitMicros, elapsedMicros);
         long longestMicros = 0;
         for (int index = 0; index < delays.size(); index++) {
             if (index < quorumSize || delays.get(index).totalMicros() < getOutlierMicros()) {
                 longestMicros = Math.max(longestMicros, delays.get(index).queueingMicros());
             }
         }
-        if (isQuorumLagging()) {
+        if (hasQueueToEveryQuorum()) {
+            linksSaturatedUntil = clock.getMonotonicMicros() + Timeouts.MAX_QUEUE_DELAY;
+        }
+        // At the rate that saturates a quorum's links, a longer queue on a link of the same bandwidth would never
+        // drain.
+        if (clock.getMonotonicMicros() < linksSaturatedUntil || isQuorumLagging()) {
             // Each sender may have a different congested link. None of them is then a fault of a minority.
             for (Peer peer : detector.getPeers()) {
                 longestMicros = Math.max(longestMicros, getLinkDelayMicros(peer));
@@ -116,8 +126,28 @@ public final class ClusterLoad {
         queueingMicros = Math.min(longestMicros, queueingMicros + elapsedMicros);
     }
 
+    private void updateSyncDelay(long quorumLatencyMicros, long ownWaitMicros, long elapsedMicros) {
+        // A message waits for the running sync and then for its own. The decay bridges the moments between two syncs.
+        long decayMicros = Math.max(elapsedMicros, syncDelayMicros * elapsedMicros / Timeouts.CONTACT);
+        syncDelayMicros = Math.max(
+                Math.clamp(2 * (quorumLatencyMicros - Timeouts.HEALTHY_SYNC), 0, Timeouts.MAX_SYNC_DELAY),
+                syncDelayMicros - decayMicros);
+        // Syncs are measured only once they end. Until then, the peers' silence may have the same cause as the own one.
+        detector.setSyncDelayMicros(Math.clamp(
+                ownWaitMicros > Timeouts.HEALTHY_SYNC ? ownWaitMicros : 0, syncDelayMicros, Timeouts.MAX_SYNC_DELAY));
+    }
+
+    private static long getSyncLatency(StageDelay delay) {
+        return delay.totalMicros() - delay.queueingMicros();
+    }
+
     private long getLinkDelayMicros(Peer peer) {
         return peer.isInContact(clock.getMonotonicMicros()) ? linkDelayMicros.applyAsLong(peer.index) : 0;
+    }
+
+    private boolean hasQueueToEveryQuorum() {
+        int idleMask = detector.getPeerMask(peer -> getLinkDelayMicros(peer) <= Timeouts.TARGET_QUEUE_DELAY);
+        return Integer.bitCount(idleMask) + 1 < quorumSize;
     }
 
     /** Whether every quorum of peers has one whose decisions are overdue. */

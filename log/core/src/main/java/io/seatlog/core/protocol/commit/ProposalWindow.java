@@ -8,7 +8,7 @@ final class ProposalWindow {
     /** What a load can add within one round trip. It covers a step to 300,000 commands/s on one replica. */
     private static final double MAX_STEP_BYTES = 2 << 20;
 
-    /** The step while an instance is overdue. It then doubles once per {@link #DOUBLING_MICROS}. */
+    /** The step while an instance is older than 1.5 commit timeouts. It then doubles once per {@link #DOUBLING_MICROS}. */
     private static final double MIN_STEP_BYTES = 64 << 10;
 
     private static final double DOUBLING_MICROS = 600_000;
@@ -40,7 +40,7 @@ final class ProposalWindow {
     /** @param oldestAgeMicros the age of the oldest undecided instance, or 0 */
     void updateLimit(long oldestAgeMicros, long commitTimeoutMicros, long now) {
         committedBytes *= StrictMath.exp((double) (decayedAt - now) / commitTimeoutMicros);
-        stepBytes = oldestAgeMicros > commitTimeoutMicros
+        stepBytes = oldestAgeMicros > commitTimeoutMicros * 3 / 2
                 ? MIN_STEP_BYTES
                 : Math.min(MAX_STEP_BYTES, stepBytes * StrictMath.pow(2, (now - decayedAt) / DOUBLING_MICROS));
         decayedAt = now;

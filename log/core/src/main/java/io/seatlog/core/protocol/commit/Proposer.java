@@ -154,6 +154,11 @@ public final class Proposer {
         return window.getAvailableBytes();
     }
 
+    /** Returns for how long this replica's messages have been waiting for a sync. */
+    public long getSyncWaitMicros() {
+        return Math.max(0, clock.getMonotonicMicros() - outbox.getOldestUnsyncedTime());
+    }
+
     public void updateWindow() {
         long now = clock.getMonotonicMicros();
         long oldestAgeMicros = rounds.isEmpty() ? 0 : now - rounds.firstEntry().getValue().proposedAt;

@@ -54,22 +54,14 @@ public final class FailureDetector {
         return index == config.self() ? null : getPeer(index).repairWindow;
     }
 
-    /**
-     * Returns what slow syncs in every quorum add to each message, and so to every timeout that awaits one. It is 0 for
-     * healthy disks, and for slow disks of a minority, which counts as faulty instead.
-     */
+    /** Returns what slow syncs add to each message, and so to every timeout that awaits one. It is 0 for healthy disks. */
     public long getSyncDelayMicros() {
         return syncDelayMicros;
     }
 
-    /** @param latencyMicros the duration of a sync in the fastest quorum */
-    public void recordSyncLatency(long latencyMicros, long elapsedMicros) {
-        // A message waits for the running sync and then for its own. The decay bridges the moments between two syncs.
-        long decayMicros = Math.max(elapsedMicros, syncDelayMicros * elapsedMicros / Timeouts.CONTACT);
-        syncDelayMicros = Math.max(
-                Math.clamp(2 * (latencyMicros - Timeouts.HEALTHY_SYNC), 0, Timeouts.MAX_SYNC_DELAY),
-                syncDelayMicros - decayMicros);
-        peers.forEach(peer -> peer.syncDelayMicros = syncDelayMicros);
+    public void setSyncDelayMicros(long delayMicros) {
+        syncDelayMicros = delayMicros;
+        peers.forEach(peer -> peer.syncDelayMicros = delayMicros);
     }
 
     public void onHeartbeat(int sender, Heartbeat heartbeat) {
@@ -183,7 +175,9 @@ public final class FailureDetector {
 
     /** Extends a timeout that stands for a number of round trips. */
     public long scaleTimeout(long timeoutMicros) {
-        return Math.max(timeoutMicros, timeoutMicros * getRoundTripMicros() / Timeouts.REFERENCE_ROUND_TRIP);
+        // The measured round trip follows slow syncs only after several of them.
+        long roundTrip = Math.max(getRoundTripMicros(), 2 * syncDelayMicros);
+        return Math.max(timeoutMicros, timeoutMicros * roundTrip / Timeouts.REFERENCE_ROUND_TRIP);
     }
 
     /** Returns the time after which every peer in contact should have answered, except one far slower than a quorum. */

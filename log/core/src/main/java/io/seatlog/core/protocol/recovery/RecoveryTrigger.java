@@ -148,7 +148,9 @@ public final class RecoveryTrigger {
         for (int coordinator = 0; stuckMask != 0 && coordinator < decidedThrough.length; coordinator++) {
             mask |= isStuckAtQuorum(coordinator) ? 1 << coordinator : 0;
         }
-        laggingMask = Integer.bitCount(mask) <= config.thresholds().maxFailures() ? mask : 0;
+        // With slow syncs in every quorum, the last prefixes to be recovered show no fault of their coordinators.
+        boolean isMinority = Integer.bitCount(mask) <= config.thresholds().maxFailures();
+        laggingMask = isMinority && detector.getSyncDelayMicros() == 0 ? mask : 0;
         for (Peer peer : detector.getPeers()) {
             peer.failedAt = (laggingMask >> peer.index & 1) != 0 ? clock.getMonotonicMicros() : peer.failedAt;
         }

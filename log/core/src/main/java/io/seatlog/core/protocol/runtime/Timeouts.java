@@ -43,7 +43,7 @@ public final class Timeouts {
     /** The timeouts allow for syncs up to this duration, and grow if every quorum has a slower one. */
     public static final long HEALTHY_SYNC = 100_000;
 
-    /** The most by which slow syncs extend a timeout per message: enough for 10 s per sync. */
+    /** The most by which slow syncs extend a timeout per message. They do not extend {@link #LIMIT_LEAD}. */
     public static final long MAX_SYNC_DELAY = 20_000_000;
 
     /** Added to a round trip before a request is sent again. */

@@ -1,0 +1,51 @@
+# An outage or a burst stops the cluster on links of finite bandwidth
+
+**Found by** an independent tester (a model).
+
+**Symptom.** At 400,000 commands/s and 200 Mbit/s per replica, nothing executed for 21 s after an outage of 1 s. A burst of 2 s at
+40 Mbit/s stopped the cluster for as long as the run lasted.
+
+## Causes and fixes
+
+| Cause | Fix |
+|---|---|
+| Fixed timeouts repeated requests whose replies were still queued, and dropped ballots that were about to succeed | A request is repeated only after the peer has echoed a later heartbeat. A ballot ends only after two such repetitions |
+| Each answer to Recover, each Validate and each repeated Accept carried all batches again | They omit what the receiver has, so a failed ballot keeps what it transferred |
+| Up to 8 MiB went ahead of the heartbeats | `RepairWindow` |
+| A late answer to a pull was requested again in full, and its end was taken for the next pull's | Pulls have an ID, and a size that follows the source's deliveries |
+| A snapshot whose packs each took over 1.45 s restarted forever | The timeout doubles when a pack arrives late |
+| Admission saw no delay until the links held seconds of commands | `ProposalWindow` |
+| An envelope of 240 KiB silenced its sender, the peers abstained, and its commands were proposed again as the same burst | Envelopes of 16 KiB, smaller batches after a Nop, and admission for repeated proposals |
+| Each sender took its one congested link for a faulty peer | Every link counts while a quorum's decisions are overdue |
+| The backlog after a long outage saturated all links. A queue of answers to pulls on one link counted as a fault, and never drained | Every link also counts for 1 s after the links to every quorum had a queue |
+
+## Result
+
+One run each on processes, before the last fix, at 400,000/s with seed 1. Five replicas and the generator shared 12 cores of a busy machine.
+No command that was submitted after the heal had an unknown outcome.
+
+| Bandwidth, outage | Half the load executes in this second after the heal, and all later ones | Slowest answer after the heal, s |
+|---|---|---|
+| 200 Mbit/s, 1 s | 4th | 4.1 |
+| 400 Mbit/s, 3 s | 3rd | 1.0 |
+| 200 Mbit/s, 10 s | 3rd | 1.7 |
+
+In the simulator, the last fix took the slowest answer after an outage of 10 s from 9.2 s to 3.0 s. Of 16 outages of 1 to 15 s, 15 then stayed
+within 3.3 s. **The one of 12 s still fails:** a request has neither a result nor a final refusal at the end. That run was not traced. Its
+clients repeat every refused request without end, and neither fail over nor set `may_have_executed`.
+
+**Cost.** The wire format changed. A replica with overdue instances admits less, so it refuses commands that used to end as unknown.
+
+**Tests.** `SlowLinkTest`, `RepairTrafficTest`, the link bottleneck of `OverloadSimulationTest`, and
+`CatchUpTest.installsSnapshotWhosePartsEachTakeLongerThanTheTimeout`.
+
+## What failed
+
+- With the first six fixes alone the simulated cluster recovered, but then executed a fifth to a half of what its links could carry.
+  The rest was proposals that became Nop.
+- Smaller batches alone changed nothing, because one turn put them into one envelope.
+- A window that compared the round trip with its recent minimum shrank to 4 KiB when a route became longer. It now compares with the
+  last round trip before its own traffic.
+- In place of the last fix, these left outages of the simulator above 5 s: answers to pulls in the bulk lane while the link has a queue
+  (4 of 10), or above 16 or 64 KiB (4 of 10 each); no pull of proposals that are in transit (2 of 8); counting every link only while the
+  queueing delay is above its target (2 of 10).
