@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every link has a finite bandwidth, which recovery shares with heartbeats and new commands. */
 class SlowLinkTest {
@@ -35,6 +37,15 @@ class SlowLinkTest {
                 assertThat(script.countAcknowledged(start, start + SECOND)).isGreaterThan(rate / 2);
             }
         });
+    }
+
+    /** Which durations fail depends on the schedule, so this tries many and ends at the first failure. */
+    @Test
+    @ExpectedToFail("while the backlog saturates the links, a request gets neither a result nor a final refusal")
+    void commandsExecuteWithinFiveSecondsOfEveryLongOutage() {
+        for (int outageSeconds = 12; outageSeconds <= 24; outageSeconds++) {
+            commandsExecuteWithinFiveSecondsOfAnOutage(outageSeconds);
+        }
     }
 
     @ParameterizedTest
