@@ -5,6 +5,7 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 import static io.seatlog.simulator.ScriptedCluster.FOREVER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.Metric;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.simulator.Network.BandwidthLimit;
@@ -23,7 +24,7 @@ class FaultyMinorityTest {
     @ParameterizedTest
     @ValueSource(ints = {2_000, 20_000})
     void quorumExecutesBesideALossyAndASlowReplica(int bytesPerSecond) {
-        ScriptedCluster script = startCluster();
+        ScriptedCluster script = rebootCluster();
         script.cluster.network.addImpairment(
                 new Impairment(Effect.DROP, 0b11110, ALL_MASK, Message.class, 0.6, 0), FOREVER);
         script.cluster.network.addBandwidthLimit(new BandwidthLimit(ALL_MASK, 0b10000, false, bytesPerSecond), FOREVER);
@@ -35,11 +36,23 @@ class FaultyMinorityTest {
     @ParameterizedTest
     @ValueSource(ints = {0b10011, 0b00111, 0b11100})
     void quorumExecutesBesideTwoReplicasOnLossyLinks(int quorumMask) {
-        ScriptedCluster script = startCluster();
+        ScriptedCluster script = rebootCluster();
         script.cluster.network.addImpairment(
                 new Impairment(Effect.DROP, ALL_MASK, ALL_MASK, Message.class, 0.6, 0), FOREVER);
         script.cluster.network.healLinks(new Topology(quorumMask));
         script.assertProgress(quorumMask);
+    }
+
+    /** What both seeds led to: R0 lacks decisions of R4 until its peers have truncated them. */
+    @Test
+    void replicaExecutesInTimeAlthoughItNeedsASnapshotForMissedDecisions() {
+        ScriptedCluster script = startCluster();
+        long snapshotCount = script.getHost(0).getProcess().getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL);
+        script.dropMessages(0b10000, 0b00001, Message.class, FOREVER);
+        script.dropMessages(0b00001, ALL_MASK, Message.Pull.class, 2 * SECOND);
+        script.assertProgress(0b01011);
+        assertThat(script.getHost(0).getProcess().getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL))
+                .isGreaterThan(snapshotCount);
     }
 
     @Test
@@ -71,6 +84,15 @@ class FaultyMinorityTest {
         assertThat(script.getHost(0).getProcess().getStatus().notices())
                 .anyMatch(notice -> notice.contains("backlog is full"));
         script.cluster.listHosts(0b11000).forEach(Host::stopProcess);
+        return script;
+    }
+
+    private static ScriptedCluster rebootCluster() {
+        ScriptedCluster script = startCluster();
+        script.cluster.hosts.forEach(Host::cutPower);
+        script.cluster.hosts.forEach(Host::startProcess);
+        assertThat(script.scheduler.runUntil(() -> script.cluster.getServingMask() == ALL_MASK, 15 * SECOND))
+                .isTrue();
         return script;
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partial partitions of the five reference regions. */
 class RelayingTest {
@@ -72,13 +73,58 @@ class RelayingTest {
     @Test
     void asymmetricRoutesDoNotMoveClusterTime() {
         ScriptedCluster script = startCluster(true);
-        for (int sender = 0; sender < Regions.COUNT; sender++) {
-            script.dropMessages(1 << sender, ~(1 << (sender + 1) % Regions.COUNT), Message.class, FOREVER);
-        }
+        cutLinksOutsideRing(script);
         script.assertProgress(ALL_MASK);
         assertThat(script.cluster.hosts)
                 .allSatisfy(host -> assertThat(host.getProcess().getClusterMicros() - host.getWallMicros())
                         .isBetween(-MILLISECOND, MILLISECOND));
+    }
+
+    @Test
+    void recoveriesEndOnLongRoutes() {
+        ScriptedCluster script = interruptRing(125 * MILLISECOND, ALL_MASK, 2_500 * MILLISECOND);
+        script.startProbes(ALL_MASK, 20 * SECOND);
+        script.scheduler.advanceTime(6 * SECOND);
+        long recoveryCount = countRecoveries(script);
+        script.scheduler.advanceTime(4 * SECOND);
+        assertThat(countRecoveries(script)).isEqualTo(recoveryCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Recovery and a new proposal can need more relayed round trips than fit into 5 s",
+            withExceptions = Violation.class)
+    void longRoutesGiveAnOutcomeWithinFiveSecondsOfAnOutage() {
+        for (long outageMillis = 1_000; outageMillis <= 2_000; outageMillis += 125) {
+            for (long hopMillis = 125; hopMillis >= 85; hopMillis -= 10) {
+                interruptRing(hopMillis * MILLISECOND, 0b00001, outageMillis * MILLISECOND)
+                        .assertProgress(ALL_MASK, 20 * SECOND);
+            }
+        }
+    }
+
+    private static long countRecoveries(ScriptedCluster script) {
+        return script.cluster.hosts.stream()
+                .mapToLong(host -> host.getProcess().getMetric(Metric.RECOVERIES_TOTAL))
+                .sum();
+    }
+
+    /** Returns a one-way ring without lookahead, at the end of an outage of the links from {@code senderMask}. */
+    private static ScriptedCluster interruptRing(long hopMicros, int senderMask, long outageMicros) {
+        var script = new ScriptedCluster(
+                Regions.COUNT, Lookahead.OFF, PlantedBug.NONE, 125 * MILLISECOND, /* isRelaying= */ true);
+        script.cluster.network.setLatencies((_, _) -> hopMicros);
+        cutLinksOutsideRing(script);
+        script.scheduler.advanceTime(2 * SECOND);
+        script.dropMessages(senderMask, ALL_MASK, Message.class, outageMicros);
+        script.scheduler.advanceTime(outageMicros);
+        return script;
+    }
+
+    private static void cutLinksOutsideRing(ScriptedCluster script) {
+        for (int sender = 0; sender < Regions.COUNT; sender++) {
+            script.dropMessages(1 << sender, ~(1 << (sender + 1) % Regions.COUNT), Message.class, FOREVER);
+        }
     }
 
     private static boolean isServingAfterReboot(ScriptedCluster script, int rebootMask) {

@@ -86,10 +86,14 @@ final class ScriptedCluster {
 
     /** Asserts that each replica in {@code replicaMask} executes every command within 5 s, for 6 s from now. */
     void assertProgress(int replicaMask) {
-        startProbes(replicaMask, Clients.PROGRESS_TIMEOUT);
+        assertProgress(replicaMask, Clients.PROGRESS_TIMEOUT);
+    }
+
+    void assertProgress(int replicaMask, long executionTimeoutMicros) {
+        startProbes(replicaMask, executionTimeoutMicros);
         scheduler.advanceTime(6 * SECOND);
         clients.stopProbes();
-        assertThat(scheduler.runUntil(() -> !clients.hasActiveProbes(), 6 * SECOND))
+        assertThat(scheduler.runUntil(() -> !clients.hasActiveProbes(), executionTimeoutMicros + SECOND))
                 .isTrue();
     }
 }

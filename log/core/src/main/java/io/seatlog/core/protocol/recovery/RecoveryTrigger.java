@@ -64,8 +64,9 @@ public final class RecoveryTrigger {
      */
     public void updateStuckMask(boolean isOwnInstanceBlocked, boolean isOwnInstanceRejected) {
         long now = clock.getMonotonicMicros();
-        // On the slow path, a decision takes four messages.
-        long syncMicros = 4 * detector.getSyncDelayMicros();
+        // On the slow path, a decision takes four messages, each of which a slow sync or a long route delays.
+        long syncMicros = Math.max(
+                4 * detector.getSyncDelayMicros(), 2 * (detector.getRoundTripMicros() - Timeouts.REFERENCE_ROUND_TRIP));
         long maxLag = Timeouts.STUCK_LAG + syncMicros;
         stuckMask = isOwnInstanceBlocked ? 1 << config.self() : 0;
         long quorumThrough = Math.min(clock.getClusterMicros(), findQuorumDecidedThrough());
