@@ -2,7 +2,9 @@
 // For a cluster with TLS, set SEATLOG_SECURITY_DIR to the directory with ca.pem and client-token.
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
+import { isIP } from "node:net";
 import { join } from "node:path";
+import { checkServerIdentity } from "node:tls";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import grpc from "@grpc/grpc-js";
@@ -23,14 +25,24 @@ if (!addresses.every((address) => /^.+:\d+$/.test(address)) || !/^\d{1,9}$/.test
 const definition = loadSync(fileURLToPath(PROTO_URL), { longs: String, enums: String, defaults: true });
 const { SeatLog } = grpc.loadPackageDefinition(definition).seatlog.v1;
 const metadata = new grpc.Metadata();
-let credentials = grpc.credentials.createInsecure();
 const securityDirectory = process.env.SEATLOG_SECURITY_DIR;
 if (securityDirectory) {
-  credentials = grpc.credentials.createSsl(readFileSync(join(securityDirectory, "ca.pem")));
   const [token] = readFileSync(join(securityDirectory, "client-token"), "utf8").trim().split(/\s/);
   metadata.set("authorization", `Bearer ${token}`);
 }
-const clients = addresses.map((address) => new SeatLog(address, credentials));
+const clients = addresses.map(createClient);
+
+function createClient(address) {
+  if (!securityDirectory) {
+    return new SeatLog(address, grpc.credentials.createInsecure());
+  }
+  const host = address.replace(/^\[|]?:\d+$/g, "");
+  const credentials = grpc.credentials.createSsl(readFileSync(join(securityDirectory, "ca.pem")), null, null, {
+    checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
+  });
+  // Node.js 26 rejects an IP address as the TLS server name. The certificate must still name the address.
+  return new SeatLog(address, credentials, isIP(host) ? { "grpc.ssl_target_name_override": "seatlog" } : {});
+}
 
 // Every attempt repeats the request, ID included, so a command executes at most once.
 function callMethod(name, request) {

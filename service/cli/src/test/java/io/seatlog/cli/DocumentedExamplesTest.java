@@ -139,7 +139,8 @@ class DocumentedExamplesTest {
     void nodeExamplePurchasesSeatWithAndWithoutTls() throws Exception {
         requirePrograms("node");
         requireNodeModules();
-        String command = "node '" + ROOT + "/examples/node/purchase.js' 127.0.0.1:";
+        // What this Node.js deprecates, a later one rejects.
+        String command = "node --throw-deprecation '" + ROOT + "/examples/node/purchase.js' 127.0.0.1:";
         String expected = "HOLD: OK\nPURCHASE: OK\nseat 77: SOLD, owner 42\n";
         assertThat(runScript(
                         plaintext,
