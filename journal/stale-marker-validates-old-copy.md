@@ -21,7 +21,6 @@ would make a copy of a whole cluster count as five lost disks.
 **Cost.** The marker of a deleted directory keeps 4 KiB until a reboot. After a change of user or container within one boot,
 `--trust-disk` needs a manual step.
 
-**Open.** A directory of format 1 has no `marker-location`. If its first start after the upgrade has `--trust-disk` and also another user or
-root, the old marker stays.
+Markers that the previous build had left needed [another fix](stale-marker-survives-upgrade.md).
 
 **Test.** `MarkerFileTest`.

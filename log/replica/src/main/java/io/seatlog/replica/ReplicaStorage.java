@@ -170,9 +170,11 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
         replay.checkComplete(parts != null);
         PositionMarker.Value value = marker.readValue();
         // A log without the marked segment continues another history, so reaching the position proves nothing.
+        // A marker of format 1 names no segment, and may be left from before a move of the directory.
         core.checkMarker(
                 value != null
-                                && (log.hasSegment(value.segmentId())
+                                && ((value.segmentId() != WriteAheadLog.FORMAT_1_SEGMENT_ID
+                                                && log.hasSegment(value.segmentId()))
                                         || replay.getEnd().isBefore(value.position()))
                         ? value.position()
                         : null);

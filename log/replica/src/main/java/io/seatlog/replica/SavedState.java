@@ -6,6 +6,7 @@ import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.OfflineExecutor;
 import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.execution.StoredHistory;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
@@ -46,19 +47,19 @@ public final class SavedState {
      * predecessor.
      *
      * @param options those of any replica of the cluster; its directory is read only if it is in {@code dataDirectories}
-     * @throws IllegalArgumentException if a directory belongs to another cluster
+     * @throws IllegalArgumentException if a directory belongs to another cluster, or may have another history
      * @throws CorruptedStorageException if a directory is empty, damaged or incomplete
      */
     public static Backup replayLogs(ReplicaOptions options, List<Path> dataDirectories, StateMachine stateMachine) {
-        var executor = new OfflineExecutor(options.thresholds().replicaCount());
+        List<StoredHistory> histories = new ArrayList<>();
         for (Path dataDirectory : dataDirectories) {
             try (var disk = openDisk(dataDirectory)) {
-                readFiles(disk, options, executor);
+                histories.add(readFiles(disk, options));
             }
         }
         var applier =
                 new CommandApplier(stateMachine, options.createCoreConfig().retryWindowMicros());
-        long watermark = executor.executeInstances(applier);
+        long watermark = new OfflineExecutor(histories).executeInstances(applier);
         checkArgument(watermark > Proposal.STALENESS_BOUND_MICROS, "no replica has served from %s", dataDirectories);
         return new Backup(watermark, applier.captureSnapshot());
     }
@@ -69,7 +70,7 @@ public final class SavedState {
     }
 
     /** Applies the checks of a start, except those of the position marker. */
-    private static void readFiles(Disk disk, ReplicaOptions options, OfflineExecutor executor) {
+    private static StoredHistory readFiles(Disk disk, ReplicaOptions options) {
         DiskInitializer.checkNotInterrupted(disk);
         var decoder = new EnvelopeDecoder(options.thresholds().replicaCount());
         List<Message> records = new ArrayList<>();
@@ -84,11 +85,7 @@ public final class SavedState {
                 config.heap().maxStoreBytes());
         WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
         replay.checkComplete(snapshot != null);
-
-        if (snapshot != null) {
-            executor.addSnapshot(snapshot);
-        }
-        records.forEach(executor::addRecord);
+        return new StoredHistory(disk.toString(), config.getReplicaCount(), snapshot, records);
     }
 
     private static CoreConfig findOwner(Disk disk, ReplicaOptions options, List<Message> records) {

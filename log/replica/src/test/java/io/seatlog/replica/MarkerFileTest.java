@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @EnabledOnOs(OS.LINUX)
 class MarkerFileTest {
@@ -195,20 +194,6 @@ class MarkerFileTest {
         try (var marker = MarkerFile.openMarker(mountPoint, bootIdFile, dataDirectory, IDENTITY)) {
             assertThat(marker.readAllPositions()).isEmpty();
         }
-    }
-
-    @Test
-    @ExpectedToFail("a directory of format 1 does not record where its marker is")
-    void findsAMarkerOfFormat1UnderAnotherRoot() throws IOException {
-        var paths = new MarkerPaths(root, dataDirectory.toRealPath(), IDENTITY);
-        Files.move(paths.getMarker(), paths.getFormat1Marker());
-        Files.delete(paths.getLocationFile());
-
-        Path otherRoot = Files.createDirectory(root.resolve("other"));
-        try (var marker = MarkerFile.openMarker(otherRoot, bootIdFile, dataDirectory, IDENTITY)) {
-            marker.deleteOtherMarkers();
-        }
-        assertThat(readValue(IDENTITY)).isNull();
     }
 
     @Test

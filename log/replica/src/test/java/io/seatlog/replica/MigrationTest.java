@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.storage.SimulatedDisk;
 import io.seatlog.storage.SnapshotStore;
 import java.io.IOException;
@@ -52,11 +53,28 @@ class MigrationTest {
             if (isPowerLoss || failure == null) {
                 disk.crash();
             }
-            assertThat(startAndGetState(disk)).isEqualTo(DiskState.CURRENT);
+            assertThat(startAndGetState(disk)).isEqualTo(DiskState.UNVERIFIED);
             assertThat(readRecords(disk)).isEqualTo(records);
             assertThat(new SnapshotStore(disk).read()).containsExactlyElementsOf(parts);
         }
         assertThat(ordinal).isGreaterThan(15);
+    }
+
+    /** That build left markers at old paths and roots, and nothing tells those from a current one. */
+    @Test
+    void markerOfFormat1ShowsLossButValidatesNothing() throws IOException {
+        SimulatedDisk disk = loadFixture("stopped", 0);
+        PositionMarker.Value value = marker.value;
+        assertThat(startAndGetState(disk.copy())).isEqualTo(DiskState.UNVERIFIED);
+
+        marker.value = new PositionMarker.Value(
+                new LogPosition(value.position().incarnation(), Long.MAX_VALUE), value.segmentId());
+        assertThat(startAndGetState(disk.copy())).isEqualTo(DiskState.LOST);
+
+        marker.value = value;
+        assertThat(ReplicaStorage.trustDisk(disk, marker, config, SEGMENT_BYTES))
+                .isTrue();
+        assertThat(startAndGetState(disk)).isEqualTo(DiskState.CURRENT);
     }
 
     @Test

@@ -3,13 +3,14 @@ package io.seatlog.core.execution;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.seatlog.applier.CommandApplier;
-import io.seatlog.core.message.Message;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,36 +30,28 @@ public final class OfflineExecutor {
     private final List<IntervalSet> decidedByCoordinator;
     private final Map<InstanceId, Proposal> proposals = new HashMap<>();
     private final NavigableMap<InstanceId, TimestampVector> committedDeps = new TreeMap<>();
-    private @Nullable Snapshot latestSnapshot;
+    private final @Nullable Snapshot latestSnapshot;
 
-    public OfflineExecutor(int replicaCount) {
-        decidedByCoordinator =
-                Stream.generate(IntervalSet::new).limit(replicaCount).toList();
-    }
-
-    /** The log that goes with {@code snapshot} must be added too. */
-    public void addSnapshot(Snapshot snapshot) {
-        if (latestSnapshot == null || snapshot.watermark() > latestSnapshot.watermark()) {
-            latestSnapshot = snapshot;
-            decidedByCoordinator.forEach(decided -> decided.add(new Interval(0, snapshot.watermark())));
-        }
-    }
-
-    /** @throws IllegalStateException if two logs have different decisions for one instance */
-    public void addRecord(Message record) {
-        if (record instanceof Message.Payload(Proposal proposal)) {
-            InstanceId id = proposal.id();
-            proposals.putIfAbsent(id, proposal);
-            getDecided(id.coordinator()).add(new Interval(proposal.previousTimestamp(), id.timestamp() - 1));
-        } else if (record instanceof Message.Commit(InstanceId id, TimestampVector deps)) {
-            TimestampVector otherDeps = committedDeps.put(id, deps);
-            checkState(
-                    otherDeps == null || otherDeps.equals(deps),
-                    "the logs have different decisions for instance %s",
-                    id);
-            getDecided(id.coordinator()).add(Interval.createSingleton(id.timestamp()));
-        } else if (record instanceof Message.CommitNop(int coordinator, List<Interval> intervals)) {
-            intervals.forEach(getDecided(coordinator)::add);
+    /** @throws IllegalArgumentException if {@code histories} have forked, or one is too old to tell */
+    public OfflineExecutor(List<StoredHistory> histories) {
+        StoredHistory latest =
+                Collections.max(histories, Comparator.comparingLong(StoredHistory::getSnapshotWatermark));
+        latestSnapshot = latest.snapshot;
+        decidedByCoordinator = Stream.generate(IntervalSet::new)
+                .limit(latest.decidedByCoordinator.size())
+                .toList();
+        decidedByCoordinator.forEach(decided -> decided.add(new Interval(0, latest.getSnapshotWatermark())));
+        for (StoredHistory history : histories) {
+            histories.stream().filter(other -> !other.equals(history)).forEach(history::checkNotForkedFrom);
+            history.checkOverlapWith(latest);
+            proposals.putAll(history.proposals);
+            committedDeps.putAll(history.committedDeps);
+            for (int coordinator = 0; coordinator < decidedByCoordinator.size(); coordinator++) {
+                history.decidedByCoordinator
+                        .get(coordinator)
+                        .listIntervals()
+                        .forEach(decidedByCoordinator.get(coordinator)::add);
+            }
         }
     }
 
@@ -89,9 +82,5 @@ public final class OfflineExecutor {
                 .orElseThrow();
         applier.expireResults(watermark);
         return watermark;
-    }
-
-    private IntervalSet getDecided(int coordinator) {
-        return decidedByCoordinator.get(coordinator);
     }
 }

@@ -1,9 +1,11 @@
 package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.core.execution.OfflineExecutor;
+import io.seatlog.core.execution.StoredHistory;
 import io.seatlog.core.testing.HistoryStateMachine;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OfflineExecutionTest extends Scenario {
@@ -36,7 +39,13 @@ class OfflineExecutionTest extends Scenario {
             runFor(random.nextInt(5, 60) * MILLISECOND);
 
             var merged = new HistoryStateMachine();
-            watermark = executeFiles(cluster.replicas, merged);
+            try {
+                watermark = executeFiles(cluster.replicas, merged);
+            } catch (IllegalArgumentException exception) {
+                assertThat(step).isGreaterThan(90);
+                assertThat(exception).hasMessageContainingAll("replica 4 ends before", "Leave it out");
+                watermark = executeFiles(cluster.replicas.subList(0, R4), merged);
+            }
             for (ScriptedReplica replica : cluster.replicas) {
                 var single = new HistoryStateMachine();
                 executeFiles(List.of(replica), single);
@@ -75,14 +84,45 @@ class OfflineExecutionTest extends Scenario {
         assertThat(hasExecuted(R0, request)).isTrue();
     }
 
-    private long executeFiles(List<ScriptedReplica> replicas, HistoryStateMachine stateMachine) {
-        var executor = new OfflineExecutor(cluster.replicas.size());
-        for (ScriptedReplica replica : replicas) {
-            if (replica.savedSnapshot != null) {
-                executor.addSnapshot(replica.savedSnapshot);
-            }
-            replica.log.forEach(record -> record.envelope().messages().forEach(executor::addRecord));
+    @ParameterizedTest(name = "snapshot intervals of {0} s and {1} s")
+    @CsvSource({"100, 100", "1, 100", "100, 1", "1, 1"})
+    void rejectsHistoriesThatHaveForked(int firstIntervalSeconds, int secondIntervalSeconds) {
+        StoredHistory first = runFromInitialDisks("x", firstIntervalSeconds, 0);
+        StoredHistory second = runFromInitialDisks("y", secondIntervalSeconds, 60);
+
+        for (List<StoredHistory> histories : List.of(List.of(first, second), List.of(second, first))) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> new OfflineExecutor(histories))
+                    .withMessageContaining("compare the exports");
         }
+    }
+
+    private StoredHistory runFromInitialDisks(String commandName, int snapshotIntervalSeconds, int downtimeSeconds) {
+        startCluster(new Settings().setSnapshotIntervalMicros(snapshotIntervalSeconds * SECOND));
+        crashReplicas(R0, R1, R2, R3, R4);
+        runFor(downtimeSeconds * SECOND);
+        cluster.replicas.forEach(ScriptedReplica::startProcess);
+        runFor(5 * SECOND);
+        Request request = createRequest(commandName, KEY);
+        submitRequest(R0, request);
+        runFor(20 * SECOND);
+        assertThat(hasExecuted(R0, request)).isTrue();
+        return readHistory(getReplica(R0));
+    }
+
+    private StoredHistory readHistory(ScriptedReplica replica) {
+        return new StoredHistory(
+                "replica " + cluster.replicas.indexOf(replica),
+                cluster.replicas.size(),
+                replica.savedSnapshot,
+                replica.log.stream()
+                        .flatMap(record -> record.envelope().messages().stream())
+                        .toList());
+    }
+
+    private long executeFiles(List<ScriptedReplica> replicas, HistoryStateMachine stateMachine) {
+        var executor =
+                new OfflineExecutor(replicas.stream().map(this::readHistory).toList());
         return executor.executeInstances(
                 new CommandApplier(stateMachine, replicas.getFirst().config.retryWindowMicros()));
     }

@@ -1,0 +1,15 @@
+# A merged backup omitted acknowledged sales
+
+**Found by** an independent tester (a model), in the new `backup --data-dir`. A cluster sold a seat, returned to old copies, and sold another.
+The merge of one directory from each period exited with 0, and lacked the first sale.
+
+**Cause.** It took the latest snapshot to include everything before its watermark. That holds only within one history.
+
+**Fix.** `StoredHistory` compares the decisions and result sums of each pair of directories, and the command refuses a fork. It also refuses
+a directory that ends before the latest snapshot, unless the log of that snapshot has its last commit. Each directory can still be backed up alone.
+
+**Cost.** The operator must leave out a directory that is merely old. Within one history it adds nothing.
+
+**Limit.** Snapshots of 0.3.0 have no sums, so a fork shows there only in the retained logs.
+
+**Test.** `OfflineExecutionTest.rejectsHistoriesThatHaveForked`.

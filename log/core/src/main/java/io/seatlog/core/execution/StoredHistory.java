@@ -1,0 +1,103 @@
+package io.seatlog.core.execution;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.IntervalSet;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.TimestampVector;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The snapshot and the logged decisions of one data directory. */
+public final class StoredHistory {
+    final @Nullable Snapshot snapshot;
+    final List<IntervalSet> decidedByCoordinator;
+    final Map<InstanceId, Proposal> proposals = new HashMap<>();
+    final NavigableMap<InstanceId, TimestampVector> committedDeps = new TreeMap<>();
+    private final String name;
+
+    /** @param name identifies the directory in errors */
+    public StoredHistory(String name, int replicaCount, @Nullable Snapshot snapshot, List<Message> records) {
+        this.name = name;
+        this.snapshot = snapshot;
+        decidedByCoordinator =
+                Stream.generate(IntervalSet::new).limit(replicaCount).toList();
+        records.forEach(this::addRecord);
+    }
+
+    long getSnapshotWatermark() {
+        return snapshot == null ? 0 : snapshot.watermark();
+    }
+
+    /** Histories fork if a whole cluster runs again from old copies. A merge would then drop or change results. */
+    void checkNotForkedFrom(StoredHistory other) {
+        boolean hasOtherDecision = committedDeps.entrySet().stream()
+                .anyMatch(commit -> other.isDecided(commit.getKey())
+                        && !commit.getValue().equals(other.committedDeps.get(commit.getKey())));
+        checkArgument(
+                !hasOtherDecision && (other.snapshot == null || !contradictsSums(other.snapshot.resultSums())),
+                "%s and %s have different histories; back up each alone, and compare the exports",
+                name,
+                other.name);
+    }
+
+    /** The snapshot of {@code latest} replaces this history. Only an overlap of the two can show a fork. */
+    void checkOverlapWith(StoredHistory latest) {
+        long end = decidedByCoordinator.stream()
+                .mapToLong(IntervalSet::getMaximum)
+                .reduce(getSnapshotWatermark(), Math::max);
+        boolean isContained =
+                committedDeps.isEmpty() ? snapshot == null : latest.committedDeps.containsKey(committedDeps.lastKey());
+        checkArgument(
+                isContained || end >= latest.getSnapshotWatermark(),
+                "%s ends before the snapshot in %s, so nothing shows that the snapshot has its commands. Leave it out; if"
+                        + " the cluster has ever run from old copies, also back it up alone, and compare the exports",
+                name,
+                latest.name);
+    }
+
+    private boolean contradictsSums(ResultSums sums) {
+        if (snapshot != null && snapshot.resultSums().findDifference(sums) != ResultSums.NO_CHECKPOINT) {
+            return true;
+        }
+        // Each entry after the first stands for commands, which the other log may have dropped.
+        return sums.entries().stream()
+                .skip(1)
+                .anyMatch(entry -> hasOnlyNops(
+                        new Interval(entry.checkpoint() - ResultSums.CHECKPOINT_MICROS, entry.checkpoint())));
+    }
+
+    private boolean hasOnlyNops(Interval interval) {
+        InstanceId nextCommit = committedDeps.ceilingKey(new InstanceId(0, interval.after() + 1));
+        return (nextCommit == null || nextCommit.timestamp() > interval.through())
+                && decidedByCoordinator.stream().allMatch(decided -> decided.encloses(interval));
+    }
+
+    private boolean isDecided(InstanceId id) {
+        return decidedByCoordinator.get(id.coordinator()).contains(id.timestamp());
+    }
+
+    private void addRecord(Message record) {
+        if (record instanceof Message.Payload(Proposal proposal)) {
+            InstanceId id = proposal.id();
+            proposals.putIfAbsent(id, proposal);
+            decidedByCoordinator
+                    .get(id.coordinator())
+                    .add(new Interval(proposal.previousTimestamp(), id.timestamp() - 1));
+        } else if (record instanceof Message.Commit(InstanceId id, TimestampVector deps)) {
+            committedDeps.put(id, deps);
+            decidedByCoordinator.get(id.coordinator()).add(Interval.createSingleton(id.timestamp()));
+        } else if (record instanceof Message.CommitNop(int coordinator, List<Interval> intervals)) {
+            intervals.forEach(decidedByCoordinator.get(coordinator)::add);
+        }
+    }
+}
