@@ -94,4 +94,4 @@ S is the staleness bound, and W the executed watermark. Bold bounds are new.
 ## Still open
 
 Replicas that confirm each other's limits but decide nothing, as while they wait for an operator, log those limits without truncating: about 10 KB/s per replica in
-contact. Bounding that needs a log that can drop segments from its middle.
+contact. Bounding that needs a log that can drop segments from its middle. It was [fixed later](log-grows-without-decisions.md) without one.

@@ -203,16 +203,16 @@ tests:
   - interval: 5s
     input_series:
       - {series: 'seatlog_deduplication_bytes{job="seatlog", instance="a"}', values: 45x60}
-      - {series: 'jvm_memory_max_bytes{job="seatlog", instance="a", area="heap"}', values: 100x60}
+      - {series: 'seatlog_deduplication_limit_bytes{job="seatlog", instance="a"}', values: 48x60}
       - {series: 'seatlog_deduplication_bytes{job="seatlog", instance="b"}', values: 30x60}
-      - {series: 'jvm_memory_max_bytes{job="seatlog", instance="b", area="heap"}', values: 100x60}
+      - {series: 'seatlog_deduplication_limit_bytes{job="seatlog", instance="b"}', values: 48x60}
     alert_rule_test:
       - alertname: SeatlogDeduplicationMemory
         eval_time: 5m
         exp_alerts:
           - exp_labels: {job: seatlog, instance: a, severity: warning}
             exp_annotations:
-              summary: The deduplication table nears half the heap, where commands are refused.
+              summary: The deduplication table nears its limit, where commands are refused.
               runbook: docs/operations.md#overload
 
   - interval: 5s

@@ -133,11 +133,11 @@ groups:
           runbook: docs/operations.md#wrong-clock
 
       - alert: SeatlogDeduplicationMemory
-        expr: seatlog_deduplication_bytes{job="seatlog"} / ignoring (area) jvm_memory_max_bytes{area="heap"} > 0.4
+        expr: seatlog_deduplication_bytes{job="seatlog"} / seatlog_deduplication_limit_bytes > 0.9
         labels:
           severity: warning
         annotations:
-          summary: The deduplication table nears half the heap, where commands are refused.
+          summary: The deduplication table nears its limit, where commands are refused.
           runbook: docs/operations.md#overload
 
       - alert: SeatlogFeedCursorExpired

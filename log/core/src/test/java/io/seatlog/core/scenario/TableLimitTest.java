@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every replica stores the result of each command that any replica admits. */
 class TableLimitTest extends Scenario {
@@ -52,6 +53,21 @@ class TableLimitTest extends Scenario {
 
         assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.OVERLOADED);
         assertThat(getTableBytes(R1)).isEqualTo(tableBytes);
+    }
+
+    @Test
+    @ExpectedToFail("peers learn a replica's limit only from its heartbeats, and it fetches a snapshot of any size")
+    void replicaFetchesNoTableFarAboveItsLimit() {
+        startCluster(new Settings().setReplicaCount(3).enableEagerCompaction());
+        crashReplicas(R2);
+        offerLoad(R0);
+        offerLoad(R0);
+
+        getReplica(R2).config = createSmallSettings().createConfig(R2);
+        getReplica(R2).startProcess();
+        runFor(5 * SECOND);
+
+        assertThat(getTableBytes(R2)).isLessThan(2 * MAX_TABLE_BYTES);
     }
 
     @Test
