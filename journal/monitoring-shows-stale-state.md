@@ -11,3 +11,6 @@ These were known from release 0.3.0. The page was checked in Chromium against fi
 
 **Cost.** A live peer of a replica without a quorum is "Unknown" too. The age of the seats counts from the request, so the first map after a
 pause looks older than it is. Prometheus cannot tell failing starts from a dead machine, so that is now critical after 3 minutes.
+
+The log blamed a firewall whenever a peer's TCP keepalives arrived without UDP acknowledgments. By the code, a one-way partition
+looks the same; that was not rerun. The message now names both causes.

@@ -185,7 +185,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
             if (checksWithoutKeepalive < MAX_SILENT_CHECKS / 2) {
                 endpoint.failureLog()
                         .logOnce("Replica " + key.peer() + " at " + address + " answers on TCP but not on UDP;"
-                                + " firewalls must pass both, with 1350 bytes of UDP payload");
+                                + " either the path to it is down in one direction,"
+                                + " or a firewall drops UDP payloads of up to 1350 bytes");
             }
             owner.onSilenceChanged(this);
         }
