@@ -145,11 +145,11 @@ class ReadSideTest {
 
     @Test
     void subscriberThatStopsReadingDelaysNoCommandAndIsToldOfItsExpiry() throws Exception {
-        try (var cluster = new InProcessCluster(directory, 100_000_000, 1, "sydney");
+        try (var cluster = new InProcessCluster(directory, 3_000_000, 1, "sydney");
                 var subscription = new FeedSubscription(cluster.createClientOptions())) {
             String cursor = subscription.pollChanges(TIMEOUT).orElseThrow().cursor();
             // 30 MB of feed exceed the flow control window, the send buffer and the retention together.
-            int[] seats = IntStream.range(99_000_000, 99_000_064).toArray();
+            int[] seats = IntStream.range(2_999_000, 2_999_064).toArray();
             for (int round = 0; round < 100; round++) {
                 assertThat(IntStream.range(0, 1000)
                                 .mapToObj(_ -> cluster.client.release(1, seats))
