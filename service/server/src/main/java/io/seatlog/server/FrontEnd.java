@@ -72,8 +72,8 @@ public final class FrontEnd implements AutoCloseable {
     private final ScheduledExecutorService maintenanceExecutor =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("seatlog-api-maintenance", true));
     private final List<Dispatcher> dispatchers = new ArrayList<>();
-    private final ClientConnections grpcConnections = new ClientConnections();
-    private final ClientConnections httpConnections = new ClientConnections();
+    private final ClientConnections grpcConnections;
+    private final ClientConnections httpConnections;
     private final HealthStatusManager health = new HealthStatusManager();
     private final LatencyHistogram latencies = new LatencyHistogram();
     private final Map<String, HttpResource> httpResources;
@@ -84,6 +84,8 @@ public final class FrontEnd implements AutoCloseable {
 
     private FrontEnd(CommandLog log, FrontEndOptions options, Map<String, HttpResource> httpResources) {
         this.log = log;
+        grpcConnections = new ClientConnections(options.security() != null);
+        httpConnections = new ClientConnections(options.security() != null);
         this.httpResources = Map.copyOf(httpResources);
         eventLoops.forEach(loop -> dispatchers.add(new Dispatcher(log, loop, options.seatCount(), latencies)));
         metrics = new MetricsExporter(log, latencies, maintenanceExecutor);

@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
+import com.google.common.net.InetAddresses;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -30,6 +33,7 @@ import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.connection.SecurityFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -40,6 +44,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,7 +76,7 @@ class ClientSecurityTest {
                 new InProcessLog(),
                 new FrontEndOptions(
                         "sydney",
-                        List.of("sydney"),
+                        List.of("sydney", "tokyo"),
                         InProcessLog.SEAT_COUNT,
                         ANY_PORT,
                         ANY_PORT,
@@ -78,18 +84,22 @@ class ClientSecurityTest {
                         new ClientSecurity(files, "sydney"),
                         null));
         var authority = files.getAuthorityFile().toFile();
-        channel = Grpc.newChannelBuilderForAddress(
-                        "127.0.0.1",
-                        frontEnd.getGrpcPort(),
-                        TlsChannelCredentials.newBuilder()
-                                .trustManager(authority)
-                                .build())
-                .build();
+        channel = openChannel();
         var context = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)
                 .trustManager(authority)
                 .build();
         httpClient = HttpClient.newBuilder().sslContext(context.context()).build();
+    }
+
+    private static ManagedChannel openChannel() throws IOException {
+        return Grpc.newChannelBuilderForAddress(
+                        "127.0.0.1",
+                        frontEnd.getGrpcPort(),
+                        TlsChannelCredentials.newBuilder()
+                                .trustManager(files.getAuthorityFile().toFile())
+                                .build())
+                .build();
     }
 
     @AfterAll
@@ -99,10 +109,10 @@ class ClientSecurityTest {
         frontEnd.close();
     }
 
-    private static SeatLogGrpc.SeatLogBlockingStub createStub(String authorization) {
+    private static SeatLogGrpc.SeatLogBlockingStub createStub(ManagedChannel stubChannel, String authorization) {
         var headers = new Metadata();
         headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), authorization);
-        return SeatLogGrpc.newBlockingStub(channel)
+        return SeatLogGrpc.newBlockingStub(stubChannel)
                 .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
     }
 
@@ -135,13 +145,14 @@ class ClientSecurityTest {
     @Test
     void grpcAcceptsEachListedTokenAndNoOther() {
         for (String authorization : List.of("Bearer " + token, "bearer " + SECOND_TOKEN)) {
-            assertThat(createStub(authorization)
+            assertThat(createStub(channel, authorization)
                             .submit(GrpcUnaryTest.createCommand(Operation.RELEASE, 1, 1))
                             .getStatus())
                     .isEqualTo(Status.NOT_HELD);
         }
         for (String authorization : listWrongAuthorizations()) {
-            assertThatThrownBy(() -> createStub(authorization).getStatus(GetStatusRequest.getDefaultInstance()))
+            assertThatThrownBy(
+                            () -> createStub(channel, authorization).getStatus(GetStatusRequest.getDefaultInstance()))
                     .hasMessageStartingWith("UNAUTHENTICATED");
         }
     }
@@ -154,6 +165,60 @@ class ClientSecurityTest {
                         .check(HealthCheckRequest.getDefaultInstance())
                         .getStatus())
                 .isEqualTo(ServingStatus.SERVING);
+    }
+
+    /** Opens the watches on one new connection, and returns how many were answered before the first failure. */
+    private static int openHealthWatches(int maxCount, boolean sendsToken) throws IOException {
+        ManagedChannel watchChannel = openChannel();
+        try {
+            if (sendsToken) {
+                var _ = createStub(watchChannel, "Bearer " + token).getStatus(GetStatusRequest.getDefaultInstance());
+            }
+            for (int index = 0; index < maxCount; index += 100) {
+                try {
+                    Stream.generate(() -> HealthGrpc.newBlockingStub(watchChannel)
+                                    .watch(HealthCheckRequest.getDefaultInstance()))
+                            .limit(100)
+                            .toList()
+                            .forEach(
+                                    responses -> assertThat(responses.hasNext()).isTrue());
+                } catch (StatusRuntimeException _) {
+                    return index;
+                }
+            }
+            return maxCount;
+        } finally {
+            watchChannel.shutdownNow();
+        }
+    }
+
+    @Test
+    void limitsOpenCallsOnlyOnConnectionsWithoutToken() throws IOException {
+        assertThat(openHealthWatches(5000, false)).isBetween(1000, 4100);
+        assertThat(openHealthWatches(5000, true)).isEqualTo(5000);
+    }
+
+    @Test
+    void closesTheOldestOfTooManyConnectionsWithoutToken() throws IOException {
+        try (var closer = Closer.create()) {
+            var oldest = (SSLSocket) closer.register(httpClient
+                    .sslContext()
+                    .getSocketFactory()
+                    .createSocket(ANY_PORT.getAddress(), frontEnd.getHttpPort()));
+            oldest.startHandshake();
+            // Each has its own source address, so that the age alone selects the connection to close.
+            for (int index = 0; index < 4096; index++) {
+                var source = InetAddresses.fromInteger(0x7f010000 + index);
+                closer.register(new Socket(ANY_PORT.getAddress(), frontEnd.getHttpPort(), source, 0));
+            }
+
+            oldest.setSoTimeout(20_000);
+            assertThat(oldest.getInputStream().read()).isEqualTo(-1);
+            assertThat(createStub(channel, "Bearer " + token)
+                            .getStatus(GetStatusRequest.getDefaultInstance())
+                            .getName())
+                    .isEqualTo("sydney");
+        }
     }
 
     @Test

@@ -27,19 +27,25 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     public final MemoryBudget.Account responseMemory;
     public final ResponseStream socketOutput = new ResponseStream(this, this::getSocketProgress);
 
+    final boolean requiresToken;
+
+    private final MemoryBudget.Account unauthenticatedMemory;
     private volatile boolean isAuthenticated;
     private volatile boolean isEvicted;
     private volatile @Nullable StallDetector stallDetector;
     private long outboundBufferBytes;
 
-    private ClientConnection(Channel channel) {
+    private ClientConnection(Channel channel, boolean requiresToken) {
         this.channel = channel;
-        requestMemory = MemoryBudget.REQUESTS.createAccount(this);
-        responseMemory = MemoryBudget.RESPONSES.createAccount(this);
+        this.requiresToken = requiresToken;
+        unauthenticatedMemory = MemoryBudget.UNAUTHENTICATED.createAccount(this, null);
+        MemoryBudget.Account parent = requiresToken ? unauthenticatedMemory : null;
+        requestMemory = MemoryBudget.REQUESTS.createAccount(this, parent);
+        responseMemory = MemoryBudget.RESPONSES.createAccount(this, parent);
     }
 
-    static ClientConnection installHandler(Channel channel) {
-        var connection = new ClientConnection(channel);
+    static ClientConnection installHandler(Channel channel, boolean requiresToken) {
+        var connection = new ClientConnection(channel, requiresToken);
         channel.attr(KEY).set(connection);
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
         channel.pipeline().addFirst(connection, connection.new HandshakeObserver());
@@ -58,8 +64,16 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     public void markAuthenticated() {
         if (!isAuthenticated) {
             isAuthenticated = true;
+            unauthenticatedMemory.closeAccount();
             ConnectionLimiter.INSTANCE.protectConnection(this);
         }
+    }
+
+    /** Whether any budget that counts this connection is above its limit. */
+    public boolean isBudgetExceeded() {
+        return MemoryBudget.REQUESTS.isExceeded()
+                || MemoryBudget.RESPONSES.isExceeded()
+                || (requiresToken && !isAuthenticated && MemoryBudget.UNAUTHENTICATED.isExceeded());
     }
 
     public boolean isEvicted() {
@@ -139,6 +153,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
+        unauthenticatedMemory.closeAccount();
         requestMemory.closeAccount();
         responseMemory.closeAccount();
         setStallDetector(null);

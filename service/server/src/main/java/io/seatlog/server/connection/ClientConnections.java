@@ -31,6 +31,12 @@ public final class ClientConnections {
     private final Map<SocketAddress, Channel> channels = new ConcurrentHashMap<>();
     private final Map<ResponseStream, StallDetector> slowReaders = new ConcurrentHashMap<>();
 
+    private final boolean requiresToken;
+
+    public ClientConnections(boolean requiresToken) {
+        this.requiresToken = requiresToken;
+    }
+
     /** Returns a listening channel that registers what it accepts here, and closes what exceeds the limit. */
     public ServerChannel createServerChannel() {
         return createServerChannel(_ -> {});
@@ -49,7 +55,7 @@ public final class ClientConnections {
                     channel.unsafe().closeForcibly();
                     return;
                 }
-                ClientConnection connection = ClientConnection.installHandler(channel);
+                ClientConnection connection = ClientConnection.installHandler(channel, requiresToken);
                 ClientConnection excess = ConnectionLimiter.INSTANCE.addConnection(connection);
                 if (connection.equals(excess)) {
                     channel.unsafe().closeForcibly();

@@ -20,6 +20,9 @@ final class ConnectionLimiter {
     private static final int RESERVED_DESCRIPTORS = 1024;
     // An incomplete frame or header line retains a receive buffer of 64 KiB, and MemoryBudget can use the other half.
     private static final int DIRECT_BYTES_PER_CONNECTION = 128 << 10;
+    // One per MiB of heap, because no budget counts the TLS and decoder state of a connection.
+    private static final long MAX_CONNECTIONS_WITHOUT_TOKEN =
+            Math.min(4096, Runtime.getRuntime().maxMemory() >> 20);
 
     static final ConnectionLimiter INSTANCE = new ConnectionLimiter();
 
@@ -56,16 +59,19 @@ final class ConnectionLimiter {
     synchronized @Nullable ClientConnection addConnection(ClientConnection connection) {
         connections.add(connection);
         unauthenticatedConnections.addElement(Source.createSource(connection, false), connection);
-        if (connections.size() <= connectionLimit) {
+        if (connections.size() <= connectionLimit
+                && (!connection.requiresToken
+                        || unauthenticatedConnections.getElementCount() <= MAX_CONNECTIONS_WITHOUT_TOKEN)) {
             return null;
         }
         ClientConnection oldest = unauthenticatedConnections.getEvictionCandidate();
         if (warningLimiter.tryAcquire()) {
             LOGGER.warn(
-                    "Reached the limit of {} client connections, for {} file descriptors and {} MiB of direct memory; closing unauthenticated ones, the first from {}",
+                    "Reached the limit of {} client connections, for {} file descriptors and {} MiB of direct memory, or of {} without a token; closing unauthenticated ones, the first from {}",
                     connectionLimit,
                     descriptorLimit,
                     PlatformDependent.maxDirectMemory() >> 20,
+                    MAX_CONNECTIONS_WITHOUT_TOKEN,
                     oldest.channel.remoteAddress());
         }
         removeConnection(oldest);

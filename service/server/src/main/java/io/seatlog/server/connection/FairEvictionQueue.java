@@ -53,6 +53,10 @@ final class FairEvictionQueue<K, E> {
         return true;
     }
 
+    int getElementCount() {
+        return groupsByElement.size();
+    }
+
     /** Requires at least one element. */
     E getEvictionCandidate() {
         return evictionOrder.first().sequenceByElement.firstEntry().getKey();

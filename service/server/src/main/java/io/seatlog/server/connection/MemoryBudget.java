@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,26 +23,38 @@ public final class MemoryBudget {
     private static final long RESPONSE_LIMIT_BYTES = Math.min(256 << 20, REQUEST_LIMIT_BYTES);
     // An account is rounded down to a multiple of this, so that most changes write no shared memory.
     private static final long GRANULARITY_BYTES = 16 << 10;
+    // The accounts are estimates: a health watch can retain 2.5 times what it counts.
+    private static final long UNAUTHENTICATED_LIMIT_BYTES = 8 << 20;
+    // A new connection's first call counts less, so it is never evicted.
+    private static final long UNAUTHENTICATED_GRANULARITY_BYTES = 4 << 10;
 
-    public static final MemoryBudget REQUESTS = new MemoryBudget("Open requests", REQUEST_LIMIT_BYTES);
-    public static final MemoryBudget RESPONSES = new MemoryBudget("Unsent responses", RESPONSE_LIMIT_BYTES);
+    public static final MemoryBudget REQUESTS =
+            new MemoryBudget("Open requests", REQUEST_LIMIT_BYTES, GRANULARITY_BYTES);
+    public static final MemoryBudget RESPONSES =
+            new MemoryBudget("Unsent responses", RESPONSE_LIMIT_BYTES, GRANULARITY_BYTES);
+    /** Counts requests and responses a second time, until their connection has sent a required token. */
+    static final MemoryBudget UNAUTHENTICATED = new MemoryBudget(
+            "Requests and responses without a token", UNAUTHENTICATED_LIMIT_BYTES, UNAUTHENTICATED_GRANULARITY_BYTES);
 
     private record Candidate(ClientConnection connection, boolean isAuthenticated, boolean isReading, long byteCount) {}
 
     private final String description;
     private final long limitBytes;
+    private final long granularityBytes;
     private final Set<Account> accounts = ConcurrentHashMap.newKeySet();
     // Includes evicted connections, until their event loops have released the buffers.
     private final AtomicLong totalBytes = new AtomicLong();
     private final RateLimiter warningLimiter = RateLimiter.create(1);
 
-    private MemoryBudget(String description, long limitBytes) {
+    private MemoryBudget(String description, long limitBytes, long granularityBytes) {
         this.description = description;
         this.limitBytes = limitBytes;
+        this.granularityBytes = granularityBytes;
     }
 
-    Account createAccount(ClientConnection connection) {
-        return new Account(connection);
+    /** @param parent an account of another budget that receives every change too */
+    Account createAccount(ClientConnection connection, @Nullable Account parent) {
+        return new Account(connection, parent);
     }
 
     public long getLimitBytes() {
@@ -94,18 +107,23 @@ public final class MemoryBudget {
     /** The share of one connection. Call its methods on that connection's event loop. */
     public final class Account {
         private final ClientConnection connection;
+        private final @Nullable Account parent;
         private long currentBytes;
         private volatile long publishedBytes;
         private boolean isRegistered;
         private boolean isClosed;
 
-        private Account(ClientConnection connection) {
+        private Account(ClientConnection connection, @Nullable Account parent) {
+            this.parent = parent;
             this.connection = connection;
         }
 
         public void addBytes(long deltaBytes) {
+            if (parent != null) {
+                parent.addBytes(deltaBytes);
+            }
             currentBytes += deltaBytes;
-            long changeBytes = (isClosed ? 0 : currentBytes & -GRANULARITY_BYTES) - publishedBytes;
+            long changeBytes = (isClosed ? 0 : currentBytes & -granularityBytes) - publishedBytes;
             if (changeBytes == 0) {
                 return;
             }

@@ -101,7 +101,7 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
         while (!pendingReads.isEmpty()) {
             if (connection.isEvicted() || !channel.isActive()) {
                 ReferenceCountUtil.release(pendingReads.remove());
-            } else if (MemoryBudget.REQUESTS.isExceeded() || MemoryBudget.RESPONSES.isExceeded()) {
+            } else if (connection.isBudgetExceeded()) {
                 channel.config().setAutoRead(false);
                 var _ = channel.eventLoop().schedule(() -> resumeReading(context), 1, TimeUnit.MILLISECONDS);
                 return;
