@@ -7,7 +7,6 @@ import io.grpc.StatusRuntimeException;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.client.ClientCredentials;
-import io.seatlog.cluster.AdminConnection;
 import io.seatlog.config.FileErrors;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.backup.BackupFile;
@@ -60,19 +59,29 @@ final class BackupCommand extends ClientCommand {
             return ExitCode.OK;
         }
         ClientCredentials credentials = connection.loadCredentials();
+        List<ReplicaProbe> probes = new ArrayList<>();
         for (ReplicaConfig replica : connection.loadReplicas()) {
+            ReplicaProbe probe = ReplicaProbe.probeReplica(replica, credentials, connection.getTimeout());
+            probes.add(probe);
+            if (!probe.error().isEmpty()) {
+                printFailure(replica, probe.error());
+                continue;
+            }
             try {
                 printSummary(downloadBackup(replica, credentials), replica);
                 return ExitCode.OK;
             } catch (StatusRuntimeException exception) {
-                output.printError("no backup from " + replica.name() + ": "
-                        + ReplicaProbe.describeFailure(exception.getStatus()));
+                printFailure(replica, ReplicaProbe.describeFailure(exception.getStatus()));
             }
         }
         if (allowStale) {
             output.printError("to read a replica's files instead, stop it and pass --data-dir");
         }
-        return ExitCode.REFUSED;
+        return ReplicaProbe.selectExitCode(probes);
+    }
+
+    private void printFailure(ReplicaConfig replica, String reason) {
+        output.printError("no backup from " + replica.name() + ": " + reason);
     }
 
     static void checkOutputFile(Path file) {
@@ -82,9 +91,6 @@ final class BackupCommand extends ClientCommand {
     }
 
     private BackupFile downloadBackup(ReplicaConfig replica, ClientCredentials credentials) throws IOException {
-        try (var admin = new AdminConnection(replica, credentials)) {
-            admin.requireStatus(connection.getTimeout());
-        }
         ManagedChannel channel = credentials
                 .createChannelBuilder(replica.host(), replica.grpcPort())
                 .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)

@@ -4,6 +4,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,17 +33,18 @@ abstract class ClientCommand implements Callable<Integer> {
                 throw exception;
             }
             output.printError("the read failed: " + ReplicaProbe.describeFailure(failure.getStatus()));
-            printUnavailableReplicas();
-            return ExitCode.REFUSED;
+            return ReplicaProbe.selectExitCode(printUnavailableReplicas());
         }
     }
 
     /** A stopped cluster and a lost quorum end a request alike, but need different remedies. */
-    void printUnavailableReplicas() throws IOException {
-        for (ReplicaProbe probe : ReplicaProbe.probeReplicas(connection, DIAGNOSIS_TIMEOUT)) {
+    List<ReplicaProbe> printUnavailableReplicas() throws IOException {
+        List<ReplicaProbe> probes = ReplicaProbe.probeReplicas(connection, DIAGNOSIS_TIMEOUT);
+        for (ReplicaProbe probe : probes) {
             if (!probe.status().getReady()) {
                 output.printError(probe.describeState());
             }
         }
+        return probes;
     }
 }

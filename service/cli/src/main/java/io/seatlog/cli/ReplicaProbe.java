@@ -20,6 +20,8 @@ import java.util.stream.Gatherers;
  * @param error why there was no answer, or else an empty string
  */
 record ReplicaProbe(ReplicaConfig replica, ReplicaStatus status, String error) {
+    private static final String UNAUTHENTICATED = "UNAUTHENTICATED";
+
     /** Asks the selected replicas concurrently, for at most {@code maxTimeout} and the command's own timeout. */
     static List<ReplicaProbe> probeReplicas(ConnectionOptions connection, Duration maxTimeout) throws IOException {
         List<ReplicaConfig> replicas = connection.loadReplicas();
@@ -31,15 +33,23 @@ record ReplicaProbe(ReplicaConfig replica, ReplicaStatus status, String error) {
                 .toList();
     }
 
-    private static ReplicaProbe probeReplica(ReplicaConfig replica, ClientCredentials credentials, Duration timeout) {
+    static ReplicaProbe probeReplica(ReplicaConfig replica, ClientCredentials credentials, Duration timeout) {
         try (var admin = new AdminConnection(replica, credentials)) {
             return new ReplicaProbe(replica, admin.requireStatus(timeout), "");
         } catch (StatusRuntimeException exception) {
             Status failure = exception.getStatus();
-            String state = ClientCredentials.isCredentialFailure(failure) ? "UNAUTHENTICATED" : "UNREACHABLE";
+            String state = ClientCredentials.isCredentialFailure(failure) ? UNAUTHENTICATED : "UNREACHABLE";
             return new ReplicaProbe(
                     replica, ReplicaStatus.newBuilder().setState(state).build(), describeFailure(failure));
         }
+    }
+
+    /** For a failed command. A retry is useless if a replica rejects the credentials and none accepts them. */
+    static int selectExitCode(List<ReplicaProbe> probes) {
+        boolean isDenied =
+                probes.stream().anyMatch(probe -> probe.status.getState().equals(UNAUTHENTICATED))
+                        && probes.stream().noneMatch(probe -> probe.error.isEmpty());
+        return isDenied ? ExitCode.ERROR : ExitCode.REFUSED;
     }
 
     /** gRPC describes every transport failure as "io exception", with the reason in the cause. */

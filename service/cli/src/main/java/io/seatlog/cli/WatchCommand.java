@@ -67,8 +67,7 @@ final class WatchCommand extends ClientCommand {
                 String lastFailure =
                         subscription.getLastFailure().lines().findFirst().orElse("");
                 output.printError("no replica serves the feed (" + lastFailure + ")");
-                printUnavailableReplicas();
-                return ExitCode.REFUSED;
+                return ReplicaProbe.selectExitCode(printUnavailableReplicas());
             }
             isLast = duration != null && System.nanoTime() - startNanos >= duration.toNanos();
             if (isLast || changes.get().getCommandCount() > 0 || System.nanoTime() - cursorDueNanos >= 0) {

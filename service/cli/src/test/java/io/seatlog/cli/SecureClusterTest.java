@@ -88,9 +88,16 @@ class SecureClusterTest {
     }
 
     @Test
+    void statusAndBackupExitWithAnErrorForAWrongToken() throws Exception {
+        Path configFile = copyClientFiles("wrong-admin-token", "ca.pem");
+        waitForDiagnosis("authorization is missing", ExitCode.ERROR, configFile, "status");
+        waitForDiagnosis("authorization is missing", ExitCode.ERROR, configFile, "backup", directory.resolve("backup"));
+    }
+
+    @Test
     void wrongAuthorityGetsNoFeedAndIsNamed() throws Exception {
         Path configFile = copyClientFiles("wrong-authority", "client-token");
-        assertThat(waitForDiagnosis("the TLS handshake failed", configFile, "watch")
+        assertThat(waitForDiagnosis("the TLS handshake failed", ExitCode.ERROR, configFile, "watch")
                         .output())
                 .isEmpty();
     }
@@ -99,7 +106,7 @@ class SecureClusterTest {
     void plaintextClientGetsNoFeedAndIsToldOfTls() throws Exception {
         Path configFile = directory.resolve("plaintext.toml");
         ConfigFile.saveConfig(ClusterConfig.create(deployment.config.replicas()), configFile);
-        assertThat(waitForDiagnosis("needs a [security] table", configFile, "watch")
+        assertThat(waitForDiagnosis("needs a [security] table", ExitCode.REFUSED, configFile, "watch")
                         .output())
                 .isEmpty();
     }
@@ -132,14 +139,17 @@ class SecureClusterTest {
     }
 
     /** Repeats the command, because on a starved machine its diagnosis can time out. */
-    private static CliResult waitForDiagnosis(String expectedText, Path configFile, Object... arguments) {
+    private static CliResult waitForDiagnosis(
+            String expectedText, int expectedExitCode, Path configFile, Object... arguments) {
         List<Object> allArguments = new ArrayList<>(List.of(arguments));
         allArguments.addAll(List.of("--config", configFile, "--timeout", "1s"));
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         CliResult result;
         do {
             result = CliResult.runCommand(allArguments.toArray());
-            assertThat(result.exitCode()).as(result.errors()).isEqualTo(ExitCode.REFUSED);
+            assertThat(result.exitCode())
+                    .as(result.errors())
+                    .isEqualTo(result.errors().contains(expectedText) ? expectedExitCode : ExitCode.REFUSED);
         } while (!result.errors().contains(expectedText) && System.nanoTime() - deadlineNanos < 0);
         assertThat(result.errors()).contains(expectedText);
         return result;

@@ -8,14 +8,14 @@ import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.NettySslContextChannelCredentials;
 import io.grpc.stub.MetadataUtils;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.UUID;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** How a client verifies the replicas and authenticates itself. The token is only ever sent over TLS. */
@@ -61,11 +61,11 @@ public final class ClientCredentials {
         return new ClientCredentials(tlsContext, token, expectedClusterId);
     }
 
-    /** Returns true if {@code status} means that the replica rejected the token, or that the TLS handshake failed. */
+    /** Returns true if {@code status} means that the replica rejected the token, or has no trusted certificate. */
     public static boolean isCredentialFailure(Status status) {
         for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
-            // A handshake with a paused replica times out, which says nothing about the credentials.
-            if (cause instanceof SSLException && !(cause instanceof SslHandshakeTimeoutException)) {
+            // A replica that is paused or shuts down also causes an SSLException.
+            if (cause instanceof CertificateException || cause instanceof NotSslRecordException) {
                 return true;
             }
         }

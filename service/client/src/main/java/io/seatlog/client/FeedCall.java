@@ -26,21 +26,27 @@ final class FeedCall implements AutoCloseable {
     private static final int MAX_QUEUED_BYTES = 4 << 20;
     private static final int OVERHEAD_BYTES_PER_BATCH = 256;
 
+    final int endpointIndex;
+
+    private final Runnable onFirstByteOrEnd;
     private final ManagedChannel channel;
     private final ClientCall<WatchRequest, ChangeBatch> call;
     private final Queue<ReceivedBatch> queue = new ArrayDeque<>();
     private long queuedBytes;
     private long originNanos = System.nanoTime();
+    private long firstByteNanos = -1;
     private long lastByteNanos;
     private boolean hasIncompleteChanges;
     private @Nullable Status finalStatus;
 
     /** Takes ownership of {@code channel}. */
-    FeedCall(ManagedChannel channel, String cursor) {
+    FeedCall(int endpointIndex, ManagedChannel channel, String cursor, Runnable onFirstByteOrEnd) {
+        this.endpointIndex = endpointIndex;
+        this.onFirstByteOrEnd = onFirstByteOrEnd;
         this.channel = channel;
         call = channel.newCall(
                 ChangeFeedGrpc.getWatchMethod(),
-                CallOptions.DEFAULT.withStreamTracerFactory(new ByteObserver(this::recordBytes)));
+                CallOptions.DEFAULT.withStreamTracerFactory(new ByteObserver(fraction -> recordBytes())));
         call.start(new Listener(), new Metadata());
         call.sendMessage(WatchRequest.newBuilder().setCursor(cursor).build());
         call.halfClose();
@@ -76,6 +82,23 @@ final class FeedCall implements AutoCloseable {
         return isFull() ? lastByteNanos : System.nanoTime() - originNanos;
     }
 
+    synchronized boolean hasReceivedBytes() {
+        return firstByteNanos >= 0;
+    }
+
+    synchronized boolean hasEnded() {
+        return finalStatus != null;
+    }
+
+    /** Returns the final status, or that of a timeout while the call is open. */
+    synchronized Status getFailure() {
+        return finalStatus != null ? finalStatus : Status.DEADLINE_EXCEEDED.withDescription("the feed does not start");
+    }
+
+    synchronized long getFirstByteNanos() {
+        return firstByteNanos;
+    }
+
     synchronized long getLastByteNanos() {
         return lastByteNanos;
     }
@@ -88,6 +111,10 @@ final class FeedCall implements AutoCloseable {
     private synchronized void recordBytes() {
         lastByteNanos = readClockNanos();
         hasIncompleteChanges = true;
+        if (!hasReceivedBytes()) {
+            firstByteNanos = lastByteNanos;
+            onFirstByteOrEnd.run();
+        }
     }
 
     private boolean isFull() {
@@ -107,7 +134,7 @@ final class FeedCall implements AutoCloseable {
         @Override
         public void onMessage(ChangeBatch batch) {
             synchronized (FeedCall.this) {
-                lastByteNanos = readClockNanos();
+                recordBytes();
                 hasIncompleteChanges = batch.getCursor().isEmpty();
                 queue.add(new ReceivedBatch(batch, lastByteNanos));
                 queuedBytes += estimateBytes(batch);
@@ -122,6 +149,7 @@ final class FeedCall implements AutoCloseable {
         public void onClose(Status status, Metadata trailers) {
             synchronized (FeedCall.this) {
                 finalStatus = status.isOk() ? Status.UNAVAILABLE.withDescription("the stream ended") : status;
+                onFirstByteOrEnd.run();
                 FeedCall.this.notifyAll();
             }
         }

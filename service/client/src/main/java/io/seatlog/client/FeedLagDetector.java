@@ -21,9 +21,9 @@ final class FeedLagDetector {
         limitNanos = minLimitNanos;
     }
 
-    void startCall() {
-        coveredNanos = 0;
-        lastArrivalNanos = 0;
+    void startCall(long firstByteNanos) {
+        coveredNanos = firstByteNanos;
+        lastArrivalNanos = firstByteNanos;
     }
 
     /** @param batch has a cursor */

@@ -13,21 +13,26 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the change feed: every executed command once, with no gaps, even across failovers. Not thread-safe.
  *
  * <p>It starts at the first endpoint. When a replica fails, sends nothing for {@link ClientOptions#attemptTimeout}, or
- * falls behind by that much, it continues on the next. It has its own connection, so that the feed does not delay the
- * results of commands.
+ * falls behind by that much, it continues on the next. A call that has delivered nothing is hedged sooner. It has its own
+ * connection, so that the feed does not delay the results of commands.
  */
 public final class FeedSubscription implements AutoCloseable {
     private static final System.Logger LOGGER = System.getLogger("io.seatlog.client.FeedSubscription");
+    /** A wait that lasts over twice this long means that the process was paused. */
+    private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ClientOptions options;
     private final EventLoopGroup loopGroup = ChannelFactory.createEventLoopGroup();
     private final FeedLagDetector lag;
+    private final FeedCallSelector selector;
+    private final LongSupplier pollClock;
     /** The batches of the current call that wait for one with a cursor. */
     private final List<ChangeBatch> continuedBatches = new ArrayList<>();
     /** The endpoints whose last answer for {@link #cursor} was OUT_OF_RANGE. */
@@ -35,7 +40,7 @@ public final class FeedSubscription implements AutoCloseable {
 
     private @Nullable FeedCall call;
     private String cursor;
-    private int endpointIndex;
+    private int nextEndpointIndex;
     /** The failed calls since the cursor last advanced. A round is one call per endpoint. */
     private int failureCount;
 
@@ -51,7 +56,14 @@ public final class FeedSubscription implements AutoCloseable {
 
     /** Starts after {@code cursor}, from {@link Changes#cursor} or {@link SeatMap#getCursor} of any replica. */
     public FeedSubscription(ClientOptions options, String cursor) {
+        this(options, cursor, System::nanoTime);
+    }
+
+    /** @param pollClock measures the timeout of {@link #pollChanges}, in nanoseconds */
+    FeedSubscription(ClientOptions options, String cursor, LongSupplier pollClock) {
         this.options = options;
+        this.pollClock = pollClock;
+        selector = new FeedCallSelector(options, loopGroup);
         this.cursor = cursor;
         lag = new FeedLagDetector(options.attemptTimeout().toNanos());
     }
@@ -59,7 +71,8 @@ public final class FeedSubscription implements AutoCloseable {
     /**
      * Waits for the next changes. An idle cluster advances the cursor several times per second, with no commands.
      *
-     * @return empty if no replica has advanced within {@code timeout}; the subscription stays usable
+     * @return empty if no replica has advanced within {@code timeout}, which excludes pauses of this process; the
+     *     subscription stays usable
      * @throws CursorExpiredException if every endpoint reports so; one that does not answer may still retain the
      *     cursor. A further call tries all of them again.
      * @throws IllegalArgumentException if the cursor is malformed or belongs to another cluster
@@ -69,26 +82,33 @@ public final class FeedSubscription implements AutoCloseable {
         if (loopGroup.isShuttingDown()) {
             throw new IllegalStateException("the subscription is closed");
         }
-        long startNanos = System.nanoTime();
-        long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+        long remainingNanos = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
+        long previousNanos = pollClock.getAsLong();
         while (true) {
-            long nowNanos = System.nanoTime();
-            long remainingNanos = timeoutNanos - (nowNanos - startNanos);
-            if (retryAtNanos - nowNanos > 0) {
-                TimeUnit.NANOSECONDS.sleep(Math.min(remainingNanos, retryAtNanos - nowNanos));
-            } else {
+            long waitNanos = Math.min(remainingNanos, MAX_WAIT_NANOS);
+            long backoffNanos = retryAtNanos - System.nanoTime();
+            if (backoffNanos > 0) {
+                TimeUnit.NANOSECONDS.sleep(Math.min(waitNanos, backoffNanos));
+            } else if (call == null) {
+                selectCall(waitNanos);
+                waitNanos = 0;
+            }
+            FeedCall currentCall = call;
+            if (currentCall != null) {
                 try {
-                    Changes changes = readChanges(call != null ? call : startCall(), remainingNanos);
+                    Changes changes = readChanges(currentCall, waitNanos);
                     if (changes != null) {
                         return Optional.of(changes);
                     }
                 } catch (StatusException e) {
-                    handleFailure(e.getStatus());
-                    // Starts the next call now, because the next poll may be much later.
-                    continue;
+                    closeCall();
+                    handleFailure(currentCall.endpointIndex, e.getStatus());
                 }
             }
-            if (System.nanoTime() - startNanos >= timeoutNanos) {
+            long nowNanos = pollClock.getAsLong();
+            remainingNanos -= Math.min(nowNanos - previousNanos, 2 * MAX_WAIT_NANOS);
+            previousNanos = nowNanos;
+            if (remainingNanos <= 0) {
                 return Optional.empty();
             }
         }
@@ -115,13 +135,28 @@ public final class FeedSubscription implements AutoCloseable {
         return endpoint.host() + ":" + endpoint.port();
     }
 
-    private FeedCall startCall() {
-        lag.startCall();
-        call = new FeedCall(
-                ChannelFactory.createChannel(
-                        options.endpoints().get(endpointIndex), options.credentials(), loopGroup.next()),
-                cursor);
-        return call;
+    /** Sets {@link #call} if a replica has responded. It may return before {@code timeoutNanos}. */
+    private void selectCall(long timeoutNanos) throws CursorExpiredException, InterruptedException {
+        startAttemptIfDue();
+        selector.awaitCallEvent(timeoutNanos);
+        call = selector.pollRespondingCall();
+        if (call != null) {
+            lag.startCall(call.getFirstByteNanos());
+            nextEndpointIndex = (call.endpointIndex + 1) % options.endpoints().size();
+            return;
+        }
+        for (FeedCall failed = selector.pollFailedAttempt(); failed != null; failed = selector.pollFailedAttempt()) {
+            handleFailure(failed.endpointIndex, failed.getFailure());
+        }
+    }
+
+    private void startAttemptIfDue() {
+        int endpointCount = options.endpoints().size();
+        boolean hasUntriedEndpoint = failureCount % endpointCount + selector.getAttemptCount() < endpointCount;
+        if (hasUntriedEndpoint && selector.isAttemptDue()) {
+            selector.startAttempt(nextEndpointIndex, cursor);
+            nextEndpointIndex = (nextEndpointIndex + 1) % endpointCount;
+        }
     }
 
     /** Returns null if no batch with a cursor has arrived. It may do so before {@code timeoutNanos}. */
@@ -166,8 +201,7 @@ public final class FeedSubscription implements AutoCloseable {
         return changes;
     }
 
-    private void handleFailure(Status status) throws CursorExpiredException {
-        closeCall();
+    private void handleFailure(int endpointIndex, Status status) throws CursorExpiredException {
         lastFailure = formatEndpoint(endpointIndex) + ": " + status.getCode() + ": " + status.getDescription();
         if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
             throw new IllegalArgumentException(status.getDescription());
@@ -177,7 +211,6 @@ public final class FeedSubscription implements AutoCloseable {
         }
         expiredEndpoints.set(endpointIndex, status.getCode() == Status.Code.OUT_OF_RANGE);
         int endpointCount = options.endpoints().size();
-        endpointIndex = (endpointIndex + 1) % endpointCount;
         failureCount++;
         boolean isRoundComplete = failureCount % endpointCount == 0;
         if (isRoundComplete) {
@@ -190,6 +223,9 @@ public final class FeedSubscription implements AutoCloseable {
         }
         if (isRoundComplete) {
             reportFailedRound();
+        } else {
+            // The next poll may be much later.
+            startAttemptIfDue();
         }
     }
 
@@ -217,6 +253,7 @@ public final class FeedSubscription implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored")
     public void close() {
         closeCall();
+        selector.closeCalls();
         // The quiet period lets the channel's shutdown tasks run.
         loopGroup.shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS);
     }

@@ -16,6 +16,7 @@ import io.seatlog.client.internal.ReplicaChannel;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC channel to one replica, with the emulated delay of its endpoint. Confined to the event loop. */
@@ -68,7 +69,7 @@ final class GrpcChannel implements ReplicaChannel {
             MethodDescriptor<Q, R> method,
             Q request,
             long timeoutNanos,
-            Runnable onBytes,
+            DoubleConsumer onBytes,
             Consumer<R> onResponse,
             Consumer<Status> onFailure) {
         StreamObserver<R> observer = new StreamObserver<>() {

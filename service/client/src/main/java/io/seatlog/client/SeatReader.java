@@ -120,7 +120,9 @@ final class SeatReader {
             private Runnable cancelCall = () -> {};
             private Runnable endWatch = () -> {};
             private Runnable cancelTimer = () -> {};
-            private long lastByteNanos = System.nanoTime();
+            private final long startNanos = System.nanoTime();
+            private long lastByteNanos = startNanos;
+            private double receivedFraction;
             /** An attempt can be hedged and then fail, but has only one successor. */
             private boolean mayHaveSuccessor = attemptCount < options.maxAttempts();
 
@@ -138,16 +140,25 @@ final class SeatReader {
                                 method,
                                 request,
                                 timeoutNanos,
-                                () -> lastByteNanos = System.nanoTime(),
+                                this::recordProgress,
                                 this::handleResponse,
                                 this::handleFailure);
             }
 
-            /** Hedges after {@code attemptTimeout} without a byte, or if a transfer lasts until {@code transferEndNanos}. */
+            private void recordProgress(double fraction) {
+                lastByteNanos = System.nanoTime();
+                receivedFraction = fraction;
+            }
+
+            /**
+             * Hedges after {@code attemptTimeout} without a byte, or from {@code transferEndNanos} on if the transfer is
+             * too slow for the deadline. A needless hedge would take bandwidth from it on a shared link.
+             */
             private void hedgeIfOverdue(long transferEndNanos) {
+                long behindScheduleAtNanos = startNanos + (long) (receivedFraction * (deadlineNanos - startNanos));
                 long delayNanos = Math.min(
                         lastByteNanos + options.attemptTimeout().toNanos() - System.nanoTime(),
-                        transferEndNanos - System.nanoTime());
+                        Math.max(transferEndNanos - System.nanoTime(), behindScheduleAtNanos - System.nanoTime()));
                 if (delayNanos <= 0) {
                     sendHedge();
                 } else {

@@ -149,6 +149,51 @@ class FeedSubscriptionTest {
     }
 
     @Test
+    void skipsTwoSilentReplicasWithinTwoAttemptTimeouts() throws Exception {
+        startReplica((cursor, responses) -> {});
+        startReplica((cursor, responses) -> {});
+        startReplica((cursor, responses) -> responses.onNext(createBatch(1, "third replica")));
+        try (FeedSubscription subscription = openSubscription(Duration.ofSeconds(8))) {
+            assertThat(subscription.pollChanges(Duration.ofSeconds(15))).isPresent();
+        }
+    }
+
+    private void startDelayedReplica(long delayMillis, Runnable onCall) throws IOException {
+        startReplica((cursor, responses) -> {
+            onCall.run();
+            Future<?> unused = timer.schedule(
+                    () -> responses.onNext(createBatch(1, "delayed")), delayMillis, TimeUnit.MILLISECONDS);
+        });
+    }
+
+    @Test
+    void startsAlthoughTheFirstByteTakesLongerThanAttemptTimeout() throws Exception {
+        startDelayedReplica(800, () -> {});
+        try (FeedSubscription subscription = openSubscription(SHORT_ATTEMPT_TIMEOUT)) {
+            assertThat(subscription.pollChanges(TIMEOUT.dividedBy(2))).isPresent();
+        }
+    }
+
+    @Test
+    void waitsForSlowReplicaAlthoughItsHedgeIsDenied() throws Exception {
+        startDelayedReplica(1000, () -> {});
+        startFailingReplica(Status.UNAUTHENTICATED);
+        try (FeedSubscription subscription = openSubscription(TIMEOUT)) {
+            assertThat(subscription.pollChanges(TIMEOUT)).isPresent();
+        }
+    }
+
+    @Test
+    void excludesAPauseOfItsProcessFromThePollTimeout() throws Exception {
+        var pauseNanos = new AtomicLong();
+        startDelayedReplica(500, () -> pauseNanos.set(2 * TIMEOUT.toNanos()));
+        try (var subscription =
+                new FeedSubscription(createOptions(), "start", () -> System.nanoTime() + pauseNanos.get())) {
+            assertThat(subscription.pollChanges(TIMEOUT)).isPresent();
+        }
+    }
+
+    @Test
     void failsOverFromReplicaWhoseCursorAdvancesSlowerThanRealTime() throws Exception {
         startStreamingReplica(BATCH_INTERVAL_MICROS / 2, 0);
         assertFailsOverToNextReplica();

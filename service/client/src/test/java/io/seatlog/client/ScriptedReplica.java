@@ -2,6 +2,7 @@ package io.seatlog.client;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Server;
+import io.grpc.ServerInterceptors;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -10,6 +11,7 @@ import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.GetSeatRequest;
 import io.seatlog.api.Operation;
 import io.seatlog.api.PackedSeatMap;
+import io.seatlog.api.ResponseSizeHeader;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Seat;
 import io.seatlog.api.SeatLogGrpc;
@@ -64,6 +66,7 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
     final AtomicInteger batchCount = new AtomicInteger();
     final AtomicInteger streamCount = new AtomicInteger();
+    final AtomicInteger mapRequestCount = new AtomicInteger();
     final AtomicInteger pongCount = new AtomicInteger();
     volatile Consumer<Request> script = EXECUTE;
     volatile BiConsumer<Integer, StreamObserver<Seat>> readScript = (seat, response) -> {
@@ -189,16 +192,20 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
         try {
             return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), requestedPort))
                     .addService(this)
-                    .addService(new SeatMapsGrpc.SeatMapsImplBase() {
-                        @Override
-                        public void getSeatMap(GetSeatMapRequest request, StreamObserver<PackedSeatMap> response) {
-                            response.onNext(PackedSeatMap.newBuilder()
-                                    .setSeatCount(request.getSeatCount())
-                                    .setStates(ByteString.copyFrom(new byte[request.getSeatCount() / 4]))
-                                    .build());
-                            response.onCompleted();
-                        }
-                    })
+                    .addService(ServerInterceptors.intercept(
+                            new SeatMapsGrpc.SeatMapsImplBase() {
+                                @Override
+                                public void getSeatMap(
+                                        GetSeatMapRequest request, StreamObserver<PackedSeatMap> response) {
+                                    mapRequestCount.incrementAndGet();
+                                    response.onNext(PackedSeatMap.newBuilder()
+                                            .setSeatCount(request.getSeatCount())
+                                            .setStates(ByteString.copyFrom(new byte[request.getSeatCount() / 4]))
+                                            .build());
+                                    response.onCompleted();
+                                }
+                            },
+                            new ResponseSizeHeader()))
                     .build()
                     .start();
         } catch (IOException e) {

@@ -28,6 +28,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SeatClientTest {
@@ -190,6 +192,23 @@ class SeatClientTest {
                     .withAttemptTimeout(Duration.ofMillis(600)));
 
             assertThat(client.getSeatMap(0, 400_000).join().getSeatCount()).isEqualTo(400_000);
+        }
+    }
+
+    /** The first replica needs 5.5 s, which is over half of the timeout, or 25 s. */
+    @ParameterizedTest
+    @CsvSource({"220000, 0", "1000000, 1"})
+    void hedgesASeatMapOnlyIfItsTransferWouldEndTooLate(int seatCount, int expectedHedgeCount) throws Exception {
+        try (var proxy = new ThrottledProxy(fixture.first.getEndpoint().port(), 10_000)) {
+            var distant = new Endpoint("127.0.0.1", fixture.second.getEndpoint().port(), Duration.ofSeconds(1));
+            client = new SeatClient(new ClientOptions(List.of(proxy.getEndpoint(), distant))
+                    .withRequestTimeout(Duration.ofSeconds(9))
+                    .withSilenceTimeout(TIMEOUT)
+                    .withAttemptTimeout(Duration.ofSeconds(4)));
+            assertThat(client.awaitConnected(TIMEOUT)).isTrue();
+
+            assertThat(client.getSeatMap(0, seatCount).join().getSeatCount()).isEqualTo(seatCount);
+            assertThat(fixture.second.mapRequestCount).hasValue(expectedHedgeCount);
         }
     }
 

@@ -1,6 +1,8 @@
 package io.seatlog.server;
 
 import io.grpc.BindableService;
+import io.grpc.ServerInterceptors;
+import io.seatlog.api.ResponseSizeHeader;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
@@ -67,7 +69,9 @@ final class ReadSide implements AutoCloseable {
     }
 
     List<BindableService> listServices() {
-        return List.of(feedService, new SeatMapService(mapReader));
+        return List.of(
+                feedService,
+                () -> ServerInterceptors.intercept(new SeatMapService(mapReader), new ResponseSizeHeader()));
     }
 
     Map<String, HttpResource> createHttpResources() {
