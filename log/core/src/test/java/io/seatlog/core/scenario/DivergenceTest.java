@@ -60,6 +60,30 @@ class DivergenceTest extends Scenario {
     }
 
     @Test
+    void divergedReplicaNamesTheStepThatEndsRecoveryFromPowerLoss() {
+        startCluster();
+        corruptResult(R4);
+        runFor(SECOND);
+        for (ScriptedReplica replica : cluster.replicas) {
+            replica.marker = null;
+            replica.startProcess();
+        }
+        runFor(8 * SECOND);
+
+        assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.REJOINING);
+        assertThat(getReplica(R4).getNotices())
+                .singleElement()
+                .asString()
+                .contains("Peers count it as down", "move its data directory aside")
+                .doesNotContain("--trust-disk");
+
+        restartWithEmptyDisk(R4);
+        runFor(10 * SECOND);
+        assertNoAlarm();
+        assertThat(getReplica(R4).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("x");
+    }
+
+    @Test
     void twoReplicasWithSameCorruptionBothStop() {
         startCluster();
         corruptResult(R3, R4);

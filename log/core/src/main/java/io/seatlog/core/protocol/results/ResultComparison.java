@@ -137,10 +137,13 @@ public final class ResultComparison {
         metrics.put(Metric.DIVERGED, hasDiverged() ? 1L : 0L);
         metrics.put(Metric.DIFFERING_PEERS, (long) Integer.bitCount(differingMask));
         if (divergence != null) {
+            // The protocol has stopped, so advice such as --trust-disk would have no effect.
+            notices.clear();
             notices.add(
                     "Stopped permanently: its results through " + Instant.ofEpochMilli(divergence.checkpoint() / 1000)
                             + " differ from those of the quorum " + LogStatus.describeReplicas(differingMask)
-                            + ". Keep its data directory, which may hold the correct state; see docs/operations.md#divergence.");
+                            + ". Peers count it as down, also when they wait for all replicas. To replace it, move its data directory aside,"
+                            + " keep that since it may hold the correct state, and start the replica again; see docs/operations.md#divergence.");
         } else if (differingMask != 0) {
             notices.add("Serves nothing: its results differ from those of " + LogStatus.describeReplicas(differingMask)
                     + ", and no quorum confirms them; see docs/operations.md#disputed-results.");
