@@ -27,7 +27,6 @@ final class PeerListener {
     private final Map<InetSocketAddress, DatagramListener> udpSockets = new ConcurrentHashMap<>();
     private final HandshakeLimiter handshakes = new HandshakeLimiter();
     private final Map<LinkKey, Queue<Channel>> connections = new HashMap<>();
-    private boolean isWildcard;
 
     PeerListener(Endpoint endpoint, Transport.Receiver receiver) {
         this.endpoint = endpoint;
@@ -49,7 +48,6 @@ final class PeerListener {
             if (address.getAddress().isAnyLocalAddress()) {
                 // The port is free. This socket would reply from an address that the kernel chooses, which senders
                 // and firewalls drop, so each address that peers connect to gets its own.
-                isWildcard = true;
                 udpBinding.channel().close().awaitUninterruptibly();
             }
         }
@@ -107,11 +105,11 @@ final class PeerListener {
         }
         EventLoop loop = endpoint.loops().getLinkLoop(hello.getLinkKey());
         var localAddress = (InetSocketAddress) channel.localAddress();
-        DatagramListener socket =
-                usesDatagrams && isWildcard ? bindUdpSocket(localAddress) : udpSockets.get(localAddress);
+        // The sender's carrier decides, and it differs from this replica's during a rolling change.
+        DatagramListener socket = usesDatagrams ? bindUdpSocket(localAddress) : null;
         channel.deregister()
                 .addListener(_ -> loop.register(channel).addListener(registration -> {
-                    if (registration.isSuccess() && usesDatagrams && socket != null) {
+                    if (registration.isSuccess() && socket != null) {
                         addStream(socket, streamFactory.get(), hello.lane(), channel, onReady);
                     } else if (registration.isSuccess()) {
                         onReady.run();

@@ -17,7 +17,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -165,10 +167,35 @@ class HandshakeTest {
 
     @Test
     void reportsPeerThatDoesNotAnswerOnUdp() throws Exception {
-        // On loopback, Carrier.AUTO opens no UDP socket.
         cluster.startNode(0);
-        cluster.startNode(Transports.create(cluster.createOptions(1, null), Carrier.UDP));
-        waitUntilLogged("Replica 0", "answers on TCP but not on UDP");
+        try (var proxy = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            InetSocketAddress target = cluster.addresses.set(0, (InetSocketAddress) proxy.getLocalSocketAddress());
+            Thread.startVirtualThread(() -> forwardTcpConnections(proxy, target));
+            cluster.startNode(Transports.create(cluster.createOptions(1, null), Carrier.UDP));
+            waitUntilLogged("Replica 0", "answers on TCP but not on UDP");
+        }
+    }
+
+    private static void forwardTcpConnections(ServerSocket proxy, InetSocketAddress target) {
+        try {
+            while (true) {
+                Socket client = proxy.accept();
+                var server = new Socket(target.getAddress(), target.getPort());
+                Thread.startVirtualThread(() -> copyBytes(client, server));
+                Thread.startVirtualThread(() -> copyBytes(server, client));
+            }
+        } catch (IOException _) {
+            // The test has closed the proxy.
+        }
+    }
+
+    private static void copyBytes(Socket source, Socket target) {
+        try (source;
+                target) {
+            source.getInputStream().transferTo(target.getOutputStream());
+        } catch (IOException _) {
+            // The other direction has closed both sockets.
+        }
     }
 
     @Test

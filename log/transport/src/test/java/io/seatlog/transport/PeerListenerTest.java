@@ -50,6 +50,20 @@ class PeerListenerTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"AUTO, UDP", "TCP, UDP"})
+    void replicasWithDifferentCarriersConnectOnLoopback(Carrier firstCarrier, Carrier secondCarrier) throws Exception {
+        Node first = cluster.startNode(Transports.create(cluster.createOptions(0, null), firstCarrier));
+        Node second = cluster.startNode(Transports.create(cluster.createOptions(1, null), secondCarrier));
+        byte[] message = createMessage(10_000);
+        for (Lane lane : Lane.values()) {
+            first.waitUntilConnected(1, second, lane);
+            second.waitUntilConnected(0, first, lane);
+            second.transport().send(0, lane, message);
+            assertThat(first.takeMessage().message()).isEqualTo(message);
+        }
+    }
+
     /** The peers' configured address is 127.0.0.1. Behind NAT, a peer connects from another one. */
     @ParameterizedTest(name = "peer at {0}, others at {1} send {2} bytes")
     @CsvSource({"127.0.0.1, 127.0.0.1, 0", "127.0.0.1, 127.0.1.N, 1", "127.0.0.2, 127.0.0.3, 1"})
