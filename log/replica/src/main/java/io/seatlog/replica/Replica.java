@@ -145,6 +145,16 @@ public final class Replica implements CommandLog, AutoCloseable {
             StateMachine stateMachine,
             List<InetSocketAddress> peerAddresses,
             @Nullable PeerCredentials credentials) {
+        return start(options, stateMachine, peerAddresses, credentials, new ExecutionListener() {});
+    }
+
+    /** Like {@link #start(ReplicaOptions, StateMachine, List, PeerCredentials)}, with an execution listener. */
+    public static Replica start(
+            ReplicaOptions options,
+            StateMachine stateMachine,
+            List<InetSocketAddress> peerAddresses,
+            @Nullable PeerCredentials credentials,
+            ExecutionListener listener) {
         checkArgument(
                 peerAddresses.size() == options.thresholds().replicaCount(),
                 "peerAddresses has %s entries, expected %s",
@@ -152,7 +162,7 @@ public final class Replica implements CommandLog, AutoCloseable {
                 options.thresholds().replicaCount());
         var transportOptions = new TransportOptions(
                 options.clusterId(), options.computeFingerprint(), options.self(), peerAddresses, credentials);
-        return start(options, stateMachine, Transports.create(transportOptions), new ExecutionListener() {});
+        return start(options, stateMachine, Transports.create(transportOptions), listener);
     }
 
     /** Replays the data directory and starts. Takes ownership of {@code transport} and of an empty state machine. */

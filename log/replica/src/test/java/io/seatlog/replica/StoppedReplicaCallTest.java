@@ -40,7 +40,7 @@ class StoppedReplicaCallTest {
                 .isEqualTo(Outcome.NO_QUORUM);
     }
 
-    private static final class EmptyStateMachine implements StateMachine {
+    static final class EmptyStateMachine implements StateMachine {
         @Override
         public void execute(Command command, long timestampMicros, ByteWriter result) {}
 
