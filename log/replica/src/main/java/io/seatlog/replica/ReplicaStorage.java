@@ -18,6 +18,7 @@ import io.seatlog.storage.Disk;
 import io.seatlog.storage.Quarantine;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.storage.WriteAheadLog;
+import io.seatlog.storage.WrongOwnerException;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -141,6 +142,12 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                     disk,
                     exception.getMessage(),
                     prefix);
+            replayed = replayFiles(disk, marker, config, seed, List.of(), maxStoreBytes);
+        } catch (WrongOwnerException exception) {
+            if (!UnusedStorage.deleteIfUnused(disk, config.getReplicaCount())) {
+                throw exception;
+            }
+            LOGGER.warn("Deleted the empty log in {}, which a start with another configuration had created", disk);
             replayed = replayFiles(disk, marker, config, seed, List.of(), maxStoreBytes);
         }
         replayed.storage.startWriting(segmentBytes);

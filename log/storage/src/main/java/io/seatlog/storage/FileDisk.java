@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.UncheckedExecutionException;
@@ -12,13 +13,17 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -341,6 +346,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     private static StorageException describeFailure(String verb, Path path, Exception cause) {
-        return new StorageException("cannot " + verb + " " + path + ": " + cause.getMessage(), cause);
+        return new StorageException("cannot " + verb + " " + path + ": " + describeReason(cause), cause);
+    }
+
+    /** The message of a {@link FileSystemException} repeats the path, and often lacks the reason. */
+    private static String describeReason(Exception failure) {
+        return switch (Throwables.getRootCause(failure)) {
+            case NoSuchFileException _ -> "No such file or directory";
+            case AccessDeniedException _ -> "Permission denied";
+            case FileSystemException cause ->
+                Objects.requireNonNullElse(cause.getReason(), cause.getClass().getSimpleName());
+            case Throwable cause -> Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+        };
     }
 }

@@ -1,6 +1,5 @@
 package io.seatlog.storage;
 
-import static com.google.common.base.Preconditions.checkState;
 import static io.seatlog.storage.ManifestCopy.FORMAT_VERSION;
 
 import java.nio.ByteBuffer;
@@ -137,13 +136,9 @@ final class Manifest {
 
     private void adoptOwner(String name, long storedOwner) {
         owner = owner == ANY_OWNER ? storedOwner : owner;
-        checkState(
-                storedOwner == ANY_OWNER || storedOwner == owner,
-                "%s: %s belongs to another replica, cluster or configuration: its identity is %s, expected %s",
-                disk,
-                name,
-                storedOwner,
-                owner);
+        if (storedOwner != ANY_OWNER && storedOwner != owner) {
+            throw new WrongOwnerException(disk + ": " + name, storedOwner, owner);
+        }
     }
 
     private void adoptDirectoryId(String name, long storedId) {

@@ -24,6 +24,15 @@ class FileDiskTest {
     Path directory;
 
     @Test
+    void errorNamesThePathOnceAndTheReason() throws Exception {
+        try (var disk = new FileDisk(directory)) {
+            assertThatThrownBy(() -> disk.read("missing", 0, new byte[1], 0, 1))
+                    .hasMessage(
+                            "cannot read " + directory.toRealPath().resolve("missing") + ": No such file or directory");
+        }
+    }
+
+    @Test
     void keepsLogAndSnapshotAcrossReopening() {
         List<byte[]> records =
                 List.of(new byte[0], createBytes(1, 100), createBytes(2, WriteAheadLog.MAX_RECORD_BYTES));

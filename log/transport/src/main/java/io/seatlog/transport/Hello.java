@@ -39,7 +39,10 @@ record Hello(int sender, Lane lane, long streamId) {
         requireEqual("magic number", input.readInt(), MAGIC);
         requireEqual("wire version", input.readInt(), WIRE_VERSION);
         requireEqual("cluster ID", new UUID(input.readLong(), input.readLong()), options.clusterId());
-        requireEqual("configuration fingerprint", input.readLong(), options.configurationFingerprint());
+        requireEqual(
+                "a setting that replicas must share differs: configuration fingerprint",
+                input.readLong(),
+                options.configurationFingerprint());
         int sender = input.readInt();
         if (!options.isPeer(sender)) {
             throw new ProtocolException("sender index is " + sender + ", expected the index of another replica");

@@ -2,6 +2,7 @@ package io.seatlog.cli;
 
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
+import io.seatlog.cluster.ReplicaExitException;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import java.io.IOException;
@@ -54,10 +55,9 @@ final class ClusterCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (LocalCluster cluster = LocalCluster.open(dataDirectory, createOptions());
+        try (LocalCluster cluster = LocalCluster.startProcesses(dataDirectory, createOptions());
                 var _ = new ShutdownHandler(cluster)) {
-            printAddresses(cluster);
-            logProcessChanges(cluster);
+            monitorCluster(cluster);
         }
         return ExitCode.OK;
     }
@@ -84,26 +84,42 @@ final class ClusterCommand implements Callable<Integer> {
     }
 
     /** Runs until a signal ends the process. */
-    private static void logProcessChanges(LocalCluster cluster) throws InterruptedException {
-        Logger log = LoggerFactory.getLogger(ClusterCommand.class);
+    private void monitorCluster(LocalCluster cluster) throws IOException, InterruptedException {
         Set<String> stoppedNames = new HashSet<>();
+        boolean wasReady = false;
         while (!cluster.isClosed()) {
-            for (String name : cluster.getConfig().getReplicaNames()) {
-                if (cluster.isRunning(name)) {
-                    if (stoppedNames.remove(name)) {
-                        log.info("Replica {} is running again", name);
+            if (!wasReady && stoppedNames.isEmpty()) {
+                try {
+                    cluster.awaitWarmup();
+                    printAddresses(cluster);
+                    wasReady = true;
+                } catch (ReplicaExitException exception) {
+                    if (!exception.isCausedBySignal()) {
+                        throw exception;
                     }
-                } else if (!cluster.isClosed() && stoppedNames.add(name)) {
-                    Path configFile = cluster.getConfigFile();
-                    log.warn(
-                            "Replica {} has exited. To restart it: seatlog server --config {} --name {} --data-dir {}",
-                            name,
-                            configFile,
-                            name,
-                            configFile.resolveSibling(name));
                 }
             }
+            logProcessChanges(cluster, stoppedNames);
             Thread.sleep(MONITOR_INTERVAL);
+        }
+    }
+
+    private static void logProcessChanges(LocalCluster cluster, Set<String> stoppedNames) {
+        Logger log = LoggerFactory.getLogger(ClusterCommand.class);
+        for (String name : cluster.getConfig().getReplicaNames()) {
+            if (cluster.isRunning(name)) {
+                if (stoppedNames.remove(name)) {
+                    log.info("Replica {} is running again", name);
+                }
+            } else if (!cluster.isClosed() && stoppedNames.add(name)) {
+                Path configFile = cluster.getConfigFile();
+                log.warn(
+                        "Replica {} has exited. To restart it: seatlog server --config {} --name {} --data-dir {}",
+                        name,
+                        configFile,
+                        name,
+                        configFile.resolveSibling(name));
+            }
         }
     }
 }

@@ -62,7 +62,6 @@ final class ConfigureCommand implements Callable<Integer> {
         for (Path path : List.of(configFile, security.directory())) {
             checkArgument(Files.notExists(path), "%s exists: choose another --output-dir", path);
         }
-        Files.createDirectories(outputDirectory);
         SecurityFiles.generateFiles(config);
         ConfigFile.saveConfig(config, configFile);
         spec.commandLine()

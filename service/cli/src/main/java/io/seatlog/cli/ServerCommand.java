@@ -77,10 +77,10 @@ final class ServerCommand implements Callable<Integer> {
             confirmation.requireFirstUse(replica.dataDirectory);
             SeatServer.trustDataDirectory(config, name, replica.dataDirectory);
         }
-        var pidFile = new PidFile(replica.dataDirectory, name);
+        var pidFile = new PidFile(replica.dataDirectory);
         long pid = ProcessHandle.current().pid();
         // Start-up can take long, so write the ID early, unless another process may turn out to own the directory.
-        if (!pidFile.isInUse()) {
+        if (pidFile.findProcess().isEmpty()) {
             pidFile.write(pid);
         }
         try (SeatServer server = SeatServer.startWithWarmup(config, name, replica.dataDirectory)) {

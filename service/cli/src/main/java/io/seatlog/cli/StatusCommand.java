@@ -1,7 +1,10 @@
 package io.seatlog.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.cluster.AdminConnection;
+import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -28,8 +31,22 @@ final class StatusCommand extends ClientCommand {
                     + " otherwise exit with 4. 0s checks once.")
     private @Nullable Duration maxWait;
 
+    @Option(
+            names = "--except",
+            paramLabel = "NAME",
+            description = "With --wait: do not require this replica, which is down or is changing its address.")
+    private @Nullable String excludedName;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (excludedName != null) {
+            checkArgument(maxWait != null, "--except %s requires --wait", excludedName);
+            ReplicaConfig excluded = connection.loadConfig().getReplica(excludedName);
+            checkArgument(
+                    !connection.loadReplicas().equals(List.of(excluded)),
+                    "--except %s leaves no replica to wait for",
+                    excludedName);
+        }
         long startNanos = System.nanoTime();
         List<ReplicaProbe> probes = ReplicaProbe.probeReplicas(connection, MAX_TIMEOUT);
         while (maxWait != null && !areAllWarm(probes) && System.nanoTime() - startNanos < maxWait.toNanos()) {
@@ -55,8 +72,9 @@ final class StatusCommand extends ClientCommand {
         return (maxWait == null ? readyCount > 0 : areAllWarm(probes)) ? ExitCode.OK : ExitCode.REFUSED;
     }
 
-    private static boolean areAllWarm(List<ReplicaProbe> probes) {
+    private boolean areAllWarm(List<ReplicaProbe> probes) {
         return probes.stream()
+                .filter(probe -> !probe.replica().name().equals(excludedName))
                 .map(ReplicaProbe::status)
                 .allMatch(status -> status.getReady() && !AdminConnection.isWarmingUp(status));
     }

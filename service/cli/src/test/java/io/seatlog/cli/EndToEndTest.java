@@ -202,7 +202,7 @@ class EndToEndTest {
     }
 
     private boolean isReplicaRunning(String name) {
-        return new PidFile(getDataDirectory(name), name).findProcess().isPresent();
+        return new PidFile(getDataDirectory(name)).findProcess().isPresent();
     }
 
     private void waitUntilNoReplicaRuns() throws Exception {

@@ -4,6 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.seatlog.api.GetStatusRequest;
+import io.seatlog.api.ReplicaStatus;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.backup.BackupChunk;
+import io.seatlog.api.backup.BackupsGrpc;
+import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
@@ -165,6 +175,81 @@ class LauncherTest {
 
         assertThat(result.errors()).contains("in use by another process");
         assertThat(directory.resolve("data/pid")).hasContent(Long.toString(server.pid()));
+    }
+
+    @Test
+    void changedSeatCountIsAnInvalidConfiguration() throws Exception {
+        ConfigFile.saveConfig(config.withSetting(Setting.SEAT_COUNT, 101), directory.resolve("wrong.toml"));
+
+        CliResult result = runScript(SERVER.replace("cluster.toml", "wrong.toml"));
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
+        assertThat(result.errors()).contains("seat_count = 101").doesNotContain("identity");
+        startServer().close();
+    }
+
+    @Test
+    void terminatedBackupLeavesNoFile() throws Exception {
+        Path outputDirectory = Files.createDirectory(directory.resolve("backups"));
+        Server stalledReplica = NettyServerBuilder.forAddress(
+                        config.getReplica("sydney").getGrpcAddress())
+                .addService(new SeatLogGrpc.SeatLogImplBase() {
+                    @Override
+                    public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> response) {
+                        response.onNext(ReplicaStatus.getDefaultInstance());
+                        response.onCompleted();
+                    }
+                })
+                .addService(new BackupsGrpc.BackupsImplBase() {
+                    @Override
+                    public void download(DownloadRequest request, StreamObserver<BackupChunk> response) {
+                        response.onNext(BackupChunk.getDefaultInstance());
+                    }
+                })
+                .build()
+                .start();
+        try {
+            Process backup = startScript("exec bin/seatlog backup backups/tour.backup --timeout 1m");
+            while (MoreFiles.listFiles(outputDirectory).isEmpty()) {
+                assertThat(backup.isAlive()).isTrue();
+                Thread.sleep(10);
+            }
+            assertThat(terminateProcess(backup)).isNotZero();
+        } finally {
+            stalledReplica.shutdownNow();
+        }
+        assertThat(outputDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void clusterOutlivesReplicaThatIsKilledDuringItsStart() throws Exception {
+        Process cluster =
+                startScript("exec bin/seatlog cluster --data-dir local --replicas 1 --seats 100 >output 2>&1");
+        Path pidFile = directory.resolve("local/sydney/pid");
+        waitForText(cluster, pidFile, "\n");
+        ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
+                .orElseThrow()
+                .destroyForcibly();
+        waitForText(cluster, directory.resolve("output"), "Replica sydney has exited");
+        assertThat(directory.resolve("output")).content().doesNotContain("cluster ready");
+
+        Path configFile = directory.resolve("local/cluster.toml");
+        ConfigFile.saveConfig(ConfigFile.loadConfig(configFile).withSetting(Setting.WARMUP_MS, 0), configFile);
+        Process replica =
+                startScript("exec bin/seatlog server --config local --name sydney --data-dir=local/sydney 2>/dev/null");
+        waitForText(cluster, directory.resolve("output"), "cluster ready");
+
+        assertThat(terminateProcess(cluster)).isZero();
+        assertThat(replica.waitFor()).isZero();
+    }
+
+    private static void waitForText(Process process, Path file, String text) throws Exception {
+        while (Files.notExists(file) || !Files.readString(file).contains(text)) {
+            assertThat(process.isAlive())
+                    .as("the process runs until %s contains '%s'", file, text)
+                    .isTrue();
+            Thread.sleep(10);
+        }
     }
 
     @Test

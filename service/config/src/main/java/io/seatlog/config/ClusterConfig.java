@@ -164,6 +164,23 @@ public record ClusterConfig(
                 .getMostSignificantBits();
     }
 
+    /** Returns the keys that cannot change after the creation of the cluster, with their values. */
+    public String describeFixedKeys() {
+        var text = new StringBuilder("cluster_id = %s, backup_checksum = %s, replicas = %s, f = %d, e = %d"
+                .formatted(
+                        clusterId,
+                        backupChecksum.orElse("none"),
+                        getReplicaNames(),
+                        thresholds.maxFailures(),
+                        thresholds.maxFastPathFailures()));
+        settings.forEach((setting, value) -> {
+            if (setting.isAgreementRequired()) {
+                text.append(", ").append(setting.getKey()).append(" = ").append(value);
+            }
+        });
+        return text.toString();
+    }
+
     private static void checkReplicas(List<ReplicaConfig> replicas) {
         var names = new HashSet<String>();
         var keysByAddress = new HashMap<String, String>();

@@ -2,6 +2,7 @@ package io.seatlog.config;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 
 /** One member of a cluster. It listens on {@code host}, and peers and clients connect to it there. */
@@ -12,6 +13,7 @@ public record ReplicaConfig(String name, String host, int peerPort, int grpcPort
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,62}");
     private static final Pattern HOST_PATTERN =
             Pattern.compile("[A-Za-z0-9._-]{1,253}|[0-9A-Fa-f]*(:[0-9A-Fa-f.]*){2,7}");
+    private static final Pattern DNS_LABEL_PATTERN = Pattern.compile("(?!-)[A-Za-z0-9-]{1,63}(?<!-)");
 
     public ReplicaConfig {
         if (!NAME_PATTERN.matcher(name).matches()) {
@@ -40,6 +42,29 @@ public record ReplicaConfig(String name, String host, int peerPort, int grpcPort
 
     public InetSocketAddress getHttpAddress() {
         return new InetSocketAddress(host, httpPort);
+    }
+
+    /** A replica can listen on further hosts, such as a wildcard address, so the constructor accepts those. */
+    public void requireConnectableHost() {
+        if (!isHostConnectable()) {
+            throw Checks.createError(
+                    "replicas." + name + ".host",
+                    host,
+                    "the IP address of one machine, or a DNS name of letters, digits and hyphens");
+        }
+    }
+
+    private boolean isHostConnectable() {
+        try {
+            InetAddress address = InetAddress.ofLiteral(host);
+            // Programs disagree on IPv4 addresses with omitted bytes or leading zeros.
+            boolean isUnambiguous =
+                    host.contains(":") || address.getHostAddress().equals(host);
+            return isUnambiguous && !address.isAnyLocalAddress() && !address.isMulticastAddress();
+        } catch (IllegalArgumentException notLiteral) {
+            return Arrays.stream(host.split("\\.", -1)).allMatch(DNS_LABEL_PATTERN.asMatchPredicate())
+                    && !host.matches(".*\\.[0-9][^.]*|[0-9]+");
+        }
     }
 
     /** Decides without DNS, whose answers can change after the check. */

@@ -17,6 +17,7 @@ import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
 import io.seatlog.server.warmup.Warmup;
+import io.seatlog.storage.WrongOwnerException;
 import io.seatlog.transport.NetworkEmulation;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,7 +66,22 @@ public final class SeatServer implements AutoCloseable {
 
     /** See {@link Replica#trustDataDirectory}. */
     public static void trustDataDirectory(ClusterConfig config, String name, Path dataDirectory) {
-        Replica.trustDataDirectory(createReplicaOptions(config, name, dataDirectory));
+        try {
+            Replica.trustDataDirectory(createReplicaOptions(config, name, dataDirectory));
+        } catch (WrongOwnerException exception) {
+            throw createWrongOwnerError(config, name, dataDirectory, exception);
+        }
+    }
+
+    /** The directory stores only a hash, so the differing value is unknown. */
+    private static IllegalArgumentException createWrongOwnerError(
+            ClusterConfig config, String name, Path dataDirectory, WrongOwnerException cause) {
+        return new IllegalArgumentException(
+                dataDirectory
+                        + " belongs to another replica, cluster or configuration. It was created with another value for one of:"
+                        + " --name " + name + ", " + config.describeFixedKeys()
+                        + ". Correct that value or --data-dir; see docs/configuration.md#what-can-change",
+                cause);
     }
 
     /**
@@ -98,11 +114,16 @@ public final class SeatServer implements AutoCloseable {
         List<BindableService> services = new ArrayList<>(List.of(new HistoryService(history)));
         var readSide = new ReadSide(config, name, inventory);
         services.addAll(readSide.listServices());
-        Replica replica = Replica.start(
-                createReplicaOptions(config, name, dataDirectory),
-                inventory,
-                PeerTransports.createTransport(config, name, network),
-                ExecutionListener.combineListeners(history, readSide.getListener()));
+        Replica replica;
+        try {
+            replica = Replica.start(
+                    createReplicaOptions(config, name, dataDirectory),
+                    inventory,
+                    PeerTransports.createTransport(config, name, network),
+                    ExecutionListener.combineListeners(history, readSide.getListener()));
+        } catch (WrongOwnerException exception) {
+            throw createWrongOwnerError(config, name, dataDirectory, exception);
+        }
         try {
             config.emulation()
                     .ifPresent(emulation -> services.add(new FaultInjectionService(
@@ -121,7 +142,7 @@ public final class SeatServer implements AutoCloseable {
                     services,
                     security,
                     config.clusterId());
-            var warmup = new Warmup(replica, config, dataDirectory.resolve("warmup"), SeatServer::startNewServer);
+            var warmup = new Warmup(replica, config, dataDirectory, SeatServer::startNewServer);
             FrontEnd frontEnd = FrontEnd.start(warmup.getGatedLog(), options, readSide.createHttpResources());
             warmup.start(replica::announceWarm);
             return new SeatServer(replica, warmup, frontEnd, readSide);

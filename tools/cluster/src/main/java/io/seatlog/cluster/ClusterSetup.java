@@ -37,7 +37,7 @@ record ClusterSetup(ClusterDirectory directory, LocalClusterOptions options) {
     private ClusterConfig reopenDirectory() throws IOException {
         ClusterConfig stored = ConfigFile.loadConfig(directory.getConfigFile());
         for (String name : stored.getReplicaNames()) {
-            Optional<ProcessHandle> process = new PidFile(directory.getReplicaDirectory(name), name).findProcess();
+            Optional<ProcessHandle> process = new PidFile(directory.getReplicaDirectory(name)).findProcess();
             if (process.isPresent()) {
                 throw new IOException("replica %s of the cluster in %s is still running as process %d: stop it first"
                         .formatted(name, directory.path(), process.get().pid()));

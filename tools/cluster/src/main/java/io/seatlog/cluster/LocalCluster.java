@@ -80,6 +80,19 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static LocalCluster open(Path dataDirectory, LocalClusterOptions options)
             throws IOException, InterruptedException {
+        LocalCluster cluster = startProcesses(dataDirectory, options);
+        try {
+            cluster.awaitWarmup();
+            return cluster;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Like {@link #open}, without {@link #awaitWarmup}. */
+    public static LocalCluster startProcesses(Path dataDirectory, LocalClusterOptions options)
+            throws IOException, InterruptedException {
         var directory = new ClusterDirectory(dataDirectory);
         var setup = new ClusterSetup(directory, options);
         setup.checkOptions();
@@ -87,7 +100,7 @@ public final class LocalCluster implements AutoCloseable {
         LocalCluster cluster = null;
         try {
             cluster = new LocalCluster(directory.getConfigFile(), setup.prepareDirectory(), options, lock);
-            cluster.startReplicas();
+            cluster.applyFault(new Fault(0, Fault.Action.RESTART, cluster.config.getReplicaNames(), 0));
             return cluster;
         } catch (IOException | InterruptedException | RuntimeException e) {
             if (cluster != null) {
@@ -111,9 +124,9 @@ public final class LocalCluster implements AutoCloseable {
         return new LocalCluster(configFile, ConfigFile.loadConfig(configFile), options, null);
     }
 
-    private void startReplicas() throws IOException, InterruptedException {
+    /** Waits until every replica accepts commands and has warmed up. Fails like {@link #awaitReady}. */
+    public void awaitWarmup() throws IOException, InterruptedException {
         List<String> names = config.getReplicaNames();
-        applyFault(new Fault(0, Fault.Action.RESTART, names, 0));
         awaitReady(names);
         if (fetchStatus(names.getFirst()).filter(AdminConnection::isWarmingUp).isPresent()) {
             LOG.info(

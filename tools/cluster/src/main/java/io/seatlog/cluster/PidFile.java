@@ -9,18 +9,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** The file {@code pid} in a replica's directory. */
 public final class PidFile {
     /** A process's start time is derived from the boot time, which is imprecise. */
     private static final Duration START_TIME_TOLERANCE = Duration.ofSeconds(10);
 
-    private final Path file;
-    private final String replicaName;
+    private static final Pattern DATA_DIRECTORY_OPTION = Pattern.compile("\0--data-dir[=\0]([^\0]+)");
 
-    public PidFile(Path replicaDirectory, String replicaName) {
+    private final Path file;
+    private final Path replicaDirectory;
+
+    public PidFile(Path replicaDirectory) {
         this.file = replicaDirectory.resolve("pid");
-        this.replicaName = replicaName;
+        this.replicaDirectory = replicaDirectory;
     }
 
     /** Replaces the file atomically, so that no reader sees it empty. */
@@ -38,31 +41,41 @@ public final class PidFile {
     }
 
     /**
-     * Returns the replica's process, if it runs. The file outlives the process, whose ID may be reused, so
-     * the process must also be older than the file and have the replica's name on its command line.
+     * Returns the replica's process, if it runs. The file outlives the process, whose ID may be reused, and it may have been
+     * copied. So the process must also be older than the file, and have this directory as its {@code --data-dir}.
      */
     public Optional<ProcessHandle> findProcess() {
-        return findProcess(replicaName);
-    }
-
-    /** Whether the file names the running process of any replica. */
-    public boolean isInUse() {
-        return findProcess("").isPresent();
-    }
-
-    private Optional<ProcessHandle> findProcess(String expectedName) {
         try {
             long pid = Long.parseLong(Files.readString(file).strip());
             Instant latestStart = Files.getLastModifiedTime(file).toInstant().plus(START_TIME_TOLERANCE);
-            return ProcessHandle.of(pid).filter(process -> {
-                ProcessHandle.Info info = process.info();
-                String commandLine = info.commandLine().orElse("");
-                return info.startInstant().filter(latestStart::isAfter).isPresent()
-                        && commandLine.contains("--name")
-                        && commandLine.contains(expectedName);
-            });
+            return ProcessHandle.of(pid)
+                    .filter(process -> process.info()
+                            .startInstant()
+                            .filter(latestStart::isAfter)
+                            .isPresent())
+                    .filter(process -> findDataDirectory(process)
+                            .filter(this::mayBeReplicaDirectory)
+                            .isPresent());
         } catch (IOException | NumberFormatException _) {
             return Optional.empty();
+        }
+    }
+
+    private static Optional<Path> findDataDirectory(ProcessHandle process) {
+        String arguments = String.join("\0", process.info().arguments().orElse(new String[0]));
+        return DATA_DIRECTORY_OPTION
+                .matcher(arguments)
+                .results()
+                .findFirst()
+                .map(match -> Path.of("/proc/" + process.pid() + "/cwd").resolve(match.group(1)));
+    }
+
+    private boolean mayBeReplicaDirectory(Path dataDirectory) {
+        try {
+            return Files.isSameFile(dataDirectory, replicaDirectory);
+        } catch (IOException _) {
+            // The directory was renamed, or the path is relative on a system without /proc.
+            return true;
         }
     }
 }

@@ -21,13 +21,15 @@ final class ReplicaLauncher {
         IOException createExitError(String phase) throws IOException {
             try (InputStream log = Files.newInputStream(logFile)) {
                 log.skipNBytes(Math.max(logOffset, Files.size(logFile) - MAX_QUOTED_LOG_BYTES));
-                return new IOException("replica %s exited with code %d during %s; %s ends with:%n%s"
-                        .formatted(
-                                name,
-                                process.exitValue(),
-                                phase,
-                                logFile,
-                                new String(log.readAllBytes(), UTF_8).strip()));
+                return new ReplicaExitException(
+                        "replica %s exited with code %d during %s; %s ends with:%n%s"
+                                .formatted(
+                                        name,
+                                        process.exitValue(),
+                                        phase,
+                                        logFile,
+                                        new String(log.readAllBytes(), UTF_8).strip()),
+                        process.exitValue());
             }
         }
     }

@@ -24,7 +24,7 @@ final class ReplicaProcess {
 
     ReplicaProcess(String name, Path replicaDirectory) {
         this.name = name;
-        this.pidFile = new PidFile(replicaDirectory, name);
+        this.pidFile = new PidFile(replicaDirectory);
     }
 
     Optional<ProcessHandle> findProcess() {
@@ -39,9 +39,9 @@ final class ReplicaProcess {
         pidFile.write(child.process().pid());
     }
 
-    /** Throws if the process that this JVM started last has exited. */
+    /** Throws if the process that this JVM started last has exited, and no other has replaced it. */
     void checkChildAlive() throws IOException {
-        if (child != null && !child.process().isAlive()) {
+        if (child != null && !child.process().isAlive() && findProcess().isEmpty()) {
             throw child.createExitError("start-up");
         }
     }

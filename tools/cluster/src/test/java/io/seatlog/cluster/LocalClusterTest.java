@@ -132,13 +132,26 @@ class LocalClusterTest {
 
     @Test
     void ignoresAPidFileThatNamesAnotherProgram() throws IOException {
-        var pidFile = new PidFile(directory, "tokyo");
+        var pidFile = new PidFile(directory);
         pidFile.write(ProcessHandle.current().pid());
         assertThat(pidFile.findProcess()).isEmpty();
     }
 
+    @Test
+    void ignoresThePidFilesOfACopiedDirectory(@TempDir Path copy) throws Exception {
+        try (LocalCluster original = LocalCluster.open(directory, FakeReplica.OPTIONS)) {
+            Files.copy(
+                    directory.resolve("tokyo/pid"),
+                    Files.createDirectory(copy.resolve("tokyo")).resolve("pid"));
+            Path configFile = Files.copy(original.getConfigFile(), copy.resolve("cluster.toml"));
+            try (LocalCluster attached = LocalCluster.attach(configFile, FakeReplica.OPTIONS)) {
+                assertThat(attached.isRunning("tokyo")).isFalse();
+            }
+        }
+    }
+
     private ProcessHandle findProcess(String name) {
-        return new PidFile(directory.resolve(name), name).findProcess().orElseThrow();
+        return new PidFile(directory.resolve(name)).findProcess().orElseThrow();
     }
 
     private static ReplicaStatus fetchStatusWithFaults(LocalCluster cluster, String name) throws Exception {

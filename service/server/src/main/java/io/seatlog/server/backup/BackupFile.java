@@ -25,6 +25,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -69,7 +70,11 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
     /** Creates {@code path} with mode 0600. It appears only when it is complete, verified and durable. */
     public static BackupFile writeFile(Path path, Iterator<BackupChunk> chunks) throws IOException {
         Path directory = path.toAbsolutePath().resolveSibling(".");
-        Path temporaryFile = Files.createTempFile(directory, path.getFileName() + ".", ".partial");
+        Path temporaryFile = directory.resolve(path.getFileName() + "." + UUID.randomUUID() + ".partial");
+        // SIGINT and SIGTERM skip the finally block.
+        temporaryFile.toFile().deleteOnExit();
+        Files.createFile(
+                temporaryFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try {
             try (var channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
                 var output = new BufferedOutputStream(Channels.newOutputStream(channel));

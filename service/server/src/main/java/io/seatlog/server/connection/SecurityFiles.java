@@ -23,6 +23,8 @@ public final class SecurityFiles {
     /** Writes a new certificate authority, each replica's certificate and key, and a client token. Overwrites nothing. */
     public static void generateFiles(ClusterConfig config) throws IOException {
         SecurityConfig security = config.security().orElseThrow();
+        config.replicas().forEach(ReplicaConfig::requireConnectableHost);
+        MoreFiles.createParentDirectories(security.directory());
         Files.createDirectory(
                 security.directory(),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,9 @@ public final class Warmup {
 
     /** With fewer cores the compiler cannot finish in time, and the peak rate is out of reach anyway. */
     private static final int MIN_CORE_COUNT = 4;
+
+    /** Left for the real replica, which stops on a full disk. A round writes a small fraction of this. */
+    private static final long MIN_FREE_DISK_BYTES = 1L << 30;
 
     private static final int MAX_ATTEMPT_COUNT = 3;
     private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
@@ -59,6 +63,7 @@ public final class Warmup {
     private final ServerLauncher launcher;
     private final ClusterConfig realConfig;
     private final Path directory;
+    private final LongSupplier freeDiskBytes;
     private final Thread thread = Thread.ofPlatform()
             .group(new ThreadGroup(THREAD_GROUP_NAME))
             .name("warmup")
@@ -67,16 +72,28 @@ public final class Warmup {
     private Runnable onFinished = () -> {};
     private volatile boolean isStopped;
     private boolean hasRealLoad;
+    private boolean hasDiskSpace = true;
     private long readinessDeadline;
 
-    public Warmup(CommandLog log, ClusterConfig realConfig, Path directory, ServerLauncher launcher) {
+    public Warmup(CommandLog log, ClusterConfig realConfig, Path dataDirectory, ServerLauncher launcher) {
+        this(log, realConfig, dataDirectory, launcher, dataDirectory.toFile()::getUsableSpace);
+    }
+
+    Warmup(
+            CommandLog log,
+            ClusterConfig realConfig,
+            Path dataDirectory,
+            ServerLauncher launcher,
+            LongSupplier freeDiskBytes) {
         this.realConfig = realConfig;
-        this.directory = directory;
+        // It is deleted recursively, so its name must not be one that a user would choose.
+        this.directory = dataDirectory.resolve("warmup-" + realConfig.clusterId());
+        this.freeDiskBytes = freeDiskBytes;
         this.launcher = launcher;
         gate = new ReadinessGate(log, isEnabled(realConfig));
     }
 
-    private static boolean isEnabled(ClusterConfig config) {
+    static boolean isEnabled(ClusterConfig config) {
         return config.getSetting(Setting.WARMUP_MS) > 0 && Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT;
     }
 
@@ -137,7 +154,7 @@ public final class Warmup {
 
     /** Another process can take a port between its reservation and its use. */
     private void runClusterWithRetries(long deadline) throws IOException {
-        for (int attempt = 1; !isCancelled(); attempt++) {
+        for (int attempt = 1; !isCancelled() && checkFreeDiskSpace(); attempt++) {
             try {
                 runCluster(deadline);
                 deleteDirectory(directory);
@@ -154,6 +171,19 @@ public final class Warmup {
     /** The load of the peers does not compile the client interfaces, so only a replica that serves can rely on real load. */
     private boolean isCancelled() {
         return isStopped || (hasRealLoad && (gate.isOpen() || isReadinessDue()));
+    }
+
+    /** Returns false from the first time that the free space is below {@link #MIN_FREE_DISK_BYTES}. */
+    private boolean checkFreeDiskSpace() {
+        long freeBytes = freeDiskBytes.getAsLong();
+        if (hasDiskSpace && freeBytes < MIN_FREE_DISK_BYTES) {
+            hasDiskSpace = false;
+            LOGGER.warn(
+                    "The warm-up ends early, so the first seconds of load will be slow: the disk has {} MiB free, expected {} MiB",
+                    freeBytes >> 20,
+                    MIN_FREE_DISK_BYTES >> 20);
+        }
+        return hasDiskSpace;
     }
 
     private void openGateIfDue() {
@@ -191,7 +221,7 @@ public final class Warmup {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         try (var cluster = new WarmupCluster(WarmupConfig.createConfig(directory, realConfig), directory, launcher)) {
             boolean isCompiled = false;
-            while (!isCompiled && !isCancelled() && System.nanoTime() < deadline) {
+            while (!isCompiled && !isCancelled() && System.nanoTime() < deadline && checkFreeDiskSpace()) {
                 openGateIfDue();
                 long compiledBefore = compiler.getTotalCompilationTime();
                 long answeredBefore = cluster.getAnsweredCount();
