@@ -25,6 +25,8 @@ import { GROUP_SIZE } from './workload.js';
 /** @typedef {Generator<Violation>} Violations */
 
 const MIN_SENT_RATIO = 0.9;
+/** A proposal and a vote each cross an emulated link, whose one-way delay is at least 30 ms. */
+const MIN_COMMIT_DELAY_MS = 60;
 
 /** @param {Request[]} requests @returns {Violations} */
 function* checkLinearizability(requests) {
@@ -163,7 +165,7 @@ function* checkAnswerBound({ calls, intervals }) {
 }
 
 /**
- * Whether the request was sent to another replica before the answer, and a replica of the majority has executed it with an earlier timestamp.
+ * Whether an attempt on another replica had time to commit before the answer, and a replica of the majority has executed the request.
  * @param {Request} request @param {Request['attempts'][number]} answered @param {string[]} minority @param {History} history
  */
 function hasJoinedMajority(request, answered, minority, { feedSegments = [] }) {
@@ -171,7 +173,10 @@ function hasJoinedMajority(request, answered, minority, { feedSegments = [] }) {
   return (
     request.command.operation !== 'get' &&
     request.attempts.some(
-      (attempt) => attempt.replica !== answered.replica && mayHaveExecuted(attempt) && attempt.sentMs < endedMs,
+      (attempt) =>
+        attempt.replica !== answered.replica &&
+        mayHaveExecuted(attempt) &&
+        attempt.sentMs + MIN_COMMIT_DELAY_MS <= endedMs,
     ) &&
     feedSegments.some(({ changes }) =>
       changes.some(

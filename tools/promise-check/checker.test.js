@@ -139,6 +139,25 @@ for (const [fault, outcome, replica, isViolation] of RETRY_CASES)
     assert.equal(JSON.stringify(violations).includes('MINORITY_ACKNOWLEDGED'), isViolation);
   });
 
+/** @type {[number, boolean][]} */
+const COMMIT_DELAY_CASES = [
+  [1, true],
+  [59, true],
+  [60, false],
+];
+for (const [delayMs, isViolation] of COMMIT_DELAY_CASES)
+  test(`a minority's result ${delayMs} ms after the attempt that the majority executes`, () => {
+    const { requestId, command, attempts } = MUTE_RETRY;
+    const sentMs = Number(attempts[0].endedMs) - delayMs;
+    const changes = [{ requestId, command, status: 'OK', detail: 0, timestampMs: sentMs, replica: 'virginia' }];
+    const violations = checkHistory({
+      calls: [createCall(command, sentMs, 'unknown', SHARED_ID), MUTE_RETRY],
+      intervals: [createInterval('minority', 'one-way-cuts')],
+      feedSegments: [{ subscriber: 'first', startMs: 0, lastCursorMs: 400, ending: 'drained', streamCount: 1, changes }],
+    });
+    assert.equal(JSON.stringify(violations).includes('MINORITY_ACKNOWLEDGED'), isViolation);
+  });
+
 const ROLLING_RESTART = [createInterval('restarts')];
 /** @param {Call} call */
 const markRetried = (call) => ({ ...call, retriesRefusals: true });

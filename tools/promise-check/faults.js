@@ -12,6 +12,27 @@ const HOUR_MS = 3_600_000;
 const DAY_MS = 24 * HOUR_MS;
 const SETTLING_TIME_MS = 1500;
 
+/**
+ * Only `receiver` gets messages, so it sees the proposals for its retries, but none gets a third vote. Any result precedes its commit.
+ * @param {Context} context @param {Endpoint} receiver @param {Endpoint[]} senders
+ */
+async function preventCommits({ cluster, intervals, workload }, receiver, senders) {
+  const replicas = [receiver, ...senders];
+  await recordInterval(intervals, 'no-quorum', 'no-commits', replicas, async () => {
+    await Promise.all(
+      senders.map((sender) =>
+        cluster.setFaults([sender], { blockedSenders: replicas.filter((replica) => replica !== sender) }),
+      ),
+    );
+    await recordInterval(intervals, 'minority', 'no-commits', replicas, async () => {
+      workload.submitHedgedHolds(senders, receiver);
+      await sleep(3000);
+    });
+    await cluster.setFaults(senders, {});
+    await cluster.awaitReadiness(3);
+  });
+}
+
 /** Kills all replicas. The first three then have to serve without the others. @type {Fault} */
 async function killAllReplicas(context, replicas) {
   const { cluster, intervals } = context;
@@ -138,11 +159,16 @@ export const SHORT_FAULTS = {
   },
   'partition-two': (context, [a, b, ...majority]) => partitionReplicas(context, [a, b], majority, 0),
   'partition-with-wrong-clock': (context, [a, b, ...majority]) => partitionReplicas(context, [a, b], majority, HOUR_MS),
-  async 'one-way-cuts'({ cluster, intervals }, [a, b, ...others]) {
+  async 'one-way-cuts'(context, [a, b, ...others]) {
+    const { cluster, intervals } = context;
     await cluster.setFaults([a], { blockedSenders: [b, ...others] });
     await cluster.setFaults(others, { blockedSenders: [b] });
     await recordInterval(intervals, 'minority', 'one-way-cuts', [a, b], () => sleep(6000));
     await cluster.setFaults([a, ...others], {});
+    await cluster.awaitReadiness();
+    // The loss of the quorum must exempt no earlier command from ANSWER_BOUND_MS.
+    await sleep(SETTLING_TIME_MS + ANSWER_BOUND_MS);
+    await preventCommits(context, b, [a, ...others]);
   },
   async 'loss-and-slow-disk'({ cluster }, [a, ...others]) {
     await cluster.setFaults(others, { lossRatio: 0.05 });

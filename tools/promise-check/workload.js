@@ -16,6 +16,7 @@ export const RECORDED_SEAT_LIMIT = 900_000;
 const PROBE_INTERVAL_MS = 80;
 const WINDOW_PROBE_INTERVAL_MS = 500;
 const CONTESTED_SALE_COUNT = 40;
+const HEDGE_DELAYS_MS = [0, 50, 150, 300];
 const DAY_MS = 86_400_000;
 const MAX_REPLAY_AGE_MS = 30_000;
 
@@ -51,6 +52,19 @@ export class Workload {
       if (reply?.status === 'OK') await this.client.submitOnce({ operation: 'purchase', seats, owner }, replica);
     });
     this.#tasks.push(...purchases);
+  }
+
+  /** Sends new holds to each of `replicas`, and repeats them on `hedgeReplica`. @param {Endpoint[]} replicas @param {Endpoint} hedgeReplica */
+  submitHedgedHolds(replicas, hedgeReplica) {
+    for (const replica of replicas) {
+      for (const delayMs of HEDGE_DELAYS_MS) {
+        const [hold, requestId] = [this.#createHoldOnNewSeat(), createRequestId()];
+        this.#tasks.push(
+          this.client.submitOnce(hold, replica, requestId),
+          sleep(delayMs).then(() => this.client.submitOnce(hold, hedgeReplica, requestId)),
+        );
+      }
+    }
   }
 
   async stopLoad() {

@@ -41,6 +41,7 @@ public record BenchReport(
         @Nullable Region otherRegions,
         Window firstFiveSeconds,
         @Nullable Window afterHeal,
+        @Nullable Outage outage,
         long peakRssMib,
         double replicaCpuSeconds,
         double generatorCpuSeconds,
@@ -61,6 +62,9 @@ public record BenchReport(
 
     /** The requests that were scheduled in a part of the run, whenever they were answered. */
     public record Window(Region allRegions, @Nullable Region otherRegions, Map<String, Region> regions) {}
+
+    /** From the first kill until a majority has been ready after the last fault, in seconds from the end of the warm-up. */
+    public record Outage(double startSeconds, double endSeconds) {}
 
     /**
      * @param state null if the replica did not answer at the end; its metrics are then the last that it sent

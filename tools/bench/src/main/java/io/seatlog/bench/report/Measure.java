@@ -1,5 +1,6 @@
 package io.seatlog.bench.report;
 
+import io.seatlog.bench.load.ScheduledCounters;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -11,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 public enum Measure {
     SLOWEST_ANSWER_MS,
     SLOWEST_ANSWER_AFTER_HEAL_MS,
+    SLOWEST_ANSWER_WITH_QUORUM_MS,
     SLOWEST_REFUSAL_MS,
     UNEXECUTED_COMMANDS,
     UNKNOWN_COMMANDS,
+    UNKNOWN_COMMANDS_WITH_QUORUM,
     EXECUTED_WITHOUT_RETRY,
     EXECUTED_PER_SECOND,
     ATTEMPTS,
@@ -48,10 +51,17 @@ public enum Measure {
             case SLOWEST_ANSWER_MS -> findMaximum(scope.regions, BenchReport.Region::slowestAnswerMs);
             case SLOWEST_ANSWER_AFTER_HEAL_MS ->
                 findMaximum(scope.regionsAfterHeal, region -> region.offered() == 0 ? null : region.slowestAnswerMs());
+            case SLOWEST_ANSWER_WITH_QUORUM_MS ->
+                findMaximum(listSecondsWithQuorum(report), ScheduledCounters.Second::slowestAnswerMs);
             case SLOWEST_REFUSAL_MS -> report.slowestRefusalMs();
             case UNEXECUTED_COMMANDS -> sumValues(scope.regions, region -> region.offered() - region.executed());
             case UNKNOWN_COMMANDS ->
                 sumValues(scope.regions, region -> region.offered() - region.executed() - region.refused());
+            case UNKNOWN_COMMANDS_WITH_QUORUM ->
+                listSecondsWithQuorum(report).stream()
+                        .mapToDouble(ScheduledCounters.Second::unknown)
+                        .reduce(Double::sum)
+                        .orElse(Double.NaN);
             case EXECUTED_WITHOUT_RETRY ->
                 sumValues(scope.regions, region -> Math.max(0, region.executed() - region.retried()));
             case EXECUTED_PER_SECOND -> report.executedPerSecond();
@@ -87,6 +97,18 @@ public enum Measure {
 
     private static <T> double sumValues(List<T> elements, ToDoubleFunction<T> getValue) {
         return elements.stream().mapToDouble(getValue).sum();
+    }
+
+    /** Returns the seconds whose requests had a quorum for their whole time limit, or none if no second follows the outage. */
+    private static List<ScheduledCounters.Second> listSecondsWithQuorum(BenchReport report) {
+        BenchReport.Outage outage = report.outage();
+        if (outage == null || outage.endSeconds() > report.scheduledTimeline().size() - 1) {
+            return List.of();
+        }
+        return report.scheduledTimeline().stream()
+                .filter(second -> second.second() + Requirement.MAX_ANSWER_MILLIS / 1e3 <= outage.startSeconds()
+                        || second.second() - 1 >= outage.endSeconds())
+                .toList();
     }
 
     private static double measureSettlingMillis(BenchReport report) {

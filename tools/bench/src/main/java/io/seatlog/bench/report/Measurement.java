@@ -137,6 +137,7 @@ public final class Measurement implements AutoCloseable {
                 wholeRun.otherRegions(),
                 summarizeWindow(breakdown.firstFiveSeconds()),
                 breakdown.afterHeal() == null ? null : summarizeWindow(breakdown.afterHeal()),
+                findOutage(),
                 replicas.values().stream()
                         .mapToLong(BenchReport.Replica::peakRssMib)
                         .max()
@@ -150,6 +151,21 @@ public final class Measurement implements AutoCloseable {
                 List.copyOf(timeline),
                 ScheduledCounters.mergeRegions(
                         loads.stream().map(RegionLoad::getScheduledCounters).toList()));
+    }
+
+    private BenchReport.@Nullable Outage findOutage() {
+        if (disturbance.firstKillUnixMillis() == 0) {
+            return null;
+        }
+        return monitors.stream()
+                .flatMap(monitor -> monitor.findFirstReadyUnixMillis(disturbance.endUnixMillis()).stream())
+                .sorted()
+                .skip(monitors.size() / 2)
+                .findFirst()
+                .map(readyUnixMillis -> new BenchReport.Outage(
+                        (disturbance.firstKillUnixMillis() - disturbance.startUnixMillis()) / 1e3,
+                        (readyUnixMillis - disturbance.startUnixMillis()) / 1e3))
+                .orElse(null);
     }
 
     private Map<String, Long> countByStatus() {

@@ -9,8 +9,10 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Polls one replica on a thread of its own, so that a paused replica delays no other measurement. Thread-safe. */
@@ -27,6 +29,8 @@ final class ReplicaMonitor implements AutoCloseable {
     private final Map<Metric, Long> maximums = new EnumMap<>(Metric.class);
     /** One per answered poll: 20 MB in the longest run. */
     private final List<DecidedSample> decidedSamples = new ArrayList<>();
+
+    private final NavigableSet<Long> readyUnixMillis = new TreeSet<>();
 
     private final double initialCpuSeconds;
     private Map<String, Long> metrics = Map.of();
@@ -67,6 +71,9 @@ final class ReplicaMonitor implements AutoCloseable {
         if (status.isEmpty()) {
             return;
         }
+        if (status.get().getReady()) {
+            readyUnixMillis.add(nowMillis);
+        }
         decidedSamples.add(new DecidedSample(
                 nowMillis, status.get().getMetricsOrDefault(getKey(Metric.DECIDED_WATERMARK_MICROS), 0)));
         // Until a restarted replica has a watermark, its lag is the time since 1970.
@@ -98,6 +105,11 @@ final class ReplicaMonitor implements AutoCloseable {
     synchronized long takeMaximum(Metric gauge) {
         Long maximum = maximums.remove(gauge);
         return maximum == null ? 0 : maximum;
+    }
+
+    /** Returns the time of the first poll from {@code startUnixMillis} on that found the replica ready. */
+    synchronized Optional<Long> findFirstReadyUnixMillis(long startUnixMillis) {
+        return Optional.ofNullable(readyUnixMillis.ceiling(startUnixMillis));
     }
 
     /** Stops polling, and returns the replica's last measurements. */

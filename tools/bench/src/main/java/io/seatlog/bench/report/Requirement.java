@@ -10,9 +10,11 @@ import java.util.Map;
  * @param exceptedRegions the measure omits the clients and replicas of these regions
  */
 public record Requirement(Measure measure, Bound bound, long limit, List<String> exceptedRegions) {
+    static final long MAX_ANSWER_MILLIS = 5_000;
+
     /** What the system promises while the clients reach a connected majority. */
     public static final List<Requirement> ANSWER_PROMISE = List.of(
-            new Requirement(Measure.SLOWEST_ANSWER_MS, Bound.AT_MOST, 5_000, List.of()),
+            new Requirement(Measure.SLOWEST_ANSWER_MS, Bound.AT_MOST, MAX_ANSWER_MILLIS, List.of()),
             new Requirement(Measure.UNKNOWN_COMMANDS, Bound.AT_MOST, 0, List.of()));
 
     public enum Bound {

@@ -2,14 +2,19 @@ package io.seatlog.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.bench.Scenario;
 import io.seatlog.bench.check.CheckReport;
+import io.seatlog.bench.load.ScheduledCounters;
 import io.seatlog.bench.report.Requirement.Bound;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -18,6 +23,16 @@ class RequirementTest {
 
     /** Nine seconds with a disturbance until second 2, refusals until second 4, and gauges that rise every second. */
     private static BenchReport createReport(BenchReport.Replica tokyo, int lastRefusalSecond) {
+        return createReport(tokyo, lastRefusalSecond, 900, new BenchReport.Outage(6, 7.5), 9);
+    }
+
+    /** The slowest answer and the unknown outcomes belong to requests that were scheduled in {@code slowestSecond}. */
+    private static BenchReport createReport(
+            BenchReport.Replica tokyo,
+            int lastRefusalSecond,
+            double slowestAnswerMs,
+            BenchReport.@Nullable Outage outage,
+            int slowestSecond) {
         List<TimelineSecond> timeline = IntStream.rangeClosed(1, 9)
                 .mapToObj(second -> new TimelineSecond(
                         second,
@@ -38,7 +53,7 @@ class RequirementTest {
                 .toList();
         Map<String, BenchReport.Region> regions = Map.of(
                 "sydney", new BenchReport.Region(100, 100, 0, 0, 0, LATENCY, 300),
-                "tokyo", new BenchReport.Region(100, 90, 6, 4, 20, LATENCY, 900));
+                "tokyo", new BenchReport.Region(100, 90, 6, 4, 20, LATENCY, slowestAnswerMs));
         var sydney =
                 new BenchReport.Replica("SERVING", 2_000, 200, 0, 0L, 700L, Map.of("recovered_commands_total", 55L));
         var check = new CheckReport(CheckReport.Verdict.CLEAN, 0, List.of(), Map.of(), List.of(), List.of(), List.of());
@@ -75,13 +90,18 @@ class RequirementTest {
                 regions.get("sydney"),
                 window,
                 window,
+                outage,
                 0,
                 0,
                 0,
                 Map.of("sydney", sydney, "tokyo", tokyo),
                 check,
                 timeline,
-                List.of());
+                IntStream.rangeClosed(1, 9)
+                        .mapToObj(second -> second == slowestSecond
+                                ? new ScheduledCounters.Second(second, 0, 4, slowestAnswerMs)
+                                : new ScheduledCounters.Second(second, 0, 0, 300))
+                        .toList());
     }
 
     private static BenchReport createReport() {
@@ -97,11 +117,11 @@ class RequirementTest {
     @EnumSource
     void eachMeasurePassesAtItsValueAndFailsBeyondIt(Measure measure) {
         long expectedValue = switch (measure) {
-            case SLOWEST_ANSWER_MS -> 900;
+            case SLOWEST_ANSWER_MS, SLOWEST_ANSWER_WITH_QUORUM_MS -> 900;
             case SLOWEST_ANSWER_AFTER_HEAL_MS -> 250;
             case SLOWEST_REFUSAL_MS -> 150;
             case UNEXECUTED_COMMANDS -> 10;
-            case UNKNOWN_COMMANDS -> 4;
+            case UNKNOWN_COMMANDS, UNKNOWN_COMMANDS_WITH_QUORUM -> 4;
             case EXECUTED_WITHOUT_RETRY -> 170;
             case EXECUTED_PER_SECOND -> 21;
             case ATTEMPTS -> 200;
@@ -131,6 +151,39 @@ class RequirementTest {
         assertThat(evaluateLimit(report, measure, Bound.AT_LEAST, expectedValue + 1)
                         .passed())
                 .isFalse();
+    }
+
+    private static long countMissedAnswerRequirements(
+            String scenario, BenchReport.@Nullable Outage outage, int slowestSecond) throws IOException {
+        BenchReport report = createReport(
+                new BenchReport.Replica("SERVING", 1, 1, 0, 0L, 0L, Map.of()), 4, 5_001, outage, slowestSecond);
+        return Scenario.findScenario(scenario).loadRequirements().stream()
+                .filter(requirement -> requirement.toString().matches("(slowest_answer|unknown_commands).*"))
+                .filter(requirement -> !requirement.evaluateReport(report).passed())
+                .count();
+    }
+
+    @Test
+    void soakRejectsLateAnswersAndUnknownOutcomes() throws IOException {
+        assertThat(countMissedAnswerRequirements("soak", new BenchReport.Outage(6, 7.5), 7))
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kill-all", "power-loss-all"})
+    void restartOfAllReplicasExemptsOnlyRequestsWithoutQuorum(String scenario) throws IOException {
+        for (int second = 1; second <= 9; second++) {
+            assertThat(countMissedAnswerRequirements(scenario, new BenchReport.Outage(6, 7.5), second))
+                    .as("second %d", second)
+                    .isEqualTo(second == 1 || second == 9 ? 2 : 0);
+        }
+    }
+
+    @Test
+    void outageUntilTheEndOfTheLoadFailsBothRequirements() throws IOException {
+        assertThat(countMissedAnswerRequirements("kill-all", null, 7)).isEqualTo(2);
+        assertThat(countMissedAnswerRequirements("kill-all", new BenchReport.Outage(6, 8.5), 7))
+                .isEqualTo(2);
     }
 
     @Test
