@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,42 +33,40 @@ final class StateBoundsChecker {
     private static final long SAMPLE_INTERVAL_MICROS = 250 * MILLISECOND;
 
     /** @param highestWatermark the highest executed watermark of any replica */
-    private record Sample(@Nullable ReplicaProcess process, long watermark, long highestWatermark) {}
+    private record Sample(
+            @Nullable ReplicaProcess process, long retainedBytes, long watermark, long highestWatermark) {}
 
     private StateBoundsChecker() {}
 
     static void startSampling(Cluster cluster) {
-        var peakExcessBytes = new LongAccumulator(Math::max, 0);
-        cluster.hosts.forEach(host -> sampleStore(cluster, host, new Sample(null, 0, 0), peakExcessBytes));
+        startSampling(cluster, StateBoundsChecker::getRetainedBytes);
     }
 
-    /**
-     * @param peakExcessBytes the largest exemption so far. Exempt instances can arrive after other replicas have dropped
-     *     them, a stuck replica cannot drop them, and its peers may pull them.
-     */
-    private static void sampleStore(Cluster cluster, Host host, Sample previous, LongAccumulator peakExcessBytes) {
+    static void startSampling(Cluster cluster, ToLongFunction<Host> getStoreBytes) {
+        cluster.hosts.forEach(host -> sampleStore(cluster, host, new Sample(null, 0, 0, 0), getStoreBytes));
+    }
+
+    private static void sampleStore(Cluster cluster, Host host, Sample previous, ToLongFunction<Host> getStoreBytes) {
         long maxBytes = cluster.context.scenario().getMaxStoreBytes();
         ReplicaProcess process = host.getProcess();
-        if (process != null && getRetainedBytes(host) > maxBytes) {
-            // A new process holds its whole log, whose size follows the snapshot interval.
-            if (process.equals(previous.process)) {
-                cluster.checkers.coverage.addCount(Coverage.Event.FULL_STORE, 1);
-                peakExcessBytes.accumulate(countExemptBytes(cluster, process, previous));
-                requireAtMost(host, getRetainedBytes(host), maxBytes + peakExcessBytes.get());
-            } else {
-                // Recent instances can arrive before the first heartbeat shows that it lags (seed 1256059).
-                peakExcessBytes.accumulate(
-                        getRetainedBytes(host) - maxBytes + countRecentBytes(cluster, ARRIVAL_MICROS));
-            }
+        long retainedBytes = process == null ? 0 : getStoreBytes.applyAsLong(host);
+        // A new process holds its whole log, whose size follows the snapshot interval.
+        if (process != null && process.equals(previous.process) && retainedBytes > maxBytes) {
+            cluster.checkers.coverage.addCount(Coverage.Event.FULL_STORE, 1);
+            // A stuck replica cannot drop an earlier excess, but only instances that are exempt now may add to it.
+            requireAtMost(
+                    host,
+                    retainedBytes,
+                    Math.max(previous.retainedBytes, maxBytes + countExemptBytes(cluster, process, previous)));
         }
         long highestWatermark = cluster.hosts.stream()
                 .mapToLong(StateBoundsChecker::getWatermark)
                 .max()
                 .orElseThrow();
-        var sample = new Sample(process, getWatermark(host), highestWatermark);
+        var sample = new Sample(process, retainedBytes, getWatermark(host), highestWatermark);
         cluster.context
                 .scheduler()
-                .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleStore(cluster, host, sample, peakExcessBytes));
+                .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleStore(cluster, host, sample, getStoreBytes));
     }
 
     /**
