@@ -69,7 +69,9 @@ final class StatusCommand extends ClientCommand {
         probes.stream()
                 .filter(probe -> !probe.error().isEmpty())
                 .forEach(probe -> output.printError(probe.describeState()));
-        return (maxWait == null ? readyCount > 0 : areAllWarm(probes)) ? ExitCode.OK : ExitCode.REFUSED;
+        return (maxWait == null ? readyCount > 0 : areAllWarm(probes))
+                ? ExitCode.OK
+                : ReplicaProbe.selectExitCode(probes);
     }
 
     private boolean areAllWarm(List<ReplicaProbe> probes) {

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The change feed and the client commands with TLS and a token, and what they report when one of these is wrong. */
 @Timeout(240)
@@ -89,7 +88,6 @@ class SecureClusterTest {
     }
 
     @Test
-    @ExpectedToFail("status exits with 4 for every failure")
     void statusExitsWithAnErrorForAWrongToken() throws Exception {
         Path configFile = copyClientFiles("wrong-admin-token", "ca.pem");
         waitForDiagnosis("authorization is missing", ExitCode.ERROR, configFile, "status");
