@@ -3,11 +3,14 @@ package io.seatlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.seatlog.api.Command;
+import io.seatlog.api.CommandBatch;
 import io.seatlog.api.SeatLogGrpc;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -224,6 +227,37 @@ class IncompleteInputTest extends SmallReplicaFixture {
 
     @Test
     void completeMessagesNoLongerCount() {
+        Command command = Command.newBuilder().setRequestId("0".repeat(16_000)).build();
+
+        for (int sentBytes = 0; sentBytes < 32 * MESSAGE_BYTES; sentBytes += command.getSerializedSize()) {
+            assertThatThrownBy(() -> SeatLogGrpc.newBlockingStub(healthyChannel).submit(command))
+                    .hasMessageStartingWith("INVALID_ARGUMENT");
+        }
+    }
+
+    @Test
+    void completeMessagesOfAnOpenStreamNoLongerCount() throws Exception {
+        var padding =
+                UnknownFieldSet.Field.newBuilder().addLengthDelimited(ByteString.copyFrom(new byte[MESSAGE_BYTES]));
+        CommandBatch.Builder batch = CommandBatch.newBuilder()
+                .setUnknownFields(UnknownFieldSet.newBuilder()
+                        .addField(1000, padding.build())
+                        .build());
+        var stream = SeatLogGrpc.newBlockingV2Stub(healthyChannel).submitStream();
+
+        for (long ping = 1; ping <= 32; ping++) {
+            assertThat(stream.write(batch.setPing(ping).build())).isTrue();
+            long pong;
+            do {
+                pong = stream.read().getState().getPong();
+            } while (pong == 0);
+            assertThat(pong).isEqualTo(ping);
+        }
+        stream.halfClose();
+    }
+
+    @Test
+    void oversizedMessagesNoLongerCount() {
         for (int index = 0; index < 32; index++) {
             assertThatThrownBy(() -> SeatLogGrpc.newBlockingStub(healthyChannel).submit(LARGE_COMMAND))
                     .hasMessageStartingWith("RESOURCE_EXHAUSTED: the request exceeds");
