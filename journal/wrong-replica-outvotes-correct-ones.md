@@ -21,6 +21,9 @@ or after two have copied their state from others. Even with a quorum, healthy re
 until the quorum's reports arrive, one every 250 ms. Snapshots have format 3, and the log has a new record type.
 
 **Limit.** Transfers before format 3 are unknown, so those states count as independent. A disk that is lost during a dispute withdraws its side.
+A replica that is down with an open dispute for over 4,096 checkpoints can no longer compare its side with a snapshot. It stays `DISPUTED` until
+three independent peers report, or its directory is replaced (`disputeOlderThanThePeersSumsEndsOnceThreeIndependentPeersReport`).
+It may be the last correct replica, so it does not give up its state by itself.
 
 **Tests.** `DivergenceTest`: `disputeOutlivesSilenceAndRestarts`, `disputeOutlivesLogTruncation`, `copiesOfCorruptedStateDoNotOutvoteCorrectReplicas`,
 `neitherSideOfDisputeAcknowledgesCommands` and `replicaLearnsOfDisputeWithSilentPeersFromOtherReplica`.

@@ -13,6 +13,7 @@ import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.ResultReport;
 import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.testing.HistoryStateMachine.Execution;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
@@ -260,6 +261,35 @@ class DivergenceTest extends Scenario {
         runFor(3 * SECOND);
 
         assertThat(getReplica(R2).getState()).isEqualTo(DISPUTED);
+    }
+
+    @Test
+    void disputeOlderThanThePeersSumsEndsOnceThreeIndependentPeersReport() {
+        startCluster(new Settings().enableEagerCompaction());
+        cluster.addDropRule(REPORTS.and(packet -> packet.sender() != R4 || packet.receiver() != R1));
+        corruptResult(R4);
+        runUntil(() -> getReplica(R1).getState() == DISPUTED);
+        runFor(SECOND);
+        crashReplicas(R1);
+        cluster.clearDropRules();
+        runUntil(() -> getReplica(R4).getState() == DIVERGED);
+        restartWithEmptyDisk(R4);
+        for (int index = 0; index < ResultSums.MAX_ENTRY_COUNT + 100; index++) {
+            submitRequest(R0, createRequest("command" + index, 100 + index));
+            runFor(ResultSums.CHECKPOINT_MICROS);
+            cluster.sentPackets.clear();
+        }
+        cluster.addDropRule(REPORTS.and(packet -> packet.sender() == R3));
+        getReplica(R1).startProcess();
+        runCommands(10 * SECOND);
+        // R4 has a copy of the state of R0 or R2, so those three count as two.
+        assertThat(getReplica(R1).getState()).isEqualTo(DISPUTED);
+
+        cluster.clearDropRules();
+        runCommands(10 * SECOND);
+
+        assertThat(getReplica(R1).getState()).isEqualTo(SERVING);
+        assertThat(getReplica(R1).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("x");
     }
 
     @Test
