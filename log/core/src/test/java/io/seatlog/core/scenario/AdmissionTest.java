@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.TableReport;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
@@ -23,35 +25,38 @@ class AdmissionTest extends Scenario {
 
     @Test
     void refusesAtDeduplicationLimitAndKeepsEveryResultOfRetryWindow() {
-        long maxBytes = 100_000;
+        // The limit on commands in flight follows maxBytes, and must allow two batches for this load.
+        long maxBytes = 200_000;
         long retryWindowMicros = 4 * SECOND;
         startCluster(new Settings().setMaxDeduplicationBytes(maxBytes).setRetryWindowMicros(retryWindowMicros));
+        // R1 has no limit and hears of none, so it still answers retries while R0 refuses.
+        cluster.setRewriteRule(packet -> packet.receiver() == R1 ? removeTableLimit(packet) : packet);
+        getReplica(R1).config =
+                new Settings().setRetryWindowMicros(retryWindowMicros).createConfig(R1);
+        restartReplicas(R1);
+        runUntil(() -> cluster.replicas.stream().allMatch(replica -> replica.getState() == LogStatus.State.SERVING));
 
         List<Attempt> attempts = new ArrayList<>();
-        while (getReplica(R0).getState() == LogStatus.State.SERVING && requestCount < 10_000) {
+        // The state follows the table's size one step later, and a batch submitted in between is refused.
+        while (getReplica(R0).getMetric(Metric.DEDUPLICATION_BYTES) <= maxBytes && requestCount < 10_000) {
             attempts.addAll(submitBatch(R0));
-            runFor(20 * MILLISECOND);
+            runFor(10 * MILLISECOND);
         }
         runFor(200 * MILLISECOND);
         long tableBytes = getReplica(R0).getMetric(Metric.DEDUPLICATION_BYTES);
-        assertThat(tableBytes).isBetween(maxBytes, 2 * maxBytes);
+        assertThat(tableBytes).isBetween(maxBytes, maxBytes + 100_000);
+        assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.OVERLOADED);
         assertThat(submitBatch(R0)).allMatch(attempt -> attempt.outcome == Outcome.OVERLOADED);
 
         assertThat(attempts).isNotEmpty().allMatch(attempt -> attempt.outcome == Outcome.EXECUTED);
-        // Retries are refused too until the oldest results expire. The later half is still within the window then.
-        runUntil(() -> getReplica(R1).getState() == LogStatus.State.SERVING);
         List<Attempt> retries = cluster.submitRequests(
-                R1,
-                attempts.stream()
-                        .skip(attempts.size() / 2)
-                        .map(attempt -> attempt.request)
-                        .toList());
+                R1, attempts.stream().map(attempt -> attempt.request).toList());
         runUntil(() -> retries.getLast().outcome != null && hasExecuted(R0, retries.getLast().request));
         runFor(200 * MILLISECOND);
         assertThat(retries).allMatch(retry -> retry.outcome == Outcome.DUPLICATE);
         assertThat(getReplica(R0).stateMachine.getHistories())
                 .isEqualTo(getReplica(R1).stateMachine.getHistories());
-        assertThat(getReplica(R0).getMetric(Metric.DEDUPLICATION_BYTES)).isLessThanOrEqualTo(tableBytes);
+        assertThat(getReplica(R0).getMetric(Metric.DEDUPLICATION_BYTES)).isEqualTo(tableBytes);
 
         runFor(retryWindowMicros);
         requireProgress(R0);
@@ -162,6 +167,28 @@ class AdmissionTest extends Scenario {
     }
 
     /** Each command has a new request ID and a key of its own. */
+    private static Packet removeTableLimit(Packet packet) {
+        if (!(packet.message() instanceof Heartbeat heartbeat)) {
+            return packet;
+        }
+        var rewritten = new Heartbeat(
+                heartbeat.clock(),
+                heartbeat.announcement(),
+                heartbeat.hasQuorum(),
+                heartbeat.stuckMask(),
+                heartbeat.load(),
+                new TableReport(Long.MAX_VALUE, false),
+                heartbeat.truncatedThrough(),
+                heartbeat.knownThrough(),
+                heartbeat.decidedThrough(),
+                heartbeat.requestedLimit(),
+                heartbeat.storedLimit(),
+                heartbeat.incarnations(),
+                heartbeat.diskState(),
+                heartbeat.isWarm());
+        return new Packet(packet.sender(), packet.receiver(), packet.incarnation(), packet.position(), rewritten);
+    }
+
     private List<Attempt> submitBatch(int replica) {
         return cluster.submitRequests(
                 replica,

@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Replicas, a network and a manual clock, in microseconds. Between runs, every message is held until the test delivers
@@ -42,6 +43,7 @@ final class ScriptedCluster {
             new PriorityQueue<>(Comparator.comparingLong(Delivery::dueAt).thenComparingInt(Delivery::sequence));
     private Predicate<Packet> dropRule = _ -> false;
     private Predicate<Packet> holdRule = _ -> true;
+    private UnaryOperator<Packet> rewriteRule = UnaryOperator.identity();
     private boolean hasLatency;
     private int transmittedCount;
     private long now = 1_800_000_000_000_000L;
@@ -78,6 +80,11 @@ final class ScriptedCluster {
         dropRule = _ -> false;
     }
 
+    /** From now on, each packet passes through {@code rule} when it is delivered. */
+    void setRewriteRule(UnaryOperator<Packet> rule) {
+        rewriteRule = rule;
+    }
+
     void sendPacket(Packet packet) {
         sentPackets.add(packet);
         if (dropRule.test(packet)) {
@@ -97,7 +104,10 @@ final class ScriptedCluster {
     }
 
     void deliverPacket(Packet packet) {
-        var envelope = new Envelope(packet.incarnation(), packet.position(), List.of(packet.message()));
+        var envelope = new Envelope(
+                packet.incarnation(),
+                packet.position(),
+                List.of(rewriteRule.apply(packet).message()));
         replicas.get(packet.receiver()).runStep(core -> core.receive(packet.sender(), envelope));
     }
 
