@@ -51,6 +51,7 @@ public final class ReplicaConnection {
     private final long pingDelayNanos;
     private final long pingTimeoutNanos;
     private final long streamTimeoutNanos;
+    private final long maxCongestedWaitNanos;
     /** A ping holds its send time relative to this, which is never 0. */
     private final long originNanos;
 
@@ -82,6 +83,7 @@ public final class ReplicaConnection {
         pingDelayNanos = Math.min(options.silenceTimeout().toNanos() * 3 / 8, POLL_INTERVAL_NANOS);
         pingTimeoutNanos = options.silenceTimeout().toNanos() - pingDelayNanos;
         streamTimeoutNanos = Math.max(options.requestTimeout().toNanos(), MIN_STREAM_TIMEOUT_NANOS);
+        maxCongestedWaitNanos = options.attemptTimeout().toNanos() + CongestionDetector.SILENCE_EXTENSION_NANOS;
         reconnectNanos = scheduler.getTimeNanos();
         originNanos = reconnectNanos - 1;
         deliveredThroughNanos = originNanos;
@@ -136,9 +138,15 @@ public final class ReplicaConnection {
         }
     }
 
-    /** Returns true if the replica is still answering earlier messages, so that {@code attempt} may not have arrived. */
-    boolean isInTransit(Attempt attempt) {
-        return health.isReady() && attempt.sentNanos - deliveredThroughNanos >= 0;
+    /**
+     * Returns true if the replica is still answering earlier messages, and a hedge of {@code attempt} would probably wait
+     * in the same queue. Another replica's answer to a later message refutes that, although a ping can overtake a burst.
+     */
+    boolean isBehindSharedQueue(Attempt attempt, long nowNanos) {
+        return health.isReady()
+                && attempt.sentNanos - deliveredThroughNanos >= 0
+                && (!congestion.hasDeliveryAfter(attempt.sentNanos)
+                        || (congestion.isCongested(nowNanos) && nowNanos - attempt.sentNanos < maxCongestedWaitNanos));
     }
 
     /** Records the arrival of a ResultBatch, and its state if it has one. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.api.Status;
 import io.seatlog.client.internal.VirtualClient.Result;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +51,32 @@ class SlowUplinkTest {
         sendBursts(500, 9, 6_000, 10);
 
         assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
+    }
+
+    /** Answers keep arriving every 20 ms, so only the age of a command shows that its link is too slow. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, 2500", "2, 0, 4500", "1, 10, 4500"})
+    void leavesReplicasWhoseOwnLinksAreSlowerThanTheLoad(int slowLinkCount, int earlierBurstCount, long maxMillis) {
+        sendBursts(300, 1, 500, earlierBurstCount);
+        client.replicas.forEach(replica -> replica.uplinkDelayNanos = batch -> 0);
+        for (FakeReplica replica : client.replicas.subList(0, slowLinkCount)) {
+            var idleMillis = new AtomicLong();
+            replica.uplinkDelayNanos = batch -> {
+                long nowMillis = client.scheduler.getElapsedMillis();
+                idleMillis.set(Math.max(idleMillis.get(), nowMillis) + 20L * batch.getOwnersCount());
+                return TimeUnit.MILLISECONDS.toNanos(idleMillis.get() - nowMillis);
+            };
+            replica.commitMillis = 0;
+        }
+
+        for (int index = 0; index < 3_000; index++) {
+            client.sendCommand();
+            client.scheduler.runTasksFor(10);
+        }
+
+        assertThat(client.awaitResults())
+                .filteredOn(result -> result.status() != Status.OK || result.latencyMillis() > maxMillis)
+                .isEmpty();
     }
 
     @Test
