@@ -154,10 +154,11 @@ public final class EnvelopeDecoder {
             case 25 -> readMembershipState(true);
             case 26 -> new ProposerState(readValue(), readVector(0), readValue());
             case 27 -> new SnapshotSaved(readValue());
-            case 40 -> new ResultReport(ResultSums.decodeSums(input), readFlag(), readList(this::readReplicaSums));
+            case 40 -> new ResultReport(ResultSums.decodeSums(input), readValue(), readList(this::readReplicaSums));
             case 41 -> new Diverged(readValue(), readInt((1 << replicaCount) - 1));
             case 42 -> new Unused(readInterval());
             case 50 -> new Message.Disputes(readList(this::readReplicaSums));
+            case 51 -> new Message.StateLoss(readValue());
             case 60 -> readMembershipState(false);
             default -> throw new IllegalArgumentException("unknown message tag " + tag);
         };

@@ -134,9 +134,10 @@ public final class EnvelopeEncoder {
                         .writeStoredTime(state.storedTime());
             case ResultReport report -> {
                 report.sums().encodeSums(writeValues(40).output);
-                writeFlag(report.hasLostState()).writeList(report.disputes(), this::writeReplicaSums);
+                writeValues(report.stateLossIncarnation()).writeList(report.disputes(), this::writeReplicaSums);
             }
             case Message.Disputes(var disputes) -> writeValues(50).writeList(disputes, this::writeReplicaSums);
+            case Message.StateLoss(long incarnation) -> writeValues(51, incarnation);
             case Diverged diverged -> writeValues(41, diverged.checkpoint(), diverged.quorumMask());
             case Unused(Interval interval) -> writeValues(42).writeInterval(interval);
             case SnapshotSaved(long watermark) -> writeValues(27, watermark);

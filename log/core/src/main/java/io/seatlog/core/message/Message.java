@@ -28,7 +28,7 @@ public sealed interface Message {
     /** Whether this is one of the types of the last section. */
     default boolean isLogOnly() {
         return switch (this) {
-            case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _, Disputes _ -> true;
+            case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _, Disputes _, StateLoss _ -> true;
             default -> false;
         };
     }
@@ -212,10 +212,10 @@ public sealed interface Message {
     /**
      * The sender's latest result sums.
      *
-     * @param hasLostState whether the sender rejoins without its earlier snapshot, which withdraws its earlier sums
+     * @param stateLossIncarnation as in {@link StateLoss}, or 0
      * @param disputes as in {@link Disputes}
      */
-    record ResultReport(ResultSums sums, boolean hasLostState, List<ReplicaSums> disputes) implements Message {}
+    record ResultReport(ResultSums sums, long stateLossIncarnation, List<ReplicaSums> disputes) implements Message {}
 
     /** Asks what the receiver remembers of the sender. The envelope announces the sender's incarnation. */
     record Probe(long nonce) implements Message {}
@@ -274,6 +274,9 @@ public sealed interface Message {
 
     /** The sums of peers that differ from this replica's, which no quorum confirms. Replaces the previous such record. */
     record Disputes(List<ReplicaSums> disputes) implements Message {}
+
+    /** This incarnation began without the earlier snapshot, which withdraws the sums of all earlier incarnations. */
+    record StateLoss(long incarnation) implements Message {}
 
     /** The log may lack records that the snapshot with this watermark has made obsolete. */
     record SnapshotSaved(long watermark) implements Message {}

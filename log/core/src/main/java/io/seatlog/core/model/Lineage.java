@@ -8,21 +8,18 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The snapshot transfers through which a state has reached its replica, oldest first. A fault that precedes a transfer is
- * in the states of both replicas, even if no result shows it yet.
+ * The first and the last snapshot transfer through which a state has reached its replica. The first names its root, and
+ * the last tells it from that replica's earlier states. A fault that precedes a transfer is in the copy, even if no
+ * result shows it yet.
  */
 public record Lineage(List<Transfer> transfers) {
     /** The state of a replica that has executed every command itself. */
     public static final Lineage ORIGINAL = new Lineage(List.of());
 
-    /** Every report includes the lineage, so older transfers are dropped. */
-    static final int MAX_TRANSFER_COUNT = 64;
-
     public record Transfer(int source, long watermark) {}
 
     public Lineage {
-        transfers =
-                List.copyOf(transfers.subList(Math.max(0, transfers.size() - MAX_TRANSFER_COUNT), transfers.size()));
+        transfers = transfers.size() > 2 ? List.of(transfers.getFirst(), transfers.getLast()) : List.copyOf(transfers);
     }
 
     public Lineage appendTransfer(int source, long watermark) {
@@ -31,22 +28,9 @@ public record Lineage(List<Transfer> transfers) {
         return new Lineage(allTransfers);
     }
 
-    /**
-     * Returns the last watermark at which this state, on {@code replica}, and the other one were a single state. It is 0
-     * if they never were, and Long.MAX_VALUE if they still are.
-     */
-    public long findForkWatermark(int replica, Lineage other, int otherReplica) {
-        long forkWatermark = 0;
-        for (int index = 0; index <= transfers.size(); index++) {
-            Transfer end = getEnd(index, replica);
-            for (int otherIndex = 0; otherIndex <= other.transfers.size(); otherIndex++) {
-                Transfer otherEnd = other.getEnd(otherIndex, otherReplica);
-                if (end.source == otherEnd.source && getStart(index) == other.getStart(otherIndex)) {
-                    forkWatermark = Math.max(forkWatermark, Math.min(end.watermark, otherEnd.watermark));
-                }
-            }
-        }
-        return forkWatermark;
+    /** Returns the replica that executed the first commands of this state, which is now on {@code replica}. */
+    public int findRootReplica(int replica) {
+        return transfers.isEmpty() ? replica : transfers.getFirst().source;
     }
 
     void encodeTransfers(ByteWriter output) {
@@ -65,15 +49,5 @@ public record Lineage(List<Transfer> transfers) {
             transfers.add(new Transfer((int) source, input.readVarint()));
         }
         return new Lineage(transfers);
-    }
-
-    /** Returns the watermark at which the state reached the replica that had it after {@code transferCount} transfers. */
-    private long getStart(int transferCount) {
-        return transferCount == 0 ? 0 : transfers.get(transferCount - 1).watermark;
-    }
-
-    /** Returns that replica, and the watermark at which the state was copied from it. */
-    private Transfer getEnd(int transferCount, int replica) {
-        return transferCount < transfers.size() ? transfers.get(transferCount) : new Transfer(replica, Long.MAX_VALUE);
     }
 }

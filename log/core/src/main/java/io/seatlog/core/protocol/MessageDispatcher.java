@@ -185,7 +185,12 @@ record MessageDispatcher(
             case ResultReport report -> comparison.onReport(sender, report);
             case Probe probe -> rejoin.onProbe(sender, probe);
             case ProbeReply reply -> rejoin.onProbeReply(sender, reply);
-            case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _, Message.Disputes _ -> {}
+            case MembershipState _,
+                    ProposerState _,
+                    SnapshotSaved _,
+                    Diverged _,
+                    Message.Disputes _,
+                    Message.StateLoss _ -> {}
         }
     }
 

@@ -204,6 +204,7 @@ public final class ReplicaCore {
                 case SnapshotSaved(long watermark) -> requiredWatermark = watermark;
                 case Diverged diverged -> comparison.markDiverged(diverged);
                 case Message.Disputes disputes -> comparison.restoreState(disputes);
+                case Message.StateLoss stateLoss -> comparison.restoreState(stateLoss);
                 default -> store.applyRecord(message);
             }
             if (message instanceof Payload(Proposal proposal) && proposal.id().coordinator() == self) {

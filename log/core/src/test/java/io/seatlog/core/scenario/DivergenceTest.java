@@ -264,7 +264,7 @@ class DivergenceTest extends Scenario {
     }
 
     @Test
-    void disputeOlderThanThePeersSumsEndsOnceThreeIndependentPeersReport() {
+    void replicaThatMissedTheEndOfADisputeCatchesUpAfterAnyAbsence() {
         startCluster(new Settings().enableEagerCompaction());
         cluster.addDropRule(REPORTS.and(packet -> packet.sender() != R4 || packet.receiver() != R1));
         corruptResult(R4);
@@ -279,13 +279,11 @@ class DivergenceTest extends Scenario {
             runFor(ResultSums.CHECKPOINT_MICROS);
             cluster.sentPackets.clear();
         }
-        cluster.addDropRule(REPORTS.and(packet -> packet.sender() == R3));
-        getReplica(R1).startProcess();
-        runCommands(10 * SECOND);
-        // R4 has a copy of the state of R0 or R2, so those three count as two.
-        assertThat(getReplica(R1).getState()).isEqualTo(DISPUTED);
+        getReplica(R4).startProcess();
+        // R4 has a copy of the state of R0 or R2, so those three cannot outvote its earlier state.
+        crashReplicas(R3);
 
-        cluster.clearDropRules();
+        getReplica(R1).startProcess();
         runCommands(10 * SECOND);
 
         assertThat(getReplica(R1).getState()).isEqualTo(SERVING);
@@ -320,6 +318,23 @@ class DivergenceTest extends Scenario {
         runFor(3 * SECOND);
 
         assertThat(getReplica(R4).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("corruption", "x");
+        assertThat(listStates()).containsOnly(DISPUTED);
+    }
+
+    @Test
+    void copiesDoNotOutvoteSourceThatHasLostTheirFault() {
+        startCluster(new Settings().enableEagerCompaction());
+        corruptKey(R0);
+        copySnapshot(R0, R2);
+        copySnapshot(R0, R3);
+        copySnapshot(R0, R4);
+        // A restart does this to a fault that never reached the disk.
+        getReplica(R0).stateMachine.getHistories().remove(CORRUPTED_KEY);
+
+        submitRequest(R0, createRequest("x", CORRUPTED_KEY));
+        runFor(3 * SECOND);
+
+        assertThat(getReplica(R0).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("x");
         assertThat(listStates()).containsOnly(DISPUTED);
     }
 

@@ -4,15 +4,16 @@ import io.seatlog.core.message.Message.ResultReport;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.Thresholds;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The latest {@link ResultReport} of each peer. Reports never expire: a silent peer may be the correct one. */
 final class PeerReports {
-    private record Report(ReplicaSums sums, boolean hasLostState, List<ReplicaSums> disputes) {}
+    private record Report(ReplicaSums sums, long stateLossIncarnation, List<ReplicaSums> disputes) {}
 
     private final Thresholds thresholds;
     private final Map<Integer, Report> reportsByPeer = new TreeMap<>();
@@ -33,7 +34,8 @@ final class PeerReports {
             isSameState = true;
         }
         reportsByPeer.put(
-                peer, new Report(new ReplicaSums(peer, incarnation, sums), report.hasLostState(), report.disputes()));
+                peer,
+                new Report(new ReplicaSums(peer, incarnation, sums), report.stateLossIncarnation(), report.disputes()));
         return isSameState;
     }
 
@@ -53,24 +55,20 @@ final class PeerReports {
     boolean isWithdrawn(ReplicaSums dispute, ResultSums reference) {
         Report report = reportsByPeer.get(dispute.replica());
         return report != null
-                && ((report.hasLostState && report.sums.incarnation() > dispute.incarnation())
+                && (report.stateLossIncarnation > dispute.incarnation()
                         || report.sums.sums().confirms(reference, dispute.sums().through()));
     }
 
     /**
-     * Returns a quorum of replicas that confirm {@code reference} at the last checkpoint of {@code dispute}, or 0. Replicas
-     * count once if their states were a single one after the disputing state had forked from it, since one fault can then
-     * explain all their results.
+     * Returns a quorum of replicas that confirm {@code reference} at {@code checkpoint}, or 0. Replicas whose states have
+     * one root count once, since one fault can explain all their results.
      */
-    int findQuorumMask(ResultSums reference, ReplicaSums dispute, ReplicaSums ownSums) {
-        List<ReplicaSums> witnesses = new ArrayList<>();
+    int findQuorumMask(ResultSums reference, long checkpoint, ReplicaSums ownSums) {
+        Set<Integer> rootReplicas = new HashSet<>();
         int quorumMask = 0;
         for (ReplicaSums candidate :
                 Stream.concat(Stream.of(ownSums), listSums().stream()).toList()) {
-            long disputeFork = candidate.findForkWatermark(dispute);
-            if (candidate.sums().confirms(reference, dispute.sums().through())
-                    && witnesses.stream().allMatch(witness -> witness.findForkWatermark(candidate) <= disputeFork)) {
-                witnesses.add(candidate);
+            if (candidate.sums().confirms(reference, checkpoint) && rootReplicas.add(candidate.findRootReplica())) {
                 quorumMask |= 1 << candidate.replica();
             }
         }

@@ -8,6 +8,7 @@ import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Message.Disputes;
 import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.message.Message.ResultReport;
+import io.seatlog.core.message.Message.StateLoss;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.ReplicaSums;
@@ -43,6 +44,7 @@ public final class ResultComparison {
     private int outvotedMask;
 
     private @Nullable Diverged divergence;
+    private long stateLossIncarnation;
     private long nextReportAt;
 
     /** @param onChange runs when this replica diverges, and when its disputes change */
@@ -75,8 +77,15 @@ public final class ResultComparison {
         record.disputes().forEach(dispute -> disputesByPeer.put(dispute.replica(), dispute));
     }
 
-    /** Keeps the open disputes in a log that is about to be truncated. */
+    public void restoreState(StateLoss record) {
+        stateLossIncarnation = record.incarnation();
+    }
+
+    /** Keeps the last state loss and the open disputes in a log that is about to be truncated. */
     public void appendState() {
+        if (stateLossIncarnation > 0) {
+            outbox.appendRecord(new StateLoss(stateLossIncarnation), 0);
+        }
         if (isDisputed()) {
             outbox.appendRecord(new Disputes(listDisputes()), 0);
         }
@@ -84,11 +93,22 @@ public final class ResultComparison {
 
     /** Unchanged sums are sent too, since a report can be lost and a peer can restart. */
     public void sendReportIfDue() {
+        recordStateLoss();
         if (clock.getMonotonicMicros() >= nextReportAt) {
             nextReportAt = clock.getMonotonicMicros() + ResultSums.CHECKPOINT_MICROS;
-            boolean hasLostState = rejoin.getDiskState() == DiskState.LOST && !feed.hasRestoredSnapshot();
-            outbox.sendToPeers(
-                    new ResultReport(getOwnSums().selectLastEntries(REPORT_ENTRY_COUNT), hasLostState, listDisputes()));
+            outbox.sendToPeers(new ResultReport(
+                    getOwnSums().selectLastEntries(REPORT_ENTRY_COUNT), stateLossIncarnation, listDisputes()));
+        }
+    }
+
+    /** It is logged, since a peer that has a dispute with the lost state can be down for any time. */
+    private void recordStateLoss() {
+        long incarnation = rejoin.getRecords().getIncarnation(self);
+        if (incarnation > stateLossIncarnation
+                && rejoin.getDiskState() == DiskState.LOST
+                && !feed.hasRestoredSnapshot()) {
+            stateLossIncarnation = incarnation;
+            outbox.appendRecord(new StateLoss(incarnation), 0);
         }
     }
 
@@ -174,7 +194,7 @@ public final class ResultComparison {
             return;
         }
         ReplicaSums ownSums = attributeSums(self, getOwnSums().selectCheckpoint(checkpoint));
-        int quorumMask = reports.findQuorumMask(reference, ownSums, ownSums);
+        int quorumMask = reports.findQuorumMask(reference, checkpoint, ownSums);
         if (quorumMask != 0) {
             var record = new Diverged(checkpoint, quorumMask);
             outbox.appendRecord(record, 0);
@@ -196,7 +216,7 @@ public final class ResultComparison {
     }
 
     private boolean isOutvoted(ReplicaSums dispute, ResultSums reference) {
-        return reports.findQuorumMask(reference, dispute, attributeSums(self, getOwnSums())) != 0;
+        return reports.findQuorumMask(reference, dispute.sums().through(), attributeSums(self, getOwnSums())) != 0;
     }
 
     /** Returns the sums of the peers in {@code others} that differ from {@code reference}, each at one checkpoint. */
