@@ -10,6 +10,7 @@ a restart can still undo such a fault.
 
 **Cost.** One checksum of the reused arrays per urgent save.
 
-**Limit.** A difference that is only in memory is gone if the process dies before that save ends.
+**Limit.** A difference that is only in memory is gone if the process dies before that save ends, since results are not logged. Another
+independent tester (a model) showed that with a full disk. `export-snapshot` and the runbook now say so.
 
 **Test.** `ReplicaTest.finalSnapshotOfDivergedReplicaHasPartThatChangedInMemory`.

@@ -2,6 +2,7 @@ package io.seatlog.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
@@ -22,6 +23,9 @@ import picocli.CommandLine.Option;
 /** The options with which a client command finds its cluster. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class ConnectionOptions {
+    /** An idle feed sends a cursor every 200 ms. */
+    private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofMillis(400);
+
     @Option(
             names = "--config",
             paramLabel = "F",
@@ -78,6 +82,11 @@ final class ConnectionOptions {
         List<Endpoint> endpoints = loadReplicas().stream()
                 .map(replica -> new Endpoint(replica.host(), replica.grpcPort()))
                 .toList();
-        return new ClientOptions(endpoints).withCredentials(loadCredentials()).withRequestTimeout(getTimeout());
+        var options = new ClientOptions(endpoints);
+        // A failover must fit into the timeout.
+        Duration attemptTimeout = Comparators.max(getTimeout().dividedBy(2), MIN_ATTEMPT_TIMEOUT);
+        return options.withCredentials(loadCredentials())
+                .withRequestTimeout(getTimeout())
+                .withAttemptTimeout(Comparators.min(attemptTimeout, options.attemptTimeout()));
     }
 }

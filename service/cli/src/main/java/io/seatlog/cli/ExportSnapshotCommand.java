@@ -24,6 +24,8 @@ final class ExportSnapshotCommand extends ExportCommand {
         Instant time = SeatExport.writeSnapshotCsv(ConnectionOptions.loadConfig(configFile), dataDirectory, output);
         spec.commandLine()
                 .getErr()
-                .println("The seats are as of " + time + ", with every later command that the replica acknowledged");
+                .println(
+                        "The seats are as of " + time
+                                + ", with every later command that the replica acknowledged. Those after its last snapshot were executed again, without any fault that was only in memory");
     }
 }

@@ -66,7 +66,8 @@ final class WatchCommand extends ClientCommand {
             if (changes.isEmpty()) {
                 String lastFailure =
                         subscription.getLastFailure().lines().findFirst().orElse("");
-                output.printError("no replica serves the feed (" + lastFailure + ")");
+                output.printError("the feed has not advanced for "
+                        + connection.getTimeout().toMillis() + " ms (" + lastFailure + ")");
                 return ReplicaProbe.selectExitCode(printUnavailableReplicas());
             }
             isLast = duration != null && System.nanoTime() - startNanos >= duration.toNanos();

@@ -62,9 +62,10 @@ class DivergedReplicaTest {
             checkServesNothing(cluster);
 
             cluster.stopReplica(0);
-            assertThat(CliResult.runCommand("export-snapshot", "--config", directory, "--data-dir", dataDirectory)
-                            .output())
-                    .isEqualTo("seat,state,owner,expires_at_ms\n0,SOLD,42,\n5,SOLD,99,\n");
+            CliResult export =
+                    CliResult.runCommand("export-snapshot", "--config", directory, "--data-dir", dataDirectory);
+            assertThat(export.output()).isEqualTo("seat,state,owner,expires_at_ms\n0,SOLD,42,\n5,SOLD,99,\n");
+            assertThat(export.errors()).contains("without any fault that was only in memory");
             Files.move(dataDirectory, directory.resolve("diverged"));
             cluster.startReplica(0);
             waitForText(cluster, "/v1/seats/5", "\"owner\":7");

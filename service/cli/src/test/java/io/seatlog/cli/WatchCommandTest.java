@@ -2,6 +2,9 @@ package io.seatlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.cluster.PortLayout;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -11,9 +14,13 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 /** The cursors that {@code watch} starts from and prints, on real replicas. */
 @Timeout(180)
@@ -82,6 +89,17 @@ class WatchCommandTest {
             assertThat(result.output()).isEmpty();
             assertThat(result.exitCode()).isEqualTo(ExitCode.REFUSED);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100ms, 400", "1500ms, 750", "10s, 1800"})
+    void leavesHalfOfTheTimeoutForAFailover(String timeout, long attemptMillis) throws IOException {
+        ConfigFile.saveConfig(
+                ClusterConfig.create(PortLayout.assignFreePorts(List.of("sydney"))), directory.resolve("cluster.toml"));
+        var connection = CommandLine.populateCommand(
+                new ConnectionOptions(), "--config", directory.toString(), "--timeout", timeout);
+
+        assertThat(connection.loadClientOptions().attemptTimeout()).hasMillis(attemptMillis);
     }
 
     private void runWatch(Writer writer, String cursor, String duration) {

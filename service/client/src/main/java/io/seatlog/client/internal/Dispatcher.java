@@ -150,7 +150,9 @@ final class Dispatcher implements ReplicaConnection.Listener {
     /** Queues the unanswered commands of each attempt on {@code replica} that is at least {@code minAgeNanos} old, if a hedge can be faster. */
     private void supersedeAttempts(ReplicaConnection replica, long minAgeNanos, long nowNanos) {
         for (Attempt attempt = replica.attempts.findOldestActiveAttempt();
-                attempt != null && nowNanos - attempt.sentNanos >= minAgeNanos && !replica.isBehindSharedQueue(attempt, nowNanos);
+                attempt != null
+                        && nowNanos - attempt.sentNanos >= minAgeNanos
+                        && !replica.isBehindSharedQueue(attempt, nowNanos);
                 attempt = replica.attempts.findOldestActiveAttempt()) {
             replica.attempts.markSuperseded(attempt);
             var hedge = new Transmission(attempt.batch, /* mayHaveExecuted= */ true, attempt.triedReplicas, nowNanos);
