@@ -16,6 +16,5 @@ the downtime plus 2 s. That now also holds if one or two of the three kept runni
 **Rejected.** Never discarding a clock is safe, but one reset hardware clock would stop three replicas. Storing only the lead misses a
 correction during the downtime; the margin alone misses a lead beyond the retry window.
 
-**What remains,** by reading the code. A monotonic clock that jumps forward can advance cluster time by up to 1.8 s if two of three replicas in
-contact are wrong, and by up to 3 s if a majority of the wall clocks is before the stored time. A lead beyond the retry window that no
-running majority has shown looks like two reset clocks at the next start of three, so the third is followed.
+**What remains,** by reading the code. A lead beyond the retry window that no running majority has shown looks like two reset clocks at the
+next start of three, so the third is followed. Jumps of monotonic clocks have [their own entry](monotonic-jump-expires-holds-early.md).

@@ -13,11 +13,20 @@ replica's own sync is overdue, since no sync has been measured when the disks fi
 **Result.** On processes of a busy machine, with 700 ms on all five disks and 20 commands/s, all 723 commands executed. The median took 3.8 s
 and the slowest 5.6 s.
 
-**Still open.** Slower syncs stop execution, and commands are refused; a second tester saw that on processes. In the simulator at 5 commands/s,
-three replicas execute everything at 800 ms and nothing at 900 ms. Five execute everything at 900 ms, 40% at 1 s and nothing at 1.5 s. By the code,
-renewing the timestamp limit takes up to four syncs, and the limit leads by only 3 s.
+## Syncs of a second or more
+
+After that fix, five simulated replicas executed 40% at 1 s and nothing at 1.5 s. An independent tester (a model) saw the refusals on processes, and a replica
+that stayed `STARTING` after a restart at 700 ms.
+
+| Cause | Fix |
+|---|---|
+| Clock samples travel in heartbeats, and count only with a round trip of up to 1.2 s. A starting replica got none. A running one requested no limit, because its peers' reports were over 1.8 s old. | While a sync is overdue, samples bypass the log (`ClockExchange`). No tolerance of cluster time changes. |
+| Renewing the limit takes four syncs, and it led by 3 s. | The lead grows by four syncs. That is safe because [execution no longer relies on it](monotonic-jump-expires-holds-early.md). |
+| Until the longer lead is stored, all limits lapse. The old announcements caused suspicions, and the ballots took 35 syncs. | With slow syncs, any announcement is a sign of life. |
+| After a pause of 40 ms, a replica skipped half a round trip of timestamps, syncs included, and refused commands meanwhile: 14% at 2 s on busy processes. | It skips at most 500 ms. |
 
 **Cost.** While every quorum has a slow disk, a crash is detected later, and a command takes up to eight syncs: over 5 s at 700 ms.
+A rejoin waits for the longer limit. There is a new message type. The timeouts stop growing at syncs of 10 s.
 
 **Test.** `SlowDiskTest`.
 
@@ -26,5 +35,6 @@ renewing the timestamp limit takes up to four syncs, and the limit leads by only
 With the quorum's latency alone, the first slow syncs still caused false suspicions. The ballots that followed stopped execution for 8 s on
 processes, and for longer in the simulator.
 
-A lead of the limit that grows with the sync latency was written and dropped without a measurement. The fixed lead also bounds how far a wrong
-clock can move timestamps, and `ClusterClock` and `ClusterTimeChecker` rely on it.
+Not judging the peers while the own limit had lapsed was not enough: the limits lapse at different times.
+
+Widening the clock's tolerances by the sync latency was rejected. They bound how far a wrong clock can move cluster time.

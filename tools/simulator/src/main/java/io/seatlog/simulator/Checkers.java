@@ -32,6 +32,7 @@ final class Checkers {
 
     void onStarted(int replica) {
         rejoinCheckers.get(replica).onStarted();
+        times.onStarted(replica);
     }
 
     void onRecordSynced(int replica, Envelope record) {

@@ -37,10 +37,14 @@ final class Clients {
     private long probeTimeoutMicros;
     private int activeProbeCount;
 
+    /** The replicas that must serve the requests. */
+    private int targetMask;
+
     Clients(Cluster cluster) {
         this.cluster = cluster;
         this.context = cluster.context;
         this.random = context.random();
+        targetMask = context.scenario().getAllMask();
     }
 
     void startLoad() {
@@ -72,6 +76,7 @@ final class Clients {
     void startProbes(List<Host> hosts, long timeoutMicros) {
         probeTimeoutMicros = timeoutMicros;
         isProbing = true;
+        targetMask = hosts.stream().mapToInt(host -> 1 << host.index).sum();
         activeProbeCount = hosts.size();
         hosts.forEach(this::startProbe);
     }
@@ -178,7 +183,8 @@ final class Clients {
         UUID id = !openRequests.isEmpty() && random.drawBoolean(0.02)
                 ? openRequests.getLast().id
                 : new UUID(
-                        ((cluster.checkers.times.getClientMicros(cluster.getClusterMicros()) / MILLISECOND) << 16)
+                        ((cluster.checkers.times.getClientMicros(cluster.getClusterMicros(), targetMask) / MILLISECOND)
+                                        << 16)
                                 + 0x7000,
                         ++requestCount);
         SeatOperation operation =

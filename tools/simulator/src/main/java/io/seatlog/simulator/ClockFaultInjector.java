@@ -64,7 +64,7 @@ final class ClockFaultInjector {
         }
         host.printEvent("is suspended for " + Trace.formatSeconds(durationMicros));
         process.suspendMachine();
-        cluster.checkers.times.onSuspension(durationMicros);
+        cluster.checkers.times.onSuspension(host.index, durationMicros);
         if (isFaulty(host) && random.drawBoolean(0.5)) {
             setWallOffset(host, host.clockOffsetMicros - durationMicros);
         }

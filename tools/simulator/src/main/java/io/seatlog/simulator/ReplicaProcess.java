@@ -137,6 +137,7 @@ final class ReplicaProcess implements Environment, History.Target {
         transport.stop();
         listThreads().forEach(SimulatedThread::stop);
         checkers.coverage.addCounts(core);
+        checkers.times.onStopped(machine.index);
     }
 
     @Override
@@ -181,6 +182,7 @@ final class ReplicaProcess implements Environment, History.Target {
 
     @Override
     public void observeOutput(Output output) {
+        checkers.times.onSyncDelay(machine.extraSyncMicros);
         checkers.times.checkOutput(machine.index, output);
         // By the time the status is published, a dispute may be over, and a diverged replica has no further output.
         boolean hasAlarm = output.records().stream()

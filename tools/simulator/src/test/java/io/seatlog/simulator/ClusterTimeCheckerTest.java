@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,12 +16,14 @@ import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterTimeCheckerTest {
     private static final long ERROR = 100 * SECOND;
+    private static final int ALL = 0b11111;
 
     private final Scheduler scheduler = new Scheduler();
     private final Scenario scenario = LongStream.iterate(1, seed -> seed + 1)
@@ -30,6 +33,11 @@ class ClusterTimeCheckerTest {
             .orElseThrow();
     private final ClusterTimeChecker checker =
             new ClusterTimeChecker(new Context(scenario, new SeededRandom(1), scheduler, new Trace(scheduler, null)));
+
+    @BeforeEach
+    void startReplicas() {
+        IntStream.range(0, 5).forEach(checker::onStarted);
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {ERROR, -ERROR})
@@ -54,17 +62,67 @@ class ClusterTimeCheckerTest {
     @Test
     void excusesLagOnlyUntilSuspendedReplicaHasCaughtUp() {
         long behindMicros = Trace.EPOCH_MICROS - ERROR;
-        assertThat(checker.getClientMicros(behindMicros)).isEqualTo(Trace.EPOCH_MICROS);
-        checker.onSuspension(ERROR);
-        assertThat(checker.getClientMicros(behindMicros)).isEqualTo(behindMicros);
+        assertThat(checker.getClientMicros(behindMicros, ALL)).isEqualTo(Trace.EPOCH_MICROS);
+        checker.onSuspension(0, ERROR);
+        assertThat(checker.getClientMicros(behindMicros, ALL)).isEqualTo(behindMicros);
 
         scheduler.advanceTime(ERROR);
         reportFromAll(0, true);
-        assertThat(checker.getClientMicros(behindMicros)).isEqualTo(Trace.EPOCH_MICROS + ERROR);
+        assertThat(checker.getClientMicros(behindMicros, ALL)).isEqualTo(Trace.EPOCH_MICROS + ERROR);
         assertThatThrownBy(() -> reportFromAll(-ERROR, true)).isInstanceOf(Violation.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {ERROR, -ERROR})
+    void narrowsBoundsOnceErrorIsGone(long error) {
+        IntStream.range(0, 5).forEach(replica -> checker.onWallOffset(replica, error));
+        reportFromAll(error, false);
+        IntStream.range(0, 5).forEach(replica -> checker.onWallOffset(replica, 0));
+        checker.onStopped(4);
+        for (int second = 0; second < 6; second++) {
+            IntStream.range(0, 4).forEach(replica -> reportTime(replica, 0, true));
+            scheduler.advanceTime(SECOND);
+        }
+
+        long trueMicros = Trace.EPOCH_MICROS + scheduler.getTime();
+        assertThat(checker.getClientMicros(trueMicros + error, ALL)).isEqualTo(trueMicros);
+        assertThatThrownBy(() -> reportTime(0, error / 2, true)).isInstanceOf(Violation.class);
+    }
+
+    @Test
+    void excusesJumpOnlyOnItsReplicaAndNeverInExecution() {
+        checker.onMonotonicJump(0);
+        reportTime(0, 1500 * MILLISECOND, true);
+
+        assertThatThrownBy(() -> reportTime(1, 1500 * MILLISECOND, true)).isInstanceOf(Violation.class);
+        assertThatThrownBy(() -> checker.checkExecution(0, Trace.EPOCH_MICROS + 1500 * MILLISECOND))
+                .isInstanceOf(Violation.class);
+    }
+
+    @Test
+    void rejectsRunningReplicaThatFollowsSuspendedOne() {
+        reportFromAll(0, true);
+        checker.onSuspension(0, ERROR);
+        reportTime(0, -ERROR, true);
+
+        assertThatThrownBy(() -> reportTime(1, -ERROR, true)).isInstanceOf(Violation.class);
+    }
+
+    @Test
+    void clientFollowsProvisionalTimeOnlyWithoutMajorityOfCorrectClocks() {
+        checker.onWallOffset(0, -ERROR);
+        reportFromAll(-ERROR, false);
+
+        long behindMicros = Trace.EPOCH_MICROS - ERROR;
+        assertThat(checker.getClientMicros(behindMicros, 0b00111)).isEqualTo(behindMicros);
+        assertThat(checker.getClientMicros(behindMicros, 0b01111)).isEqualTo(Trace.EPOCH_MICROS);
+    }
+
     private void reportFromAll(long errorMicros, boolean isEstablished) {
+        IntStream.range(0, 5).forEach(replica -> reportTime(replica, errorMicros, isEstablished));
+    }
+
+    private void reportTime(int replica, long errorMicros, boolean isEstablished) {
         long micros = Trace.EPOCH_MICROS + scheduler.getTime() + errorMicros;
         var zero = TimestampVector.createZero(5);
         var heartbeat = new Heartbeat(
@@ -82,6 +140,6 @@ class ClusterTimeCheckerTest {
                 zero,
                 DiskState.CURRENT,
                 false);
-        IntStream.range(0, 5).forEach(replica -> checker.checkHeartbeat(replica, heartbeat));
+        checker.checkHeartbeat(replica, heartbeat);
     }
 }

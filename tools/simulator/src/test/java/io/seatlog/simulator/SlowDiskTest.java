@@ -3,13 +3,13 @@ package io.seatlog.simulator;
 import static io.seatlog.simulator.LoadedCluster.ALL;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every quorum has a disk with slow syncs. */
 class SlowDiskTest {
@@ -40,15 +40,74 @@ class SlowDiskTest {
     }
 
     @Test
-    @ExpectedToFail("the timestamp limit lapses before a quorum has stored the next one")
     void lightLoadKeepsExecutingWithSyncsOfTwoSeconds() {
         assertExecution(ALL, ALL, 2_000, 5, 20);
     }
 
     @Test
-    @ExpectedToFail("the timestamp limit lapses before a quorum has stored the next one")
     void lightLoadKeepsExecutingOnThreeReplicasWithSyncsOfOneSecond() {
         assertExecution(0b00111, 0b00111, 1_000, 5, 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 5, 5000", "3, 1, 2000", "3, 2, 2000", "3, 3, 5000", "5, 3, 3000", "4, 2, 2000"})
+    void lightLoadKeepsExecutingWithSyncsOfSeconds(int runningCount, int slowCount, int syncMillis) {
+        assertExecution((1 << runningCount) - 1, (1 << slowCount) - 1, syncMillis, 5, 10 * syncMillis / 1000);
+    }
+
+    @ParameterizedTest(name = "{0} replicas restart at {1} ms per sync; power loss: {2}")
+    @CsvSource({
+        "1, 700, false",
+        "5, 700, false",
+        "1, 2000, false",
+        "5, 2000, false",
+        "1, 700, true",
+        "2, 2000, true",
+        "5, 2000, true"
+    })
+    void restartedReplicasServe(int restartCount, int syncMillis, boolean isPowerLoss) {
+        LoadedCluster.runScript(script -> {
+            long syncMicros = syncMillis * MILLISECOND;
+            script.setSyncDelay(ALL, syncMicros);
+            script.runLoad(ALL, 5, 20, 20 * syncMicros);
+            restartReplicas(script, (1 << restartCount) - 1, isPowerLoss);
+            assertRecovery(script, ALL, syncMicros);
+        });
+    }
+
+    @Test
+    void shortPauseCausesNoRefusal() {
+        LoadedCluster.runScript(script -> {
+            script.setSyncDelay(ALL, 2 * SECOND);
+            script.runLoad(ALL, 20, 20, 50 * SECOND);
+            ReplicaProcess process =
+                    requireNonNull(script.cluster.hosts.getFirst().getProcess());
+            long refusedCount = process.getMetric(Metric.REFUSED_COMMANDS_TOTAL);
+            process.setPaused(true);
+            script.scheduler.advanceTime(60 * MILLISECOND);
+            process.setPaused(false);
+            script.runLoad(ALL, 20, 20, 5 * SECOND);
+
+            assertThat(process.getMetric(Metric.REFUSED_COMMANDS_TOTAL)).isEqualTo(refusedCount);
+        });
+    }
+
+    private static void restartReplicas(LoadedCluster script, int replicaMask, boolean isPowerLoss) {
+        script.cluster.listHosts(replicaMask).forEach(isPowerLoss ? Host::cutPower : Host::stopProcess);
+        script.scheduler.advanceTime(2 * SECOND);
+        script.cluster.listHosts(replicaMask).forEach(Host::startProcess);
+    }
+
+    /** After 60 syncs, every request to {@code replicaMask} must execute within 12. */
+    private static void assertRecovery(LoadedCluster script, int replicaMask, long syncMicros) {
+        script.scheduler.advanceTime(60 * syncMicros);
+        long startMicros = script.scheduler.getTime();
+        script.runLoad(replicaMask, 5, 20, 10 * syncMicros);
+        script.scheduler.advanceTime(12 * syncMicros);
+
+        assertThat(script.computeExecutedRatio(startMicros, LoadedCluster.FOREVER, 12 * syncMicros))
+                .as(script.cluster.describeReplicas())
+                .isEqualTo(1);
     }
 
     /** Once the timeouts have adapted, every request must execute within {@code timeoutSeconds}. */

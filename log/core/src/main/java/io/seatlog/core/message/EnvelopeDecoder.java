@@ -160,6 +160,7 @@ public final class EnvelopeDecoder {
             case 50 -> new Message.Disputes(readList(this::readReplicaSums));
             case 51 -> new Message.StateLoss(readValue());
             case 60 -> readMembershipState(false);
+            case 70 -> new Message.ClockReport(readClockSample(), readFlag());
             default -> throw new IllegalArgumentException("unknown message tag " + tag);
         };
     }
@@ -187,8 +188,8 @@ public final class EnvelopeDecoder {
         return new StoredTime(readValue(), readValue());
     }
 
-    private Heartbeat readHeartbeat() {
-        var clock = new ClockSample(
+    private ClockSample readClockSample() {
+        return new ClockSample(
                 readValue(),
                 readValue(),
                 readValue(),
@@ -198,6 +199,10 @@ public final class EnvelopeDecoder {
                 readValue(),
                 readValue(),
                 readValue());
+    }
+
+    private Heartbeat readHeartbeat() {
+        ClockSample clock = readClockSample();
         return new Heartbeat(
                 clock,
                 readFlag() ? new Announcement(readInterval(), readValue(), readValue()) : null,

@@ -140,6 +140,8 @@ public final class EnvelopeEncoder {
             case Message.StateLoss(long incarnation) -> writeValues(51, incarnation);
             case Diverged diverged -> writeValues(41, diverged.checkpoint(), diverged.quorumMask());
             case Unused(Interval interval) -> writeValues(42).writeInterval(interval);
+            case Message.ClockReport report ->
+                writeValues(70).writeClockSample(report.sample()).writeFlag(report.isSyncOverdue());
             case SnapshotSaved(long watermark) -> writeValues(27, watermark);
             case ProposerState state ->
                 writeValues(26, state.previousTimestamp())
@@ -158,14 +160,18 @@ public final class EnvelopeEncoder {
         return writeValues(time.clusterMicros(), time.wallMicros());
     }
 
-    private void writeHeartbeat(Heartbeat heartbeat) {
-        ClockSample clock = heartbeat.clock();
-        StageDelay delay = heartbeat.load().delay();
-        writeValues(clock.wallMicros(), clock.wallStepMicros(), clock.clusterMicros())
+    private EnvelopeEncoder writeClockSample(ClockSample clock) {
+        return writeValues(clock.wallMicros(), clock.wallStepMicros(), clock.clusterMicros())
                 .writeFlag(clock.isEstablished())
                 .writeStoredTime(clock.storedTime())
                 .writeValues(clock.provenMicros())
-                .writeValues(clock.monotonicMicros(), clock.echoedMicros(), clock.echoDelayMicros())
+                .writeValues(clock.monotonicMicros(), clock.echoedMicros(), clock.echoDelayMicros());
+    }
+
+    private void writeHeartbeat(Heartbeat heartbeat) {
+        ClockSample clock = heartbeat.clock();
+        StageDelay delay = heartbeat.load().delay();
+        writeClockSample(clock)
                 .writeOptional(heartbeat.announcement(), this::writeAnnouncement)
                 .writeFlag(heartbeat.hasQuorum())
                 .writeValues(heartbeat.stuckMask(), delay.totalMicros(), delay.queueingMicros())

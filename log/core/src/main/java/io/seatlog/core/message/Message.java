@@ -174,6 +174,13 @@ public sealed interface Message {
             implements Message {}
 
     /**
+     * Replaces the {@link ClockSample} of heartbeats that wait for a sync, and echoes only its own type.
+     *
+     * @param isSyncOverdue whether the receiver should send such reports too
+     */
+    record ClockReport(ClockSample sample, boolean isSyncOverdue) implements Message {}
+
+    /**
      * The state of the sender's deduplication table.
      *
      * @param isFull false while the sender lags, since its table then says nothing about the present

@@ -9,6 +9,7 @@ import io.seatlog.core.protocol.admission.TableLimit;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.LookaheadPolicy;
 import io.seatlog.core.protocol.commit.TimestampAllocator;
+import io.seatlog.core.protocol.liveness.ClockExchange;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.liveness.TimestampLead;
@@ -26,6 +27,7 @@ final class Heartbeats {
     private final Rejoin rejoin;
     private final PeerRecords records;
     private final TimestampLead lead;
+    private final ClockExchange clockExchange;
     private final FailureDetector detector;
     private final ClusterLoad load;
     private final TableLimit tableLimit;
@@ -49,6 +51,7 @@ final class Heartbeats {
         this.rejoin = rejoin;
         this.records = rejoin.getRecords();
         this.lead = new TimestampLead(config, store, detector, clock);
+        this.clockExchange = new ClockExchange(detector, clock, outbox);
         this.detector = detector;
         this.load = load;
         this.tableLimit = tableLimit;
@@ -69,6 +72,7 @@ final class Heartbeats {
     void sendHeartbeats(boolean isLookaheadOn, int stuckMask, boolean isSuspended, boolean isWarm) {
         long now = clock.getMonotonicMicros();
         sentAt = now;
+        clockExchange.sendReports();
         long leadMicros = rejoin.isVoting() && !isSuspended ? lead.updateLead() : 0;
         if (isLookaheadOn && leadMicros > 0) {
             allocator.skipTimestamps(clock.getClusterMicros() + leadMicros);

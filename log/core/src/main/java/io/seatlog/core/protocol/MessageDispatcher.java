@@ -178,6 +178,7 @@ record MessageDispatcher(
                 }
             }
             case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+            case Message.ClockReport report -> detector.onClockReport(sender, report);
             case Unused(Interval interval) -> {
                 store.markUnused(sender, interval);
                 detector.onTimestampAnnounced(sender, interval.through());

@@ -462,7 +462,7 @@ public final class ReplicaCore {
     }
 
     private void runChecks() {
-        rejoin.runChecks(decisionMonitor.checkDecisionsPossible(rejoin.isVoting()));
+        rejoin.runChecks(decisionMonitor.checkDecisionsPossible(rejoin.isVoting()), load.getSyncDelayMicros());
         clock.adjustOffset();
         detector.updateSuspicions(
                 inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * load.getQuorumStallMicros());

@@ -152,6 +152,7 @@ class EnvelopeCodecTest {
             new Message.StateLoss(4),
             new Diverged(TIME, 6),
             new Unused(new Interval(5, 7)),
+            new Message.ClockReport(new ClockSample(1, 2, 3, true, new StoredTime(5, 4), 6, 7, 8, 9), true),
             new Probe(Long.MIN_VALUE),
             new ProbeReply(
                     -1,

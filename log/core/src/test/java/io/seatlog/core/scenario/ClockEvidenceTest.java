@@ -2,6 +2,8 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -90,6 +92,67 @@ class ClockEvidenceTest extends ClockScenario {
         restartAfterDowntime(2 * HOUR, R0, R1, R2, R3);
 
         requireProgressAtTrueTime(R0, R1, R2, R3);
+    }
+
+    /** Without lookahead, no other replica's timestamps hold the command back. */
+    @ParameterizedTest(name = "jump of {0} ms")
+    @ValueSource(longs = {500, 2_000})
+    void commandOfReplicaWithJumpedMonotonicClockWaitsForItsTimestamp(long jumpMillis) {
+        startCluster(new Settings().setLookahead(Lookahead.OFF));
+        runFor(4 * SECOND);
+        getReplica(R0).monotonicOffsetMicros = jumpMillis * MILLISECOND;
+        setClockOffsets(jumpMillis * MILLISECOND, R0);
+        // The jump looks like a pause, after which the peers are heard before their clocks are sampled.
+        Request request = createRequest("x", KEY);
+        for (int step = 0; step < 1_000 && !hasExecuted(R0, request); step++) {
+            submitRequest(R0, request);
+            runFor(5 * MILLISECOND);
+        }
+
+        assertThat(getReplica(R0)
+                        .stateMachine
+                        .getHistories()
+                        .get(KEY)
+                        .getFirst()
+                        .timestamp())
+                .isLessThan(cluster.getTime() + MAX_ERROR);
+    }
+
+    @ParameterizedTest(name = "jump of {0} ms")
+    @ValueSource(longs = {500, 1_500, 2_500})
+    void twoJumpedMonotonicClocksAmongThreeMoveNoTime(long jumpMillis) {
+        startWideAreaCluster();
+        crashReplicas(R3, R4);
+        runFor(3 * SECOND);
+        for (int replica : new int[] {R0, R1}) {
+            getReplica(replica).monotonicOffsetMicros = jumpMillis * MILLISECOND;
+            setClockOffsets(jumpMillis * MILLISECOND, replica);
+        }
+        runFor(3 * SECOND);
+
+        assertTimeErrors(-2 * MAX_ERROR, 2 * MAX_ERROR, R0, R1, R2);
+        requireProgress(R0, R1, R2);
+    }
+
+    @Test
+    void restartedReplicaWithFastClockExecutesNothingBeforeItsTimestamp() {
+        startCluster(new Settings().setLookahead(Lookahead.OFF));
+        runFor(4 * SECOND);
+        getReplica(R0).monotonicOffsetMicros = 500 * MILLISECOND;
+        Request request = createRequest("x", KEY);
+        submitRequest(R0, request);
+        runFor(100 * MILLISECOND);
+        setClockOffsets(HOUR, R1);
+        startProcesses(R1);
+        runUntil(() -> hasExecuted(R1, request));
+
+        assertThat(getReplica(R1)
+                        .stateMachine
+                        .getHistories()
+                        .get(KEY)
+                        .getFirst()
+                        .timestamp())
+                .isLessThan(cluster.getTime() + MAX_ERROR);
     }
 
     private void assertTimeErrors(long minError, long maxError, int... replicas) {

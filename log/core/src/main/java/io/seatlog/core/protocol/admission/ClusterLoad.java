@@ -59,7 +59,7 @@ public final class ClusterLoad {
     }
 
     /** Returns what slow syncs in every quorum add to each message. Slow disks of a minority count as a fault instead. */
-    long getSyncDelayMicros() {
+    public long getSyncDelayMicros() {
         return syncDelayMicros;
     }
 

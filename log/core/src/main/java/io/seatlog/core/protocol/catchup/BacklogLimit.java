@@ -63,6 +63,7 @@ public final class BacklogLimit {
         return !(isIgnored(sender) || mayHaveTruncated(sender))
                 || switch (message) {
                     case Heartbeat _, Truncated _, Pull _, PullDone _, SnapshotRequest _, SnapshotPart _ -> true;
+                    case Message.ClockReport _ -> true;
                     default -> message.isProbeTraffic();
                 };
     }

@@ -31,6 +31,9 @@ public final class ClusterClock {
     /** How far a synchronized replica can be ahead of a majority's last reports. Two-way contact lasts no longer. */
     private static final long MAX_UNCONFIRMED_LEAD = 3 * Timeouts.CONTACT;
 
+    /** How far execution can be ahead of a majority's last reports. It exceeds the interval between two heartbeats. */
+    private static final long MAX_EXECUTION_LEAD = 100_000;
+
     /** After a majority has been sampled, the time left for a distant peer to report an established time. */
     private static final long SAMPLE_GRACE = 400_000;
 
@@ -49,6 +52,10 @@ public final class ClusterClock {
     private final long retryWindowMicros;
     private final Map<Integer, Sample> samplesByPeer = new TreeMap<>();
     private final long[] reportedMicrosByPeer;
+
+    /** 0 before the first sample. A jump of the own clock lengthens a round trip, so only the shortest counts. */
+    private final long[] minRoundTripByPeer;
+
     private final NavigableSet<Long> recentSendTimes = new TreeSet<>();
 
     private Phase phase = Phase.UNSET;
@@ -68,6 +75,7 @@ public final class ClusterClock {
         retryWindowMicros = config.retryWindowMicros();
         majoritySize = replicaCount / 2 + 1;
         reportedMicrosByPeer = new long[replicaCount];
+        minRoundTripByPeer = new long[replicaCount];
     }
 
     public void setTime(long newMonotonicMicros, long wallMicros) {
@@ -87,6 +95,17 @@ public final class ClusterClock {
     /** Returns the time for timestamps. It can step in either direction. */
     public long getClusterMicros() {
         return monotonicMicros + offset;
+    }
+
+    /**
+     * Returns the timestamp through which commands may execute. The own clock alone proves nothing, since it may have
+     * jumped. A peer's report counts with its shortest message delay.
+     */
+    public long getExecutableMicros() {
+        long[] arrivalTimes = new long[replicaCount];
+        Arrays.setAll(arrivalTimes, peer -> reportedMicrosByPeer[peer] + minRoundTripByPeer[peer] / 2);
+        long majorityMicros = Math.max(storedTime.clusterMicros(), findMajorityMicros(arrivalTimes));
+        return Math.min(getClusterMicros(), majorityMicros + MAX_EXECUTION_LEAD);
     }
 
     /** Returns the local wall clock minus cluster time. */
@@ -165,6 +184,8 @@ public final class ClusterClock {
     }
 
     public void addSample(int peer, ClockSample sample, long roundTripMicros) {
+        long previousMinimum = minRoundTripByPeer[peer] == 0 ? Long.MAX_VALUE : minRoundTripByPeer[peer];
+        minRoundTripByPeer[peer] = Math.min(previousMinimum, Math.max(1, roundTripMicros));
         long wall = sample.wallMicros() - monotonicMicros;
         long cluster = sample.clusterMicros() - monotonicMicros;
         var reading = new Reading(
@@ -235,10 +256,11 @@ public final class ClusterClock {
 
     /**
      * Takes a peer's established time if this replica has none, or if it is provably nearer to the median wall clock.
-     * Ignores one that is before the stored time, or far after {@code supported}.
+     * Ignores one that is before the stored time, or far after {@code supported}. Among fewer than all replicas the median
+     * can be a wrong clock, so it counts only up to {@code supported}.
      */
     private void adoptEstablishedTime(ClockReadings readings, long supported) {
-        long median = Math.max(readings.getMedianWall(), findMajorityOffset());
+        long median = Math.max(Math.min(readings.getMedianWall(), supported), findMajorityOffset());
         for (OffsetBounds peer : listEstablishedTimes()) {
             if (peer.upper() < getEarliestPossibleOffset() || peer.lower() > supported + MAX_UNCONFIRMED_LEAD) {
                 continue;
@@ -306,11 +328,15 @@ public final class ClusterClock {
 
     /** Returns the latest cluster time that this replica and, by their last reports, a majority have reached. */
     private long findConfirmedMicros() {
-        long[] sorted = reportedMicrosByPeer.clone();
-        Arrays.sort(sorted);
+        return findMajorityMicros(reportedMicrosByPeer.clone());
+    }
+
+    /** Sorts {@code microsByPeer}, whose element for this replica is 0. */
+    private long findMajorityMicros(long[] microsByPeer) {
+        Arrays.sort(microsByPeer);
         return majoritySize == 1
                 ? getClusterMicros()
-                : Math.min(getClusterMicros(), sorted[replicaCount - (majoritySize - 1)]);
+                : Math.min(getClusterMicros(), microsByPeer[replicaCount - (majoritySize - 1)]);
     }
 
     private long getWallStep() {

@@ -92,7 +92,8 @@ public final class TimestampAllocator {
      * would become Nop, or split the votes.
      */
     public void skipAfterPause() {
-        long delayMicros = detector.getRoundTripMicros() / 2;
+        // With slow syncs a round trip takes seconds, and commands would be refused until the clock has caught up.
+        long delayMicros = Math.min(detector.getRoundTripMicros(), Timeouts.MAX_TIMESTAMP_LEAD) / 2;
         skipTimestamps(clock.getClusterMicros() + delayMicros + Timeouts.MIN_ABSTENTION_LEAD);
     }
 

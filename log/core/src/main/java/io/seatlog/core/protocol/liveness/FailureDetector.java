@@ -2,6 +2,7 @@ package io.seatlog.core.protocol.liveness;
 
 import io.seatlog.command.Metric;
 import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.ClockReport;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
@@ -78,15 +79,13 @@ public final class FailureDetector {
         peer.heartbeatReceivedAt = now;
         peer.truncatedThrough = heartbeat.truncatedThrough();
         ClockSample sample = heartbeat.clock();
-        clock.mergeStoredTime(sample.storedTime());
-        clock.recordReport(sender, sample.clusterMicros());
         long roundTrip = now - sample.echoedMicros() - sample.echoDelayMicros();
-        if (sample.echoedMicros() >= Math.max(startedAt, peer.echoSentAt) && roundTrip >= 0) {
+        boolean hasNewEcho = sample.echoedMicros() >= Math.max(startedAt, peer.echoSentAt) && roundTrip >= 0;
+        if (hasNewEcho) {
             peer.recordEcho(sample.echoedMicros(), roundTrip, now);
-            // After a pause on either side the delay is in one direction only, which would distort the estimate.
-            if (roundTrip <= 2 * Timeouts.CONTACT && clock.hasSentSample(sample.echoedMicros())) {
-                clock.addSample(sender, sample, roundTrip);
-            }
+        }
+        if (!isOvertakenByClockReport(peer, sample)) {
+            recordClockSample(sender, sample, hasNewEcho);
         }
         Announcement announcement = heartbeat.announcement();
         // A peer that hears no quorum cannot renew its limit. Once it has reached it, its heartbeats announce nothing.
@@ -98,8 +97,37 @@ public final class FailureDetector {
         }
     }
 
+    public void onClockReport(int sender, ClockReport report) {
+        Peer peer = getPeer(sender);
+        if (!isOvertakenByClockReport(peer, report.sample())) {
+            peer.clockReport = report;
+            peer.clockReportReceivedAt = clock.getMonotonicMicros();
+            recordClockSample(sender, report.sample(), true);
+        }
+    }
+
+    private boolean isOvertakenByClockReport(Peer peer, ClockSample sample) {
+        ClockReport report = peer.findRecentClockReport(clock.getMonotonicMicros());
+        return report != null && sample.monotonicMicros() < report.sample().monotonicMicros();
+    }
+
+    private void recordClockSample(int sender, ClockSample sample, boolean canUseEcho) {
+        clock.mergeStoredTime(sample.storedTime());
+        clock.recordReport(sender, sample.clusterMicros());
+        long roundTrip = clock.getMonotonicMicros() - sample.echoedMicros() - sample.echoDelayMicros();
+        // After a pause on either side the delay is in one direction only, which would distort the estimate.
+        if (canUseEcho
+                && roundTrip >= 0
+                && roundTrip <= 2 * Timeouts.CONTACT
+                && clock.hasSentSample(sample.echoedMicros())) {
+            clock.addSample(sender, sample, roundTrip);
+        }
+    }
+
     public void onTimestampAnnounced(int sender, long timestamp) {
-        if (timestamp > clock.getClusterMicros() - Timeouts.STUCK_LAG - syncDelayMicros) {
+        // When syncs become slow, all limits lapse until the longer lead is stored. An old timestamp then shows no
+        // fault.
+        if (syncDelayMicros > 0 || timestamp > clock.getClusterMicros() - Timeouts.STUCK_LAG) {
             getPeer(sender).recordAnnouncement(clock.getMonotonicMicros());
         }
     }

@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.liveness;
 
+import io.seatlog.core.message.Message.ClockReport;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.TimestampVector;
@@ -46,6 +47,11 @@ public final class Peer {
     /** See {@link FailureDetector#getSyncDelayMicros}. */
     long syncDelayMicros;
 
+    @Nullable
+    ClockReport clockReport;
+
+    long clockReportReceivedAt;
+
     private long minRoundTrip = roundTripMicros;
     private long previousMinRoundTrip = roundTripMicros;
     private long roundTripWindowStartedAt;
@@ -83,6 +89,11 @@ public final class Peer {
         }
         minRoundTrip = Math.min(minRoundTrip, bounded);
         repairWindow.onEcho(sentAt, roundTrip, syncDelayMicros, now);
+    }
+
+    @Nullable
+    ClockReport findRecentClockReport(long now) {
+        return now - clockReportReceivedAt <= Timeouts.CONTACT ? clockReport : null;
     }
 
     /** Returns the shortest recent round trip, which omits a passing queue. */

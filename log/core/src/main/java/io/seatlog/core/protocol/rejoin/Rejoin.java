@@ -38,6 +38,8 @@ public final class Rejoin {
     /** After a quorum has replied, the time left for the other peers to expose a rollback before the first vote. */
     private static final long PROBE_GRACE = 300_000;
 
+    private static final long MAX_UNLOGGED_TIME = 2 * Timeouts.LIMIT_STEP;
+
     private enum Phase {
         /** With a current disk: asks whether a peer has seen a later log position. */
         CHECKING_POSITION,
@@ -70,6 +72,7 @@ public final class Rejoin {
     private int openMask;
     private long quorumRepliedAt;
     private long highestIncarnation;
+    private long loggedClusterMicros;
 
     public Rejoin(CoreConfig config, InstanceStore store, ClusterClock clock, Outbox outbox, RandomGenerator random) {
         this.config = config;
@@ -103,7 +106,9 @@ public final class Rejoin {
     }
 
     public void appendState() {
-        outbox.appendRecord(records.createState(diskState, rejoinThrough, clock.updateStoredTime()), 0);
+        StoredTime storedTime = clock.updateStoredTime();
+        loggedClusterMicros = storedTime.clusterMicros();
+        outbox.appendRecord(records.createState(diskState, rejoinThrough, storedTime), 0);
     }
 
     /** A marker of an earlier incarnation proves nothing: the replica has run without it since. */
@@ -264,8 +269,9 @@ public final class Rejoin {
      * Probes, renews the limit, and starts to vote when that is safe.
      *
      * @param canDecide whether the replicas in contact may be able to decide anything
+     * @param syncDelayMicros what slow syncs add to the request for a limit, and again to its confirmation
      */
-    public void runChecks(boolean canDecide) {
+    public void runChecks(boolean canDecide, long syncDelayMicros) {
         advanceProbing();
         long now = clock.getMonotonicMicros();
         // A reply that does not count yet may count once its sender has advanced.
@@ -280,9 +286,13 @@ public final class Rejoin {
         if (canDecide || (!isVoting() && hasLearnedEnough())) {
             records.markLimitsUsed();
         }
-        long limit = clock.getClusterMicros() + Timeouts.LIMIT_LEAD;
+        long limit = clock.getClusterMicros() + Timeouts.LIMIT_LEAD + 2 * syncDelayMicros;
         if (limit - records.getLimit(self) >= Timeouts.LIMIT_STEP && records.canRequestLimit()) {
             records.requestLimit(limit);
+            appendState();
+        } else if (clock.updateStoredTime().clusterMicros() - loggedClusterMicros >= MAX_UNLOGGED_TIME
+                && records.canRequestLimit()) {
+            // Once the syncs are fast again, no limit is due until the clock has used up the longer lead.
             appendState();
         }
         if (!isVoting() && getLimit() > clock.getClusterMicros() && hasLearnedEnough()) {

@@ -60,12 +60,12 @@ public final class ExecutorFeed {
         // The instance store may already be dropping what was fed before, so all of that is fed again now.
         long highestFed = Arrays.stream(fedThrough).max().orElseThrow();
         Arrays.fill(fedThrough, snapshot.watermark());
-        feedProposals(Math.max(highestFed, clock.getClusterMicros()));
+        feedProposals(Math.max(highestFed, clock.getExecutableMicros()));
     }
 
     /** An instance stamped ahead waits for the clock. Otherwise its commands would see holds expire early. */
     public void feedProposals() {
-        feedProposals(clock.getClusterMicros());
+        feedProposals(clock.getExecutableMicros());
     }
 
     void feedProposals(long limit) {

@@ -28,7 +28,7 @@ public final class Outbox {
     private final List<List<Message>> bulkMessagesByPeer = new ArrayList<>();
     private final Queue<Message> ownMessages = new ArrayDeque<>();
     private final List<Message> records = new ArrayList<>();
-    private final List<Message> earlyMessages = new ArrayList<>();
+    private final List<List<Message>> earlyMessagesByPeer = new ArrayList<>();
     private final Queue<Header> unsyncedHeaders = new ArrayDeque<>();
     private Header syncedHeader = new Header(0, 0, 0, 0);
     private List<ExecutorInput> executorInputs = new ArrayList<>();
@@ -43,6 +43,7 @@ public final class Outbox {
         for (int peer = 0; peer < replicaCount; peer++) {
             messagesByPeer.add(new ArrayList<>());
             bulkMessagesByPeer.add(new ArrayList<>());
+            earlyMessagesByPeer.add(new ArrayList<>());
         }
     }
 
@@ -79,7 +80,11 @@ public final class Outbox {
 
     /** Sends to all peers without waiting for the log. See {@link Output#earlyTransmissions}. */
     public void sendEarly(Message message) {
-        earlyMessages.add(message);
+        earlyMessagesByPeer.forEach(messages -> messages.add(message));
+    }
+
+    public void sendEarly(int peer, Message message) {
+        earlyMessagesByPeer.get(peer).add(message);
     }
 
     public void sendToExecutor(ExecutorInput input) {
@@ -170,15 +175,16 @@ public final class Outbox {
     /** A position that a crash can still lose would later look like a rolled-back disk, so these repeat the last synced one. */
     private List<Output.Transmission> takeEarlyTransmissions(int openMask) {
         List<Output.Transmission> transmissions = new ArrayList<>(0);
-        for (List<Message> group : MessageSizes.splitMessages(earlyMessages, CONSENSUS_ENVELOPE_BYTES)) {
-            var envelope = new Envelope(syncedHeader.incarnation, syncedHeader.position, group);
-            for (int peer = 0; peer < messagesByPeer.size(); peer++) {
-                if (((openMask & syncedHeader.openMask) >> peer & 1) != 0) {
+        for (int peer = 0; peer < earlyMessagesByPeer.size(); peer++) {
+            List<Message> messages = earlyMessagesByPeer.get(peer);
+            if (!messages.isEmpty() && ((openMask & syncedHeader.openMask) >> peer & 1) != 0) {
+                for (List<Message> group : MessageSizes.splitMessages(messages, CONSENSUS_ENVELOPE_BYTES)) {
+                    var envelope = new Envelope(syncedHeader.incarnation, syncedHeader.position, group);
                     transmissions.add(new Output.Transmission(peer, false, envelope));
                 }
             }
+            messages.clear();
         }
-        earlyMessages.clear();
         return transmissions;
     }
 }

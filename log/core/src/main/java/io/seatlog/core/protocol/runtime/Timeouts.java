@@ -43,7 +43,7 @@ public final class Timeouts {
     /** The timeouts allow for syncs up to this duration, and grow if every quorum has a slower one. */
     public static final long HEALTHY_SYNC = 100_000;
 
-    /** The most by which slow syncs extend a timeout per message. They do not extend {@link #LIMIT_LEAD}. */
+    /** The most by which slow syncs extend a timeout per message. */
     public static final long MAX_SYNC_DELAY = 20_000_000;
 
     /** Added to a round trip before a request is sent again. */
@@ -87,7 +87,7 @@ public final class Timeouts {
     /** How far ahead of the clock a lease ends. It outlasts a failure until abstentions replace it. */
     public static final long LEASE_LEAD = 2_000_000;
 
-    /** How far ahead of the clock the timestamp limit is. It exceeds the abstention lead, a step and a round trip. */
+    /** The lead of the timestamp limit with healthy disks. It exceeds the abstention lead, a step and a round trip. */
     public static final long LIMIT_LEAD = 3_000_000;
 
     public static final long LIMIT_STEP = 400_000;
