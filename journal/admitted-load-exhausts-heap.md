@@ -26,8 +26,7 @@ Refusing by the heap's measured use was considered and not built: after the load
 | 6,000 embedded results of 64 KiB | 1 GiB | 2,048 execute, and the rest is refused |
 | Small heap | 512 MiB | Refuses at 58 MiB |
 
-**Still open.** A replica whose limit its peers have never heard fetches their table, whatever its size. A slow backup download and
-a slow transfer can pin two snapshots, where the budget has one. The send queues' limits do not follow the heap.
+What this budget missed is in [memory outside the budget](memory-outside-the-budget.md).
 
 **Tests.** `HeapBudgetTest`, `TableLimitTest`, `BoundedStateTest.laggardsShareOneSnapshotIfTwoDoNotFit`,
 `HistoryRecorderTest.stalledSubscribersShareOneBuffer`.

@@ -7,8 +7,8 @@
 **Cause.** A watch retains 5 KiB and counts as 2 KiB, and a client without a token could fill the whole request budget.
 
 **Fix.** Connections without a token share a budget of 8 MiB. Their number is limited to one per MiB of heap, at most 4,096.
-A call without a token on an authenticated connection, as through a shared proxy, still counts only in the general budget.
+An authenticated connection, such as a shared proxy's, may have 256 open calls without a token. Further ones fail, and it stays open.
 
 **Cost.** A larger burst of simultaneous handshakes loses its oldest connections.
 
-**Test.** Two cases of `ClientSecurityTest` fail without the fix. In one run of the tester's script, the replica survived 60,000 calls.
+**Test.** Three cases of `ClientSecurityTest` fail without the fix. In one run of the tester's script, the replica survived 60,000 calls.

@@ -37,6 +37,8 @@ public enum Metric {
     GRAPH_INSTANCES("Instances in the dependency graph"),
     LARGEST_COMPONENT_INSTANCES("Instances in the largest strongly connected component since process start"),
     RETAINED_BYTES("Memory of the instances that the protocol retains"),
+    SNAPSHOT_TRANSFER_BYTES("Memory of the snapshots that are being sent to peers or received"),
+    SPARE_HEAP_BYTES("Unused heap of the shares for instances, the deduplication table and snapshot transfers"),
     DEDUPLICATION_BYTES("Memory of the deduplication table"),
     DEDUPLICATION_LIMIT_BYTES(
             "Size of the deduplication table from which commands are refused; the smallest heap sets it");

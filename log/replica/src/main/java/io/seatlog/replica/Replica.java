@@ -186,6 +186,7 @@ public final class Replica implements CommandLog, AutoCloseable {
             ExecutionListener listener) {
         var disk = new FileDisk(options.dataDirectory());
         var marker = MarkerFile.openMarker(options);
+        directTransport.setMaxQueuedBytes(config.heap().getMaxSendQueueBytes());
         var transport = new RelayTransport(directTransport, config.self(), config.getReplicaCount());
         try {
             var replica = new Replica(disk, marker, config, stateMachine, transport, listener);

@@ -14,6 +14,7 @@ final class NettyTransport implements Transport {
     private final Network network;
     private final Map<LinkKey, OutboundLink> links = new ConcurrentHashMap<>();
     private final LongAdder sentDatagramBytes = new LongAdder();
+    private final SendQueueBudget sendQueueBudget = new SendQueueBudget();
     private @Nullable EventLoops loops;
 
     NettyTransport(TransportOptions options, Carrier carrier, Network network) {
@@ -44,7 +45,7 @@ final class NettyTransport implements Transport {
             for (Lane lane : Lane.values()) {
                 if (options.isPeer(peer)) {
                     LinkKey key = new LinkKey(peer, lane);
-                    links.put(key, new OutboundLink(endpoint, key));
+                    links.put(key, new OutboundLink(endpoint, key, sendQueueBudget));
                 }
             }
         }
@@ -70,6 +71,11 @@ final class NettyTransport implements Transport {
         if (link != null) {
             link.send(message);
         }
+    }
+
+    @Override
+    public void setMaxQueuedBytes(long byteCount) {
+        sendQueueBudget.setMaxBytes(byteCount);
     }
 
     @Override

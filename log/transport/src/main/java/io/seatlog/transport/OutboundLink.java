@@ -40,11 +40,11 @@ final class OutboundLink implements OutboundConnection.Owner {
     /** Replaced for each connection, so that every outage logs its causes. */
     private FailureLog outageLog = new FailureLog();
 
-    OutboundLink(Endpoint endpoint, LinkKey key) {
+    OutboundLink(Endpoint endpoint, LinkKey key, SendQueueBudget budget) {
         this.endpoint = endpoint;
         this.key = key;
         eventLoop = endpoint.loops().getLinkLoop(key);
-        queue = new SendQueue(key.lane() == Lane.BULK ? 80 << 20 : 32 << 20);
+        queue = new SendQueue(key.lane() == Lane.BULK ? 80 << 20 : 32 << 20, budget);
         maxAgeNanos = TimeUnit.SECONDS.toNanos(key.lane() == Lane.BULK ? 5 : 1);
     }
 

@@ -8,18 +8,22 @@ import org.jspecify.annotations.Nullable;
 /** Frames that wait for a connection. Any thread may add; one thread removes. */
 final class SendQueue {
     private final long maxBytes;
+    private final SendQueueBudget budget;
     private final Queue<Frame> frames = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
 
-    SendQueue(long maxBytes) {
+    SendQueue(long maxBytes, SendQueueBudget budget) {
+        this.budget = budget;
         this.maxBytes = maxBytes;
     }
 
     /** Drops {@code frame} if it does not fit. */
     void addFrame(Frame frame) {
-        if (queuedBytes.addAndGet(frame.getHeapBytes()) > maxBytes) {
+        long previousBytes = queuedBytes.getAndAdd(frame.getHeapBytes());
+        if (previousBytes + frame.getHeapBytes() > maxBytes || !budget.hasRoom(previousBytes)) {
             queuedBytes.addAndGet(-frame.getHeapBytes());
         } else {
+            budget.addBytes(frame.getHeapBytes());
             frames.add(frame);
         }
     }
@@ -28,6 +32,7 @@ final class SendQueue {
     Frame pollFrame() {
         Frame frame = frames.poll();
         if (frame != null) {
+            budget.addBytes(-frame.getHeapBytes());
             queuedBytes.addAndGet(-frame.getHeapBytes());
         }
         return frame;

@@ -27,6 +27,9 @@ public interface Transport extends AutoCloseable {
      */
     void send(int peer, Lane lane, byte[] message);
 
+    /** Limits the queues of all peers and lanes together. Each can exceed that by one message. */
+    default void setMaxQueuedBytes(long byteCount) {}
+
     /** Returns how long the oldest unsent consensus message for {@code peer} has waited for bandwidth, or 0. Thread-safe. */
     default long getQueueDelayMicros(int peer) {
         return 0;

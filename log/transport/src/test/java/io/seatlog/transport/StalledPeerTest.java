@@ -11,8 +11,10 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -97,7 +99,7 @@ class StalledPeerTest {
 
     @Test
     void dropsStaleFramesAndFreesTheirSpace() {
-        SendQueue queue = new SendQueue(2_500);
+        SendQueue queue = new SendQueue(2_500, new SendQueueBudget());
         for (long sendNanos = 1; sendNanos <= 3; sendNanos++) {
             queue.addFrame(new Frame(sendNanos, new byte[1_000]));
         }
@@ -106,6 +108,38 @@ class StalledPeerTest {
         assertThat(queue.pollFrame().sendNanos()).isEqualTo(2);
         assertThat(queue.pollFrame().sendNanos()).isEqualTo(4);
         assertThat(queue.pollFrame()).isNull();
+    }
+
+    @Test
+    void stalledQueuesShareOneLimitAndLeaveRoomForOthers() {
+        var budget = new SendQueueBudget();
+        budget.setMaxBytes(32 << 20);
+        var frame = new Frame(1, new byte[64 << 10]);
+        List<SendQueue> stalledQueues =
+                Stream.generate(() -> new SendQueue(80 << 20, budget)).limit(4).toList();
+        for (int index = 0; index < 2_000; index++) {
+            stalledQueues.forEach(queue -> queue.addFrame(frame));
+        }
+
+        assertThat(measureCapacityBytes(new SendQueue(80 << 20, budget), frame)).isGreaterThan(2 << 20);
+        assertThat(stalledQueues.stream().mapToLong(StalledPeerTest::drainQueue).sum())
+                .isBetween(16L << 20, 32L << 20);
+        assertThat(measureCapacityBytes(new SendQueue(80 << 20, budget), frame)).isGreaterThan(20 << 20);
+    }
+
+    private static long measureCapacityBytes(SendQueue queue, Frame frame) {
+        for (int index = 0; index < 2_000; index++) {
+            queue.addFrame(frame);
+        }
+        return drainQueue(queue);
+    }
+
+    private static long drainQueue(SendQueue queue) {
+        long byteCount = 0;
+        for (Frame frame = queue.pollFrame(); frame != null; frame = queue.pollFrame()) {
+            byteCount += frame.getHeapBytes();
+        }
+        return byteCount;
     }
 
     private static ServerSocket bindPeer(TestCluster cluster) throws IOException {

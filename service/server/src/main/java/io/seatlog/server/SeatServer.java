@@ -33,9 +33,12 @@ public final class SeatServer implements AutoCloseable {
     private final Replica replica;
     private final FrontEnd frontEnd;
     private final ReadSide readSide;
+    private final SpareHeapMonitor heapMonitor;
     private final Warmup warmup;
 
-    private SeatServer(Replica replica, Warmup warmup, FrontEnd frontEnd, ReadSide readSide) {
+    private SeatServer(
+            Replica replica, Warmup warmup, FrontEnd frontEnd, ReadSide readSide, SpareHeapMonitor heapMonitor) {
+        this.heapMonitor = heapMonitor;
         this.warmup = warmup;
         this.replica = replica;
         this.frontEnd = frontEnd;
@@ -131,7 +134,8 @@ public final class SeatServer implements AutoCloseable {
                             emulation.lossRatio(),
                             network.orElseThrow(),
                             replica.getFaults())));
-            services.add(new BackupService(config, replica));
+            var backups = new BackupService(config, replica);
+            services.add(backups);
             ReplicaConfig self = config.getReplica(name);
             var options = new FrontEndOptions(
                     name,
@@ -145,7 +149,8 @@ public final class SeatServer implements AutoCloseable {
             var warmup = new Warmup(replica, config, dataDirectory, SeatServer::startNewServer);
             FrontEnd frontEnd = FrontEnd.start(warmup.getGatedLog(), options, readSide.createHttpResources());
             warmup.start(replica::announceWarm);
-            return new SeatServer(replica, warmup, frontEnd, readSide);
+            return new SeatServer(
+                    replica, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus, backups));
         } catch (IOException | RuntimeException exception) {
             replica.close();
             throw exception;
@@ -184,6 +189,7 @@ public final class SeatServer implements AutoCloseable {
             replica.close();
         } finally {
             warmup.stop();
+            heapMonitor.close();
             readSide.close();
             frontEnd.close();
         }

@@ -4,9 +4,11 @@ import static io.seatlog.server.FrontEndFixture.ANY_PORT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.Closer;
 import com.google.common.net.InetAddresses;
+import io.grpc.Context;
 import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -171,12 +173,13 @@ class ClientSecurityTest {
     private static int openHealthWatches(int maxCount, boolean sendsToken) throws IOException {
         ManagedChannel watchChannel = openChannel();
         try {
+            var seatStub = createStub(watchChannel, sendsToken ? "Bearer " + token : "");
             if (sendsToken) {
-                var _ = createStub(watchChannel, "Bearer " + token).getStatus(GetStatusRequest.getDefaultInstance());
+                var _ = seatStub.getStatus(GetStatusRequest.getDefaultInstance());
             }
             for (int index = 0; index < maxCount; index += 100) {
                 try {
-                    Stream.generate(() -> HealthGrpc.newBlockingStub(watchChannel)
+                    Stream.generate(() -> HealthGrpc.newBlockingStub(seatStub.getChannel())
                                     .watch(HealthCheckRequest.getDefaultInstance()))
                             .limit(100)
                             .toList()
@@ -196,6 +199,35 @@ class ClientSecurityTest {
     void limitsOpenCallsOnlyOnConnectionsWithoutToken() throws IOException {
         assertThat(openHealthWatches(5000, false)).isBetween(1000, 4100);
         assertThat(openHealthWatches(5000, true)).isEqualTo(5000);
+    }
+
+    @Test
+    void limitsCallsWithoutTokenOnAnAuthenticatedConnection() throws Exception {
+        ManagedChannel proxyChannel = openChannel();
+        try {
+            var seatStub = createStub(proxyChannel, "Bearer " + token);
+            var _ = seatStub.getStatus(GetStatusRequest.getDefaultInstance());
+            var healthStub = HealthGrpc.newBlockingStub(proxyChannel);
+            var request = HealthCheckRequest.getDefaultInstance();
+            for (int index = 0; index < 300; index++) {
+                var _ = healthStub.check(request);
+            }
+            Context.CancellableContext context = Context.current().withCancellation();
+            context.run(() -> {
+                for (int index = 0; index < 256; index++) {
+                    assertThat(healthStub.watch(request).hasNext()).isTrue();
+                }
+            });
+
+            assertThatThrownBy(() -> healthStub.watch(request).hasNext()).hasMessageStartingWith("RESOURCE_EXHAUSTED");
+            assertThat(seatStub.getStatus(GetStatusRequest.getDefaultInstance()).getName())
+                    .isEqualTo("sydney");
+            context.close();
+            FrontEndFixture.waitUntil(
+                    () -> catchThrowable(() -> healthStub.watch(request).hasNext()) == null);
+        } finally {
+            proxyChannel.shutdownNow();
+        }
     }
 
     @Test

@@ -131,7 +131,7 @@ class ClusterTimeCheckerTest {
                 true,
                 0,
                 LoadReport.IDLE,
-                new TableReport(1, false),
+                new TableReport(0, 1, false),
                 0,
                 zero,
                 zero,

@@ -209,7 +209,7 @@ public final class EnvelopeDecoder {
                 readFlag(),
                 readInt((1 << replicaCount) - 1),
                 new Message.LoadReport(new StageDelay(readValue(), readValue()), readValue()),
-                new Message.TableReport(readValue(), readFlag()),
+                new Message.TableReport(readValue(), readValue(), readFlag()),
                 readValue(),
                 readVector(clock.wallMicros()),
                 readVector(clock.wallMicros()),

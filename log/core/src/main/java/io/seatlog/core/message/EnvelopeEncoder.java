@@ -175,7 +175,10 @@ public final class EnvelopeEncoder {
                 .writeOptional(heartbeat.announcement(), this::writeAnnouncement)
                 .writeFlag(heartbeat.hasQuorum())
                 .writeValues(heartbeat.stuckMask(), delay.totalMicros(), delay.queueingMicros())
-                .writeValues(heartbeat.load().commandRate(), heartbeat.table().maxBytes())
+                .writeValues(
+                        heartbeat.load().commandRate(),
+                        heartbeat.table().byteCount(),
+                        heartbeat.table().maxBytes())
                 .writeFlag(heartbeat.table().isFull())
                 .writeValues(heartbeat.truncatedThrough())
                 .writeVector(heartbeat.knownThrough(), clock.wallMicros())

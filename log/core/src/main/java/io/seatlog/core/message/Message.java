@@ -185,7 +185,7 @@ public sealed interface Message {
      *
      * @param isFull false while the sender lags, since its table then says nothing about the present
      */
-    record TableReport(long maxBytes, boolean isFull) {}
+    record TableReport(long byteCount, long maxBytes, boolean isFull) {}
 
     /** @param commandRate the commands per second that the sender has recently proposed */
     record LoadReport(StageDelay delay, long commandRate) {

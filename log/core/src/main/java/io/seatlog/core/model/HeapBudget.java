@@ -2,6 +2,7 @@ package io.seatlog.core.model;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.math.LongMath;
 import io.seatlog.applier.CommandApplier;
 
 /**
@@ -11,7 +12,7 @@ import io.seatlog.applier.CommandApplier;
  * @param maxStoreBytes all instances, while this replica or a peer catches up from a snapshot, or the log is replayed
  * @param maxQueuedBytes what waits between the stages
  * @param maxDeduplicationBytes all replicas refuse commands while the deduplication table is larger
- * @param maxSnapshotBytes the snapshots that are being sent to peers
+ * @param maxSnapshotBytes the snapshots that are being sent to peers or received
  * @param maxResultBytes the largest result of one command
  */
 public record HeapBudget(
@@ -36,6 +37,10 @@ public record HeapBudget(
     private static final long MAX_STORE_BYTES = 3L << 30;
     private static final long MIN_QUEUED_BYTES = 16L << 20;
     private static final long MAX_QUEUED_BYTES = 256L << 20;
+    private static final long MAX_DEFERRED_BYTES = 64L << 20;
+
+    /** One queue can then hold two answers to pulls. */
+    private static final long MIN_SEND_QUEUE_BYTES = 32L << 20;
 
     /** The executor holds the results of up to 64 instances at once. */
     private static final int MAX_BATCH_RESULT_BYTES = 512 << 10;
@@ -67,7 +72,7 @@ public record HeapBudget(
 
         long storeBytes = Math.min(MAX_STORE_BYTES, sharedBytes / 4);
         long queuedBytes = Math.clamp(sharedBytes / 32, MIN_QUEUED_BYTES, MAX_QUEUED_BYTES);
-        long networkBytes = sharedBytes / 32;
+        long networkBytes = computeSendQueueBytes(queuedBytes) + computeDeferredBytes(queuedBytes);
         long collectorBytes = sharedBytes / COLLECTOR_DIVISOR;
         long remainingBytes = sharedBytes - storeBytes - queuedBytes - networkBytes - collectorBytes;
 
@@ -82,6 +87,30 @@ public record HeapBudget(
                 tableBytes,
                 stateBytes + (long) (snapshotRatio * tableBytes),
                 maxResultBytes);
+    }
+
+    /** Returns the limit of all queues to peers together. */
+    public long getMaxSendQueueBytes() {
+        return computeSendQueueBytes(maxQueuedBytes);
+    }
+
+    /** Returns the limit of the messages that wait for a later turn of the protocol. */
+    public long getMaxDeferredBytes() {
+        return computeDeferredBytes(maxQueuedBytes);
+    }
+
+    /** Returns the unused part of the three largest shares, which clients and a backup may use meanwhile. */
+    public long computeSpareBytes(long storeBytes, long tableBytes, long snapshotBytes) {
+        long totalBytes = LongMath.saturatedAdd(maxStoreBytes + maxDeduplicationBytes, maxSnapshotBytes);
+        return Math.max(0, totalBytes - storeBytes - tableBytes - snapshotBytes);
+    }
+
+    private static long computeSendQueueBytes(long queuedBytes) {
+        return Math.clamp(queuedBytes, MIN_SEND_QUEUE_BYTES, MAX_QUEUED_BYTES);
+    }
+
+    private static long computeDeferredBytes(long queuedBytes) {
+        return Math.min(MAX_DEFERRED_BYTES, queuedBytes / 2);
     }
 
     public int getMaxBatchCommands() {

@@ -16,6 +16,7 @@ import io.seatlog.core.message.Message.ProposerState;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.StageDelay;
@@ -77,6 +78,7 @@ public final class ReplicaCore {
     private static final int MAX_PROPOSALS_PER_TURN = 250;
 
     private final int self;
+    private final HeapBudget heap;
     private final Counters counters = new Counters();
     private final Inbox inbox;
     private final Outbox outbox;
@@ -129,6 +131,7 @@ public final class ReplicaCore {
     public ReplicaCore(CoreConfig config, @Nullable Snapshot snapshot, long seed) {
         var random = new SplittableRandom(seed);
         self = config.self();
+        heap = config.heap();
         outbox = new Outbox(self, config.getReplicaCount());
         clock = new ClusterClock(config);
         store = new InstanceStore(config.getReplicaCount(), outbox);
@@ -146,7 +149,7 @@ public final class ReplicaCore {
         trigger = new RecoveryTrigger(config, store, detector, abstentions, clock);
         recovery = new Recovery(config, store, rejoin, detector, clock, outbox, counters, random);
         rejoinNotices = new RejoinNotices(config.thresholds(), rejoin, detector, recovery);
-        snapshotFetcher = new SnapshotFetcher(detector, clock, outbox);
+        snapshotFetcher = new SnapshotFetcher(heap, detector, clock, outbox);
         snapshotSender = new SnapshotSender(config, store, detector, clock, outbox, random);
         backlogLimit = new BacklogLimit(config, store, detector, clock, outbox);
         catchUp = new CatchUp(store, detector, snapshotFetcher, backlogLimit, clock, outbox);
@@ -181,7 +184,7 @@ public final class ReplicaCore {
                 comparison,
                 outbox,
                 this::onSnapshotFetched);
-        inbox = new Inbox(config.getReplicaCount(), dispatcher::handleEnvelope);
+        inbox = new Inbox(config.getReplicaCount(), heap.getMaxDeferredBytes(), dispatcher::handleEnvelope);
         pendingSnapshot = snapshot;
         if (snapshot != null) {
             store.adoptSnapshot(snapshot.watermark());
@@ -444,6 +447,11 @@ public final class ReplicaCore {
         metrics.put(Metric.WARM_PEERS, (long) Integer.bitCount(getWarmPeerMask()));
         metrics.put(Metric.DISK_LOST, rejoin.getDiskState() == DiskState.LOST ? 1L : 0L);
         metrics.put(Metric.RETAINED_BYTES, store.getRetainedBytes());
+        long transferBytes = snapshotSender.countBytes() + snapshotFetcher.getRetainedBytes();
+        metrics.put(Metric.SNAPSHOT_TRANSFER_BYTES, transferBytes);
+        metrics.put(
+                Metric.SPARE_HEAP_BYTES,
+                heap.computeSpareBytes(store.getRetainedBytes(), progress.deduplicationBytes(), transferBytes));
         metrics.put(Metric.DEDUPLICATION_BYTES, progress.deduplicationBytes());
         metrics.put(Metric.DEDUPLICATION_LIMIT_BYTES, tableLimit.findMaxBytes());
         List<Integer> suspected = detector.getPeers().stream()
@@ -488,6 +496,7 @@ public final class ReplicaCore {
             catchUp.runChecks();
         }
         snapshotFetcher.runChecks();
+        snapshotSender.releaseIfOverBudget(snapshotFetcher.getRetainedBytes());
         compaction.runChecks();
         admission.runChecks();
         if (feed.getProgress().graphInstanceCount() > 0) {

@@ -22,6 +22,8 @@ class HeapBudgetTest {
         long totalBytes = ((2 * stateMib + listenerMib) << 20)
                 + budget.maxStoreBytes()
                 + budget.maxQueuedBytes()
+                + budget.getMaxDeferredBytes()
+                + budget.getMaxSendQueueBytes()
                 + budget.maxDeduplicationBytes()
                 + budget.maxSnapshotBytes();
         assertThat(totalBytes >> 20).isLessThan(heapMib * 11 / 12);

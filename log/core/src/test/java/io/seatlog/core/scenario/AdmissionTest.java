@@ -177,7 +177,7 @@ class AdmissionTest extends Scenario {
                 heartbeat.hasQuorum(),
                 heartbeat.stuckMask(),
                 heartbeat.load(),
-                new TableReport(Long.MAX_VALUE, false),
+                new TableReport(0, Long.MAX_VALUE, false),
                 heartbeat.truncatedThrough(),
                 heartbeat.knownThrough(),
                 heartbeat.decidedThrough(),

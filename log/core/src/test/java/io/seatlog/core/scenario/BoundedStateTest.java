@@ -198,6 +198,55 @@ class BoundedStateTest extends Scenario {
     }
 
     @Test
+    void longTransferSurvivesLossOfContact() {
+        startLaggard(createSettings().setMaxStoreBytes(16 * MAX_STORE_BYTES));
+        runSlowTransfer(12 * SECOND);
+        long transferCount = countTransfers();
+        long receivedBytes = getReplica(R4).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES);
+        assertThat(receivedBytes).isPositive();
+
+        partitionReplicas(R4);
+        runLoad(1_500 * MILLISECOND, BoundedStateTest::isPack);
+        cluster.clearDropRules();
+        runSlowTransfer(3 * SECOND);
+
+        assertThat(countTransfers()).isEqualTo(transferCount);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isGreaterThan(receivedBytes);
+        runLoadUntil(() -> getReplica(R4).getState() == LogStatus.State.SERVING);
+        settleCluster();
+    }
+
+    @Test
+    void laggardReleasesTheSnapshotThatItSendsIfTheIncomingOneDoesNotFitBesideIt() {
+        startLaggard(createSettings().setMaxSnapshotBytes(100_000));
+        runSlowTransfer(4 * SECOND);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isGreaterThan(100_000);
+
+        cluster.deliverPacket(new Packet(R3, R4, 0, 0, new SnapshotRequest(0, 0)));
+        long snapshotId = listSent(SnapshotPart.class, R4).getLast().snapshotId();
+        runLoad(COMMAND_INTERVAL, BoundedStateTest::isPack);
+        cluster.deliverPacket(new Packet(R3, R4, 0, 0, new SnapshotRequest(snapshotId, 0)));
+
+        assertThat(listSent(SnapshotPart.class, R4).getLast().partCount()).isZero();
+        runLoadUntil(() -> getReplica(R4).getState() == LogStatus.State.SERVING);
+        settleCluster();
+    }
+
+    @Test
+    void transferReducesTheSpareHeapUntilItEnds() {
+        startLaggard(createSettings());
+        long initialBytes = getReplica(R0).getMetric(Metric.SPARE_HEAP_BYTES);
+
+        cluster.deliverPacket(new Packet(R3, R0, 0, 0, new SnapshotRequest(0, 0)));
+
+        long transferBytes = getReplica(R0).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES);
+        assertThat(transferBytes).isGreaterThan(80 * 50_000);
+        assertThat(getReplica(R0).getMetric(Metric.SPARE_HEAP_BYTES)).isEqualTo(initialBytes - transferBytes);
+        runFor(12 * SECOND);
+        assertThat(getReplica(R0).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isZero();
+    }
+
+    @Test
     void sourceRetainsInstancesWhileLaggardPullsThemAfterInstallation() {
         startLaggard(createSettings().setMaxStoreBytes(16 * MAX_STORE_BYTES));
         // R4 gets each proposal only by a pull, and only once it is 3 s old.

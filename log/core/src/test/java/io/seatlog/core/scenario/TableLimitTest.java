@@ -56,9 +56,32 @@ class TableLimitTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail("peers learn a replica's limit only from its heartbeats, and it fetches a snapshot of any size")
     void replicaFetchesNoTableFarAboveItsLimit() {
         startCluster(new Settings().setReplicaCount(3).enableEagerCompaction());
+        crashReplicas(R2);
+        offerLoad(R0);
+        offerLoad(R0);
+
+        getReplica(R2).config = createSmallSettings().createConfig(R2);
+        getReplica(R2).startProcess();
+        runFor(5 * SECOND);
+
+        assertThat(getTableBytes(R2)).isLessThan(2 * MAX_TABLE_BYTES);
+        assertThat(getReplica(R2).getNotices()).singleElement().asString().contains("deduplication table", "-Xmx");
+        assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.OVERLOADED);
+
+        for (int second = 0; second < 60; second++) {
+            runFor(SECOND);
+            assertThat(getTableBytes(R2)).isLessThan(MAX_TABLE_BYTES * 5 / 4);
+        }
+        assertThat(getReplica(R2).getNotices()).isEmpty();
+        requireProgress(R0, R1, R2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only snapshots wait for the table to shrink", withExceptions = AssertionError.class)
+    void replicaPullsNoCommandsFarAboveItsLimit() {
+        startCluster(new Settings().setReplicaCount(3));
         crashReplicas(R2);
         offerLoad(R0);
         offerLoad(R0);

@@ -23,7 +23,7 @@ class IdleHeartbeatsTest {
             true,
             0,
             LoadReport.IDLE,
-            new TableReport(1, false),
+            new TableReport(0, 1, false),
             0,
             ZERO,
             ZERO,

@@ -26,9 +26,25 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
     private final Replica replica;
     private final TransferLimiter downloads = new TransferLimiter("a backup", 1, 1);
 
+    private volatile @Nullable Download latestDownload;
+
     public BackupService(ClusterConfig config, Replica replica) {
         this.config = config;
         this.replica = replica;
+    }
+
+    /** Returns the size of the backup that is being sent, or 0. */
+    public long getRetainedBytes() {
+        Download download = latestDownload;
+        return download == null ? 0 : download.getRetainedBytes();
+    }
+
+    /** Releases the backup that is being sent, and fails its call with UNAVAILABLE. */
+    public void abortDownload(String reason) {
+        Download download = latestDownload;
+        if (download != null) {
+            download.abortSending(reason);
+        }
     }
 
     @Override
@@ -42,16 +58,20 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
         }
         var call = (ServerCallStreamObserver<BackupChunk>) responses;
         var download = new Download(call, request.getAllowStale());
+        latestDownload = download;
         // gRPC calls exactly one of these two handlers.
         call.setOnCloseHandler(permit::releasePermit);
-        call.setOnCancelHandler(permit::releasePermit);
+        call.setOnCancelHandler(() -> {
+            download.releaseChunks();
+            permit.releasePermit();
+        });
         call.setOnReadyHandler(download::sendChunks);
         CompletableFuture<Backup> capture = request.getAllowStale()
                 ? replica.captureLocalBackup(CAPTURE_TIMEOUT)
                 : replica.captureBackup(CAPTURE_TIMEOUT);
         var _ = capture.whenComplete((backup, failure) -> {
             if (failure == null) {
-                download.startSending(BackupFile.createChunks(config, backup));
+                download.startSending(backup);
             } else {
                 call.onError(Status.UNAVAILABLE
                         .withDescription("no backup in state "
@@ -65,25 +85,44 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
         private final ServerCallStreamObserver<BackupChunk> call;
         private final boolean allowsStale;
         private @Nullable Iterator<BackupChunk> chunks;
+        private long byteCount;
+        private boolean isReleased;
 
         Download(ServerCallStreamObserver<BackupChunk> call, boolean allowsStale) {
             this.call = call;
             this.allowsStale = allowsStale;
         }
 
-        synchronized void startSending(Iterator<BackupChunk> newChunks) {
-            chunks = newChunks;
-            sendChunks();
+        synchronized void startSending(Backup backup) {
+            if (!isReleased) {
+                chunks = BackupFile.createChunks(config, backup);
+                byteCount =
+                        backup.parts().stream().mapToLong(part -> part.length).sum();
+                sendChunks();
+            }
+        }
+
+        synchronized long getRetainedBytes() {
+            return chunks == null ? 0 : byteCount;
+        }
+
+        synchronized void releaseChunks() {
+            isReleased = true;
+            chunks = null;
+        }
+
+        synchronized void abortSending(String reason) {
+            if (chunks != null) {
+                releaseChunks();
+                call.onError(Status.UNAVAILABLE.withDescription(reason).asException());
+            }
         }
 
         synchronized void sendChunks() {
             while (chunks != null && call.isReady()) {
                 LogStatus status = replica.getStatus();
                 if (allowsStale ? status.hasDiverged() : status.hasDisputedResults()) {
-                    chunks = null;
-                    call.onError(Status.UNAVAILABLE
-                            .withDescription("the replica has diverged, or its results are disputed")
-                            .asException());
+                    abortSending("the replica has diverged, or its results are disputed");
                     return;
                 }
                 call.onNext(chunks.next());

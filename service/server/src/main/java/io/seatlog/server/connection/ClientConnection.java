@@ -11,6 +11,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What the limits know about one gRPC or HTTP connection. It precedes the protocol's handlers in the pipeline. */
@@ -28,6 +29,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     public final ResponseStream socketOutput = new ResponseStream(this, this::getSocketProgress);
 
     final boolean requiresToken;
+    final AtomicInteger callsWithoutTokenCount = new AtomicInteger();
 
     private final MemoryBudget.Account unauthenticatedMemory;
     private volatile boolean isAuthenticated;

@@ -1,5 +1,6 @@
 package io.seatlog.server.connection;
 
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
@@ -21,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,9 @@ public final class ClientSecurity {
     private static final String BASIC_PREFIX = "Basic ";
     public static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+    /** Per authenticated connection. {@link MemoryBudget#UNAUTHENTICATED} bounds the calls of the others. */
+    private static final int MAX_CALLS_WITHOUT_TOKEN = 256;
 
     private final SslContext grpcContext;
     private final SslContext httpContext;
@@ -66,14 +71,37 @@ public final class ClientSecurity {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-                if (HealthGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())
-                        || hasBearerToken(headers.get(AUTHORIZATION))) {
+                if (hasBearerToken(headers.get(AUTHORIZATION))) {
                     return next.startCall(call, headers);
+                }
+                if (HealthGrpc.SERVICE_NAME.equals(call.getMethodDescriptor().getServiceName())) {
+                    return startCallWithoutToken(call, headers, next);
                 }
                 call.close(Status.UNAUTHENTICATED.withDescription(REJECTION_MESSAGE), new Metadata());
                 return new ServerCall.Listener<>() {};
             }
         });
+    }
+
+    /** An authenticated connection may be a shared proxy's, so the excess fails without closing it. */
+    private static <Q, R> ServerCall.Listener<Q> startCallWithoutToken(
+            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        ResponseStream stream = ResponseStream.CURRENT_CALL.get();
+        if (stream == null) {
+            return next.startCall(call, headers);
+        }
+        AtomicInteger callCount = stream.connection().callsWithoutTokenCount;
+        if (stream.connection().isAuthenticated() && callCount.get() >= MAX_CALLS_WITHOUT_TOKEN) {
+            call.close(
+                    Status.RESOURCE_EXHAUSTED.withDescription(
+                            "this connection already has " + MAX_CALLS_WITHOUT_TOKEN + " open calls without a token"),
+                    new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+        callCount.incrementAndGet();
+        // gRPC cancels the context of every call that ends.
+        Context.current().addListener(_ -> callCount.decrementAndGet(), Runnable::run);
+        return next.startCall(call, headers);
     }
 
     /** Call it before adding the HTTP handlers. */

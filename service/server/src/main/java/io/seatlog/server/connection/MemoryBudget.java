@@ -3,7 +3,9 @@ package io.seatlog.server.connection;
 import com.google.common.util.concurrent.RateLimiter;
 import io.netty.util.internal.PlatformDependent;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,13 +19,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class MemoryBudget {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemoryBudget.class);
-    // The minimum admits four messages of 4 MiB, in frames of 16 KiB.
-    private static final long REQUEST_LIMIT_BYTES = Math.max(64 << 20, PlatformDependent.maxDirectMemory() / 4);
+    // It admits four messages of 4 MiB, in frames of 16 KiB.
+    private static final long MIN_REQUEST_LIMIT_BYTES = 64 << 20;
+    private static final long REQUEST_LIMIT_BYTES =
+            Math.max(MIN_REQUEST_LIMIT_BYTES, PlatformDependent.maxDirectMemory() / 4);
     // Clients that read need little, however large the heap is.
     private static final long RESPONSE_LIMIT_BYTES = Math.min(256 << 20, REQUEST_LIMIT_BYTES);
     // An account is rounded down to a multiple of this, so that most changes write no shared memory.
     private static final long GRANULARITY_BYTES = 16 << 10;
-    // The accounts are estimates: a health watch can retain 2.5 times what it counts.
+    // The accounts are estimates: an open call can retain this multiple of what it counts.
+    private static final double HEAP_BYTES_PER_COUNTED_BYTE = 2.5;
     private static final long UNAUTHENTICATED_LIMIT_BYTES = 8 << 20;
     // A new connection's first call counts less, so it is never evicted.
     private static final long UNAUTHENTICATED_GRANULARITY_BYTES = 4 << 10;
@@ -39,22 +44,46 @@ public final class MemoryBudget {
     private record Candidate(ClientConnection connection, boolean isAuthenticated, boolean isReading, long byteCount) {}
 
     private final String description;
-    private final long limitBytes;
+    private final long maxLimitBytes;
     private final long granularityBytes;
     private final Set<Account> accounts = ConcurrentHashMap.newKeySet();
     // Includes evicted connections, until their event loops have released the buffers.
     private final AtomicLong totalBytes = new AtomicLong();
     private final RateLimiter warningLimiter = RateLimiter.create(1);
+    // A process runs further servers during its warm-up.
+    private final Map<Object, Long> spareBytesByServer = new HashMap<>();
+    private volatile long limitBytes;
 
     private MemoryBudget(String description, long limitBytes, long granularityBytes) {
         this.description = description;
         this.limitBytes = limitBytes;
+        maxLimitBytes = limitBytes;
         this.granularityBytes = granularityBytes;
     }
 
     /** @param parent an account of another budget that receives every change too */
     Account createAccount(ClientConnection connection, @Nullable Account parent) {
         return new Account(connection, parent);
+    }
+
+    /** Lowers the limit to what fits into {@code spareBytes} of heap, until the next call for {@code server}. */
+    public synchronized void setSpareHeapBytes(Object server, long spareBytes) {
+        spareBytesByServer.put(server, spareBytes);
+        updateLimit();
+    }
+
+    public synchronized void removeSpareHeapBytes(Object server) {
+        spareBytesByServer.remove(server);
+        updateLimit();
+    }
+
+    private void updateLimit() {
+        long spareBytes = spareBytesByServer.values().stream().reduce(Long.MAX_VALUE, Math::min);
+        limitBytes =
+                Math.clamp((long) (spareBytes / HEAP_BYTES_PER_COUNTED_BYTE), MIN_REQUEST_LIMIT_BYTES, maxLimitBytes);
+        if (isExceeded()) {
+            evictConnections();
+        }
     }
 
     public long getLimitBytes() {

@@ -13,7 +13,8 @@ public record TableLimit(CoreConfig config, FailureDetector detector, ExecutorFe
     public TableReport createReport() {
         long maxBytes = config.heap().maxDeduplicationBytes();
         boolean isCurrent = clock.getClusterMicros() - feed.getProgress().watermark() <= Timeouts.REQUEST_DEADLINE;
-        return new TableReport(maxBytes, isCurrent && feed.getProgress().deduplicationBytes() > maxBytes);
+        long byteCount = feed.getProgress().deduplicationBytes();
+        return new TableReport(byteCount, maxBytes, isCurrent && byteCount > maxBytes);
     }
 
     /** Returns the lowest limit of any replica. A silent peer counts too, since it needs the table when it returns. */

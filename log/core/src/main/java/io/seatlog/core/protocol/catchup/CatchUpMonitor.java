@@ -45,7 +45,9 @@ public final class CatchUpMonitor {
     public void runChecks() {
         long now = clock.getMonotonicMicros();
         long decidedWatermark = store.getDecidedWatermark();
-        if (currentAt == 0 || detector.getPeerMask(peer -> peer.truncatedThrough > decidedWatermark) == 0) {
+        if (currentAt == 0
+                || detector.getPeerMask(peer -> peer.truncatedThrough > decidedWatermark) == 0
+                || isWaitingForSmallerTable()) {
             currentAt = now;
             isTooSlow = false;
             return;
@@ -65,6 +67,11 @@ public final class CatchUpMonitor {
     }
 
     public void addNotices(List<String> notices) {
+        if (isWaitingForSmallerTable()) {
+            notices.add("This replica needs a snapshot, but its peers' deduplication table exceeds the "
+                    + (config.heap().maxDeduplicationBytes() >> 20) + " MiB that its heap allows. They refuse commands"
+                    + " until the table has shrunk, for up to one retry window. Give it the same -Xmx as its peers.");
+        }
         if (isTooSlow) {
             notices.add("This replica's link is too slow to catch up: commands accumulate faster than it can fetch"
                     + " what it has missed. It needs more bandwidth from its peers, or a lower load.");
@@ -72,6 +79,13 @@ public final class CatchUpMonitor {
         if (backlogLimit.isSuspended()) {
             notices.add("This replica's backlog is full, so it does not vote until it has installed a snapshot.");
         }
+    }
+
+    private boolean isWaitingForSmallerTable() {
+        long now = clock.getMonotonicMicros();
+        int sourceMask =
+                detector.getPeerMask(peer -> peer.isHeard(now) && peer.truncatedThrough > store.getDecidedWatermark());
+        return !fetcher.isActive() && sourceMask != 0 && (sourceMask & ~fetcher.getOversizedMask()) == 0;
     }
 
     /** Returns the timestamp through which all instances above {@code after} are decided here. */

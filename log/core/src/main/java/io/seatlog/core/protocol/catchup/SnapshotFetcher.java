@@ -3,6 +3,7 @@ package io.seatlog.core.protocol.catchup;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
@@ -44,9 +45,19 @@ public final class SnapshotFetcher {
 
     private static final long MAX_TIMEOUT_PER_PART = 250_000;
 
+    /**
+     * A transfer outlasts a silence of its duration divided by this, also without contact, which a saturated link loses
+     * often. A long transfer would otherwise restart at each such stall, and never finish.
+     */
+    private static final long DURATION_PER_TIMEOUT = 4;
+
+    /** Commands in flight and the granularity of the index take a table beyond its limit by up to the limit divided by this. */
+    private static final long TABLE_EXCESS_DIVISOR = 8;
+
     /** Allows 19 s for the first pack. A link that needs longer has hardly the bandwidth for heartbeats. */
     private static final long MAX_TIMEOUT_FACTOR = 16;
 
+    private final HeapBudget heap;
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
@@ -62,6 +73,7 @@ public final class SnapshotFetcher {
     private long snapshotId;
     private int nextIndex;
     private int partCount;
+    private long startedAt;
     private long progressAt;
     private long receivedBytes;
     private long watermark;
@@ -75,7 +87,8 @@ public final class SnapshotFetcher {
     private boolean hasStalledLocally;
     private boolean isInstalling;
 
-    public SnapshotFetcher(FailureDetector detector, ClusterClock clock, Outbox outbox) {
+    public SnapshotFetcher(HeapBudget heap, FailureDetector detector, ClusterClock clock, Outbox outbox) {
+        this.heap = heap;
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
@@ -90,6 +103,11 @@ public final class SnapshotFetcher {
         return isActive() ? watermark : 0;
     }
 
+    /** Returns the size of the snapshot that is arriving or being installed, or 0. */
+    public long getRetainedBytes() {
+        return isActive() ? receivedBytes : 0;
+    }
+
     boolean isSource(Peer peer) {
         return peer.index == source;
     }
@@ -97,6 +115,17 @@ public final class SnapshotFetcher {
     /** Returns the share of the current transfer's parts that have arrived, or 0. */
     double getReceivedRatio() {
         return parts.isEmpty() ? 0 : (double) parts.size() / partCount;
+    }
+
+    /**
+     * Returns the peers whose deduplication table does not fit into this replica's heap. They have heard its limit by now,
+     * and refuse commands until the table has shrunk. A peer with the same limit always fits.
+     */
+    int getOversizedMask() {
+        long maxBytes = heap.maxDeduplicationBytes();
+        return detector.getPeerMask(peer -> peer.heartbeat != null
+                && peer.heartbeat.table().maxBytes() > maxBytes
+                && peer.heartbeat.table().byteCount() > maxBytes + maxBytes / TABLE_EXCESS_DIVISOR);
     }
 
     /** Ends a transfer whose source no longer has the instances above {@code after}, which must follow the snapshot. */
@@ -108,11 +137,16 @@ public final class SnapshotFetcher {
 
     /**
      * Starts with the nearest unsuspected candidate whose last transfer has not failed. Earlier suspicions do not count,
-     * since a replica that has just started suspects every peer at some time. No transfer may be active.
+     * since a replica that has just started suspects every peer at some time. No transfer may be active. None starts if
+     * all candidates are in {@link #getOversizedMask}.
      */
     void startTransfer(int candidateMask) {
+        int fittingMask = candidateMask & ~getOversizedMask();
+        if (fittingMask == 0) {
+            return;
+        }
         source = detector.getPeers().stream()
-                .filter(peer -> (candidateMask >> peer.index & 1) != 0)
+                .filter(peer -> (fittingMask >> peer.index & 1) != 0)
                 .min(Comparator.<Peer>comparingLong(peer -> failureTimes.getOrDefault(peer.index, 0L))
                         .thenComparing(peer -> peer.isSuspected)
                         .thenComparingLong(peer -> peer.roundTripMicros))
@@ -123,7 +157,8 @@ public final class SnapshotFetcher {
         receivedBytes = 0;
         watermark = 0;
         hasStalledLocally = false;
-        progressAt = clock.getMonotonicMicros();
+        startedAt = clock.getMonotonicMicros();
+        progressAt = startedAt;
         requestPart(0);
     }
 
@@ -141,6 +176,7 @@ public final class SnapshotFetcher {
                 + Math.min(detector.getPeer(source).getRetransmissionTimeout(), detector.getRetransmissionTimeout());
         long recentSince = clock.getMonotonicMicros() - 2 * TRANSFER_TIMEOUT;
         int replacementMask = candidateMask
+                & ~getOversizedMask()
                 & detector.getPeerMask(peer -> peer.index != source
                         && !peer.isSuspected
                         && failureTimes.getOrDefault(peer.index, 0L) < recentSince);
@@ -186,7 +222,9 @@ public final class SnapshotFetcher {
         if (part.partIndex() == 0) {
             watermark = Snapshot.decodeParts(parts.firstEntry().getValue()).watermark();
         }
-        long maxWindow = Math.min(MAX_WINDOW_PARTS, MAX_WINDOW_BYTES * parts.size() / receivedBytes);
+        // The window must fit into the source's send queue, whose limit follows its heap.
+        long windowBytes = Math.min(MAX_WINDOW_BYTES, heap.getMaxSendQueueBytes() / 2);
+        long maxWindow = Math.min(MAX_WINDOW_PARTS, windowBytes * parts.size() / receivedBytes);
         long window = Math.clamp(maxWindow, 1, MIN_WINDOW_PARTS + parts.size());
         while (nextIndex < part.partCount() && requestTimes.size() < window) {
             requestPart(nextIndex++);
@@ -219,7 +257,8 @@ public final class SnapshotFetcher {
                 ? Math.min(TRANSFER_TIMEOUT + extension, MAX_TRANSFER_TIMEOUT) * timeoutFactor
                         + 2 * detector.getSyncDelayMicros()
                 : TRANSFER_TIMEOUT;
-        if (now - progressAt > timeout) {
+        long minTimeout = Math.min((progressAt - startedAt) / DURATION_PER_TIMEOUT, MAX_TRANSFER_TIMEOUT);
+        if (now - progressAt > Math.max(timeout, minTimeout)) {
             timedOutMask |= 1 << source;
             abandonTransfer();
             return;

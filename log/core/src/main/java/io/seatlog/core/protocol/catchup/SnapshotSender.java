@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.catchup;
 
+import com.google.common.collect.Sets;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.EnvelopeDecoder;
@@ -30,6 +31,7 @@ public final class SnapshotSender {
 
     private static final class Transfer {
         final long snapshotId;
+        final long byteCount;
 
         /** Null once {@link #packs} is empty. */
         @Nullable
@@ -47,7 +49,7 @@ public final class SnapshotSender {
 
         Transfer(long snapshotId, Snapshot snapshot) {
             this.snapshotId = snapshotId;
-
+            this.byteCount = snapshot.countBytes();
             this.watermark = snapshot.watermark();
             this.snapshot = snapshot;
             this.packs = SnapshotPacks.groupParts(snapshot.encodeParts());
@@ -113,6 +115,23 @@ public final class SnapshotSender {
         waitingPeers.clear();
     }
 
+    /** Returns the size of the snapshots that are being sent. One that several peers share counts once. */
+    public long countBytes() {
+        Set<Snapshot> counted = Sets.newIdentityHashSet();
+        long byteCount = 0;
+        for (Transfer transfer : transfers.values()) {
+            byteCount += transfer.snapshot != null && counted.add(transfer.snapshot) ? transfer.byteCount : 0;
+        }
+        return byteCount;
+    }
+
+    /** Ends the transfers if a snapshot that this replica receives needs their memory. Its source can serve their peers too. */
+    public void releaseIfOverBudget(long incomingBytes) {
+        if (incomingBytes > 0 && incomingBytes + countBytes() > maxBytes) {
+            transfers.values().forEach(Transfer::releaseSnapshot);
+        }
+    }
+
     /**
      * Returns the lowest watermark from which a peer is about to continue, or Long.MAX_VALUE.
      *
@@ -148,7 +167,7 @@ public final class SnapshotSender {
                 .map(transfer -> transfer.snapshot)
                 .filter(Objects::nonNull)
                 .toList();
-        if (snapshots.stream().mapToLong(Snapshot::countBytes).sum() + captured.countBytes() <= maxBytes) {
+        if (countBytes() + captured.countBytes() <= maxBytes) {
             return captured;
         }
         for (Snapshot snapshot : snapshots) {

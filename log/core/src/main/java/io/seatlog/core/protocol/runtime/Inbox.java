@@ -22,15 +22,13 @@ import java.util.Queue;
 public final class Inbox {
     static final int MAX_MESSAGES_PER_TURN = 4_000;
 
-    /** Beyond this, envelopes are handled regardless of the turn's length, and the driver's queue takes the backlog. */
-    private static final long MAX_DEFERRED_BYTES = 64L << 20;
-
     public interface Handler {
         void handleEnvelope(int sender, Envelope envelope);
     }
 
     private record Deferred(Envelope envelope, long byteCount) {}
 
+    private final long maxDeferredBytes;
     private final Handler handler;
     private final List<Queue<Deferred>> queues = new ArrayList<>();
     private int deferredMask;
@@ -38,7 +36,9 @@ public final class Inbox {
     private int handledCount;
     private int nextSender;
 
-    public Inbox(int replicaCount, Handler handler) {
+    /** @param maxDeferredBytes beyond it, envelopes are handled regardless of the turn's length, and the driver's queue takes the backlog */
+    public Inbox(int replicaCount, long maxDeferredBytes, Handler handler) {
+        this.maxDeferredBytes = maxDeferredBytes;
         this.handler = handler;
         for (int sender = 0; sender < replicaCount; sender++) {
             queues.add(new ArrayDeque<>());
@@ -61,7 +61,7 @@ public final class Inbox {
     }
 
     public void handleDeferredEnvelopes() {
-        while (deferredMask != 0 && (handledCount < MAX_MESSAGES_PER_TURN || deferredBytes > MAX_DEFERRED_BYTES)) {
+        while (deferredMask != 0 && (handledCount < MAX_MESSAGES_PER_TURN || deferredBytes > maxDeferredBytes)) {
             int sender = nextSender;
             nextSender = (sender + 1) % queues.size();
             Deferred deferred = queues.get(sender).poll();

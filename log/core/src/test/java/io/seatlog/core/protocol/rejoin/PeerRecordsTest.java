@@ -49,7 +49,7 @@ class PeerRecordsTest {
                 true,
                 0,
                 LoadReport.IDLE,
-                new TableReport(1, false),
+                new TableReport(0, 1, false),
                 0,
                 ZERO,
                 ZERO,

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 class InboxTest {
     private final List<Long> handledPositions = new ArrayList<>();
-    private final Inbox inbox = new Inbox(3, (_, envelope) -> handledPositions.add(envelope.position()));
+    private final Inbox inbox = new Inbox(3, 64 << 20, (_, envelope) -> handledPositions.add(envelope.position()));
 
     @Test
     void defersExcessInOrderPerPeerAndAlternatesBetweenPeers() {

@@ -1,0 +1,130 @@
+package io.seatlog.server;
+
+import static io.seatlog.server.FrontEndFixture.ANY_PORT;
+import static io.seatlog.server.FrontEndFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterators;
+import com.google.common.io.Closer;
+import io.grpc.ManagedChannel;
+import io.grpc.health.v1.HealthCheckRequest;
+import io.grpc.health.v1.HealthCheckResponse;
+import io.grpc.health.v1.HealthGrpc;
+import io.grpc.netty.NettyChannelBuilder;
+import io.seatlog.api.Operation;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.backup.BackupChunk;
+import io.seatlog.api.backup.BackupsGrpc;
+import io.seatlog.api.backup.DownloadRequest;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.replica.Replica;
+import io.seatlog.replica.ReplicaOptions;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.backup.BackupService;
+import io.seatlog.server.connection.FrontEndOptions;
+import io.seatlog.server.connection.MemoryBudget;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SpareHeapMonitorTest {
+    private static final int SEAT_COUNT = 100_000;
+
+    private final Closer closer = Closer.create();
+    private volatile Map<Metric, Long> metrics = Map.of();
+    private BackupService backups;
+    private int grpcPort;
+
+    @BeforeEach
+    void startServer(@TempDir Path directory) throws Exception {
+        ClusterConfig config = SeatServerTest.createConfig("sydney");
+        ReplicaOptions options = SeatServer.createReplicaOptions(config, "sydney", directory.resolve("data"));
+        Replica.initializeDataDirectory(options);
+        Replica replica = Replica.start(options, new SeatInventory(SEAT_COUNT), List.of(ANY_PORT), null);
+        closer.register(replica::close);
+        backups = new BackupService(config, replica);
+        FrontEnd frontEnd = FrontEnd.start(
+                replica,
+                new FrontEndOptions(
+                        "sydney", List.of("sydney"), SEAT_COUNT, ANY_PORT, ANY_PORT, List.of(backups), null, null));
+        closer.register(frontEnd::close);
+        grpcPort = frontEnd.getGrpcPort();
+        closer.register(new SpareHeapMonitor(
+                () -> new LogStatus(LogStatus.State.SERVING, List.of(), metrics, List.of()), backups)::close);
+        waitUntil(() -> replica.getStatus().state() == LogStatus.State.SERVING);
+    }
+
+    @AfterEach
+    void stopServer() throws IOException {
+        closer.close();
+    }
+
+    @Test
+    void abortsBackupThatDoesNotFitBesideSnapshotTransfer() throws Exception {
+        Iterator<BackupChunk> chunks = startStalledDownload();
+
+        metrics = Map.of(Metric.SPARE_HEAP_BYTES, 0L, Metric.SNAPSHOT_TRANSFER_BYTES, 1L);
+
+        waitUntil(() -> backups.getRetainedBytes() == 0);
+        assertThatThrownBy(() -> Iterators.size(chunks)).hasMessageContainingAll("UNAVAILABLE", "snapshot transfer");
+    }
+
+    @Test
+    void keepsBackupWithoutSnapshotTransfer() throws Exception {
+        Iterator<BackupChunk> chunks = startStalledDownload();
+
+        metrics = Map.of(Metric.SPARE_HEAP_BYTES, 0L);
+
+        waitUntil(() -> MemoryBudget.REQUESTS.getLimitBytes() == 64 << 20);
+        assertThat(Iterators.size(chunks)).isGreaterThan(100);
+    }
+
+    @Test
+    void closesConnectionsWhoseOpenCallsExceedTheSpareHeap() throws Exception {
+        // Each call counts as 18 KiB.
+        var request =
+                HealthCheckRequest.newBuilder().setService("x".repeat(16_000)).build();
+        var stub = HealthGrpc.newBlockingStub(openChannel());
+        List<Iterator<HealthCheckResponse>> watches =
+                Stream.generate(() -> stub.watch(request)).limit(5_000).toList();
+        watches.forEach(Iterator::next);
+        assertThat(MemoryBudget.REQUESTS.getUsedBytes()).isGreaterThan(80_000_000);
+
+        metrics = Map.of(Metric.SPARE_HEAP_BYTES, 180L << 20);
+
+        assertThatThrownBy(() -> watches.getFirst().next()).hasMessageStartingWith("UNAVAILABLE");
+        assertThat(MemoryBudget.REQUESTS.getLimitBytes()).isEqualTo(72 << 20);
+    }
+
+    private Iterator<BackupChunk> startStalledDownload() throws InterruptedException {
+        var seatStub = SeatLogGrpc.newBlockingStub(openChannel());
+        for (int seat = 0; seat < SEAT_COUNT; seat += 512) {
+            var _ = seatStub.submit(GrpcUnaryTest.createCommand(Operation.HOLD, 1, seat));
+        }
+        Iterator<BackupChunk> chunks =
+                BackupsGrpc.newBlockingStub(openChannel()).download(DownloadRequest.getDefaultInstance());
+        waitUntil(() -> backups.getRetainedBytes() > 0);
+        return chunks;
+    }
+
+    private ManagedChannel openChannel() {
+        ManagedChannel channel = NettyChannelBuilder.forAddress("127.0.0.1", grpcPort)
+                .usePlaintext()
+                .flowControlWindow(64 << 10)
+                .build();
+        closer.register(channel::shutdownNow);
+        return channel;
+    }
+}
