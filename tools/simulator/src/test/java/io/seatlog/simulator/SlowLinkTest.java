@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every link has a finite bandwidth, which recovery shares with heartbeats and new commands. */
 class SlowLinkTest {
@@ -39,9 +38,8 @@ class SlowLinkTest {
         });
     }
 
-    /** Which durations fail depends on the schedule, so this tries many and ends at the first failure. */
+    /** The backlog of retries saturates the links. What that leads to depends on the schedule, so this tries many. */
     @Test
-    @ExpectedToFail("while the backlog saturates the links, a request gets neither a result nor a final refusal")
     void commandsExecuteWithinFiveSecondsOfEveryLongOutage() {
         for (int outageSeconds = 12; outageSeconds <= 24; outageSeconds++) {
             commandsExecuteWithinFiveSecondsOfAnOutage(outageSeconds);
