@@ -25,6 +25,13 @@ that stayed `STARTING` after a restart at 700 ms.
 | Until the longer lead is stored, all limits lapse. The old announcements caused suspicions, and the ballots took 35 syncs. | With slow syncs, any announcement is a sign of life. |
 | After a pause of 40 ms, a replica skipped half a round trip of timestamps, syncs included, and refused commands meanwhile: 14% at 2 s on busy processes. | It skips at most 500 ms. |
 
+On processes at 2 s and 4 commands/s, every command after the first 10 s executed, in 9.3 s at the median. A replica that was restarted served
+7.6 s after it had opened its port, and 1.5 s at 700 ms.
+
+**Still open.** The 5 s bound: an independent tester (a model) measured 6.5 s at 450 ms with one crash, and 7.5 s with two. The simulator shows 4.0 to 4.7 s
+there, and exceeds the bound at 600 ms with two crashes. By the code, the detection and each message of the ballot wait for one or two syncs. A shorter
+detection would bring the false suspicions back; the difference between processes and the simulator was not traced.
+
 **Cost.** While every quorum has a slow disk, a crash is detected later, and a command takes up to eight syncs: over 5 s at 700 ms.
 A rejoin waits for the longer limit. There is a new message type. The timeouts stop growing at syncs of 10 s.
 

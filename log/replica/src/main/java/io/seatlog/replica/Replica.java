@@ -14,6 +14,7 @@ import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.replica.pipeline.Pipeline;
 import io.seatlog.storage.CorruptedStorageException;
 import io.seatlog.storage.FileDisk;
@@ -85,6 +86,7 @@ public final class Replica implements CommandLog, AutoCloseable {
                 SEGMENT_BYTES,
                 new SecureRandom().nextLong(),
                 stateMachine);
+        storage.core().setConnectMicros(Timeouts.CONNECT);
         decoder = ThreadLocal.withInitial(() -> new EnvelopeDecoder(config.getReplicaCount()));
         var machine = new Machine(transport, faults::readWallClock, this::stopAfterFailure);
         pipeline = new Pipeline(

@@ -10,6 +10,7 @@ import io.seatlog.command.Metric;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every quorum has a disk with slow syncs. */
 class SlowDiskTest {
@@ -89,6 +90,23 @@ class SlowDiskTest {
             script.runLoad(ALL, 20, 20, 5 * SECOND);
 
             assertThat(process.getMetric(Metric.REFUSED_COMMANDS_TOTAL)).isEqualTo(refusedCount);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the detection of the crash and the recovery ballot each wait for several syncs",
+            withExceptions = AssertionError.class)
+    void twoCrashesAmongSlowDisksDelayNoAnswerBeyondFiveSeconds() {
+        LoadedCluster.runScript(script -> {
+            script.setSyncDelay(ALL, 700 * MILLISECOND);
+            script.runLoad(ALL, 100, 20, 12 * SECOND);
+            script.cluster.listHosts(0b00011).forEach(Host::stopProcess);
+            long startMicros = script.scheduler.getTime();
+            script.runLoad(0b11100, 60, 20, 10 * SECOND);
+            script.scheduler.advanceTime(10 * SECOND);
+
+            assertThat(script.findSlowestAnswerMicros(startMicros)).isLessThan(5 * SECOND);
         });
     }
 

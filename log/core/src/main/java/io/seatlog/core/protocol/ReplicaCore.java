@@ -236,6 +236,11 @@ public final class ReplicaCore {
         return rejoin.trustDisk();
     }
 
+    /** Sets how much later than a near peer a distant one can first be heard, because of the transport's handshakes. */
+    public void setConnectMicros(long micros) {
+        clock.setConnectMicros(micros);
+    }
+
     /** @param monotonicMicros positive, and never decreasing */
     public void setTime(long monotonicMicros, long wallMicros) {
         clock.setTime(monotonicMicros, wallMicros);

@@ -52,6 +52,25 @@ class AmbiguousClocksTest extends ClockScenario {
                 R2);
     }
 
+    /** Here the later time must win, or no three replicas could serve after a downtime. */
+    @Test
+    void startAfterDowntimeEqualsStartAfterStepWhileRunningReplicasArePaused() {
+        int[] live = {R0, R1, R2};
+        List<List<Long>> readings = runHistory(_ -> restartAfterDowntime(5 * SECOND + ERROR, live), live);
+        assertThat(getTimeError(R1)).isBetween(-MAX_ERROR, MAX_ERROR);
+        checkInvariants();
+
+        Consumer<int[]> stepHistory = _ -> {
+            crashReplicas(live);
+            getReplica(R3).pauseProcess();
+            getReplica(R4).pauseProcess();
+            runFor(5 * SECOND);
+            setClockOffsets(ERROR, ALL);
+            startProcesses(live);
+        };
+        assertThat(runHistory(stepHistory, live)).isEqualTo(readings);
+    }
+
     /** Cluster time is correct after {@code fastHistory}, so it must be behind after {@code slowHistory}. */
     private void assertIndistinguishable(Consumer<int[]> slowHistory, Consumer<int[]> fastHistory, int... live) {
         List<List<Long>> readings = runHistory(fastHistory, live);

@@ -3,6 +3,7 @@ package io.seatlog.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.Arrays;
@@ -153,6 +154,21 @@ class ClockEvidenceTest extends ClockScenario {
                         .getFirst()
                         .timestamp())
                 .isLessThan(cluster.getTime() + MAX_ERROR);
+    }
+
+    @Test
+    void restartedMajorityWithWrongClocksWaitsForHandshakesOfRunningReplicas() {
+        startWideAreaCluster();
+        setClockOffsets(HOUR, ALL);
+        crashReplicas(R2, R3, R4);
+        runFor(3 * SECOND);
+        cluster.replicas.forEach(replica -> replica.connectMicros = Timeouts.CONNECT);
+        cluster.addDropRule(packet -> (packet.sender() <= R1) != (packet.receiver() <= R1));
+        startProcesses(R2, R3, R4);
+        runFor(1200 * MILLISECOND);
+        cluster.clearDropRules();
+
+        requireProgressAtTrueTime(ALL);
     }
 
     private void assertTimeErrors(long minError, long maxError, int... replicas) {

@@ -44,6 +44,7 @@ final class ScriptedReplica {
 
     long clockOffsetMicros;
     long monotonicOffsetMicros;
+    long connectMicros;
     HistoryStateMachine stateMachine = new HistoryStateMachine();
 
     /** While set, outputs wait for their sync. A restart loses them. */
@@ -93,6 +94,7 @@ final class ScriptedReplica {
         log.forEach(record -> core.replayRecord(record.envelope()));
         assertThat(core.isLogComplete()).isTrue();
         core.checkMarker(marker);
+        core.setConnectMicros(connectMicros);
         isRunning = true;
     }
 

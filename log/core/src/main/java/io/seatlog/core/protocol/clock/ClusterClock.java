@@ -59,6 +59,7 @@ public final class ClusterClock {
     private final NavigableSet<Long> recentSendTimes = new TreeSet<>();
 
     private Phase phase = Phase.UNSET;
+    private long connectMicros;
     private long monotonicMicros;
     private long wallOffset;
     private long wallOffsetBeforeStep;
@@ -76,6 +77,10 @@ public final class ClusterClock {
         majoritySize = replicaCount / 2 + 1;
         reportedMicrosByPeer = new long[replicaCount];
         minRoundTripByPeer = new long[replicaCount];
+    }
+
+    public void setConnectMicros(long micros) {
+        connectMicros = micros;
     }
 
     public void setTime(long newMonotonicMicros, long wallMicros) {
@@ -212,7 +217,7 @@ public final class ClusterClock {
             lackedMajorityAt = monotonicMicros;
             return;
         }
-        boolean isAwaitingPeers = clockCount < replicaCount && monotonicMicros - lackedMajorityAt < SAMPLE_GRACE;
+        boolean isAwaitingPeers = clockCount < replicaCount && monotonicMicros - lackedMajorityAt < getSampleGrace();
         if (phase != Phase.ESTABLISHED && isAwaitingPeers) {
             return;
         }
@@ -234,6 +239,12 @@ public final class ClusterClock {
         boolean hadAgreed = Math.abs(leadOverMajority) <= ALERT_THRESHOLD;
         leadOverMajority = offset - readings.clampToMajority(offset);
         disagreementCount += hadAgreed && Math.abs(leadOverMajority) > ALERT_THRESHOLD ? 1 : 0;
+    }
+
+    /** Before wall clocks replace the time of a cluster that has run, its running replicas get the time to connect. */
+    private long getSampleGrace() {
+        boolean isRestart = phase == Phase.UNSET && storedTime.clusterMicros() > 0;
+        return SAMPLE_GRACE + (isRestart && listEstablishedTimes().isEmpty() ? connectMicros : 0);
     }
 
     private ClockReadings collectReadings() {

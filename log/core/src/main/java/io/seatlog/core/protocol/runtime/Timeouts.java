@@ -37,6 +37,9 @@ public final class Timeouts {
     /** The timeouts of recovery suit round trips up to this, and grow in proportion on a longer, relayed route. */
     public static final long REFERENCE_ROUND_TRIP = 260_000;
 
+    /** A new connection takes three round trips, and the probe and the first clock sample take up to three more. */
+    public static final long CONNECT = 6 * REFERENCE_ROUND_TRIP;
+
     /** An instance that is undecided for this long shows congestion. The slow path takes two round trips. */
     public static final long COMMIT = 600_000;
 
