@@ -15,7 +15,7 @@ public final class HistoryRecorder implements ExecutionListener {
     static final int MAX_SUBSCRIBER_COUNT = 4;
 
     /** Subscribers that read nothing hold at most a quarter of the heap together. */
-    private static final long BUFFER_BYTES =
+    public static final long BUFFER_BYTES =
             Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4 / MAX_SUBSCRIBER_COUNT);
 
     private static final long STARTUP_RETENTION_SECONDS = 20;

@@ -72,7 +72,7 @@ public final class Warmup {
     private Runnable onFinished = () -> {};
     private volatile boolean isStopped;
     private boolean hasRealLoad;
-    private boolean hasDiskSpace = true;
+    private boolean hasResources = true;
     private long readinessDeadline;
 
     public Warmup(CommandLog log, ClusterConfig realConfig, Path dataDirectory, ServerLauncher launcher) {
@@ -154,7 +154,7 @@ public final class Warmup {
 
     /** Another process can take a port between its reservation and its use. */
     private void runClusterWithRetries(long deadline) throws IOException {
-        for (int attempt = 1; !isCancelled() && checkFreeDiskSpace(); attempt++) {
+        for (int attempt = 1; !isCancelled() && checkResources(); attempt++) {
             try {
                 runCluster(deadline);
                 deleteDirectory(directory);
@@ -173,17 +173,24 @@ public final class Warmup {
         return isStopped || (hasRealLoad && (gate.isOpen() || isReadinessDue()));
     }
 
-    /** Returns false from the first time that the free space is below {@link #MIN_FREE_DISK_BYTES}. */
-    private boolean checkFreeDiskSpace() {
-        long freeBytes = freeDiskBytes.getAsLong();
-        if (hasDiskSpace && freeBytes < MIN_FREE_DISK_BYTES) {
-            hasDiskSpace = false;
+    /** Returns false from the first time that the disk or the heap has too little space. */
+    private boolean checkResources() {
+        long spareHeapBytes = gate.getLogStatus().metrics().getOrDefault(Metric.SPARE_HEAP_BYTES, Long.MAX_VALUE);
+        hasResources = hasResources
+                && checkSpace("disk", freeDiskBytes.getAsLong(), MIN_FREE_DISK_BYTES)
+                && checkSpace("heap", spareHeapBytes, WarmupConfig.HEAP_BYTES);
+        return hasResources;
+    }
+
+    private static boolean checkSpace(String resource, long freeBytes, long minBytes) {
+        if (freeBytes < minBytes) {
             LOGGER.warn(
-                    "The warm-up ends early, so the first seconds of load will be slow: the disk has {} MiB free, expected {} MiB",
+                    "The warm-up ends early, so the first seconds of load will be slow: the {} has {} MiB free, expected {} MiB",
+                    resource,
                     freeBytes >> 20,
-                    MIN_FREE_DISK_BYTES >> 20);
+                    minBytes >> 20);
         }
-        return hasDiskSpace;
+        return freeBytes >= minBytes;
     }
 
     private void openGateIfDue() {
@@ -221,7 +228,7 @@ public final class Warmup {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         try (var cluster = new WarmupCluster(WarmupConfig.createConfig(directory, realConfig), directory, launcher)) {
             boolean isCompiled = false;
-            while (!isCompiled && !isCancelled() && System.nanoTime() < deadline && checkFreeDiskSpace()) {
+            while (!isCompiled && !isCancelled() && System.nanoTime() < deadline && checkResources()) {
                 openGateIfDue();
                 long compiledBefore = compiler.getTotalCompilationTime();
                 long answeredBefore = cluster.getAnsweredCount();

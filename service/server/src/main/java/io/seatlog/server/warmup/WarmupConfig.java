@@ -6,6 +6,7 @@ import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.server.connection.SecurityFiles;
+import io.seatlog.server.history.HistoryRecorder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -23,6 +24,9 @@ final class WarmupConfig {
     /** The first lost datagram would otherwise deoptimize the receiving code. */
     private static final double LOSS_RATIO = 0.01;
 
+    /** Per replica: its buffers, one second of commands, and the history of its start. */
+    static final long HEAP_BYTES = ROUND_TRIP_MILLIS.length * ((64L << 20) + HistoryRecorder.BUFFER_BYTES);
+
     private static final int SEAT_COUNT = 200_000;
     private static final long RETRY_WINDOW_MILLIS = 1_000;
 
@@ -35,6 +39,7 @@ final class WarmupConfig {
                 .flatMap(EmulationConfig::peerTlsDirectory)
                 .map(_ -> directory.resolve("peer.tls"));
         ClusterConfig config = ClusterConfig.create(createReplicas())
+                .withSetting(Setting.FEED_RETENTION_MIB, 1)
                 .withSetting(Setting.SEAT_COUNT, SEAT_COUNT)
                 .withSetting(Setting.RETRY_WINDOW_MS, RETRY_WINDOW_MILLIS)
                 .withSetting(Setting.LOOKAHEAD, realConfig.getSetting(Setting.LOOKAHEAD))

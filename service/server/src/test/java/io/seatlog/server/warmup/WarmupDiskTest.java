@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
@@ -24,7 +25,7 @@ import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The warm-up shares its disk and its data directory with the real replica. */
+/** The warm-up shares its disk, its heap and its data directory with the real replica. */
 class WarmupDiskTest {
     private static final long NEARLY_FULL_BYTES = 24 << 20;
     private static final ClusterConfig CONFIG = ClusterConfig.create(
@@ -35,6 +36,7 @@ class WarmupDiskTest {
     Path dataDirectory;
 
     private final AtomicInteger startedCount = new AtomicInteger();
+    private LongSupplier spareHeapBytes = () -> Long.MAX_VALUE;
 
     @Test
     void startsNoReplicaOnNearlyFullDisk() {
@@ -49,6 +51,24 @@ class WarmupDiskTest {
 
         assertThat(startedCount).as("the replicas of only the first cluster").hasValue(3);
         assertThat(dataDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void startsNoReplicaWithoutSpareHeap() {
+        spareHeapBytes = () -> 100 << 20;
+
+        runWarmup(() -> Long.MAX_VALUE);
+
+        assertThat(startedCount).hasValue(0);
+    }
+
+    @Test
+    void endsWhenTheRealReplicaNeedsItsHeap() {
+        spareHeapBytes = () -> startedCount.get() == 0 ? Long.MAX_VALUE : 100 << 20;
+
+        runWarmup(() -> Long.MAX_VALUE);
+
+        assertThat(startedCount).as("the replicas of only the first cluster").hasValue(3);
     }
 
     @Test
@@ -80,7 +100,7 @@ class WarmupDiskTest {
         }
     }
 
-    private static final class IdleLog implements CommandLog {
+    private final class IdleLog implements CommandLog {
         @Override
         public void submit(Batch commands, Consumer<Results> listener) {
             throw new AssertionError("the warm-up submitted commands to the real replica");
@@ -88,7 +108,8 @@ class WarmupDiskTest {
 
         @Override
         public LogStatus getStatus() {
-            return new LogStatus(LogStatus.State.SERVING, List.of(), Map.of());
+            return new LogStatus(
+                    LogStatus.State.SERVING, List.of(), Map.of(Metric.SPARE_HEAP_BYTES, spareHeapBytes.getAsLong()));
         }
     }
 }
