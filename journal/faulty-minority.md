@@ -15,9 +15,23 @@ just after a restart of all replicas:
 The first attempt thus ended unknown, and the retry waited for a faulty prefix again. In 675184 the command had executed at both healthy peers
 after 2.2 s. The default retention of 256 MiB needs no snapshot here.
 
-No fix is known to address this pattern. `FaultyMinorityTest` scripts the faults of each seed, and forces the missed decisions and the snapshot.
-These tests pass, but are no proof of a fix: at the old commits, the same faults passed 150 of 150 runs each without the restart, and
-failed once in an unfinished search with it.
+`FaultyMinorityTest` scripts the faults of each seed. That alone was no proof of a fix: at the old commits, the same faults passed 150 of 150 runs
+each without the restart, and failed once in an unfinished search with it.
+
+## The snapshot was not needed
+
+**Found by** a developer (a model): seed 3001319 failed at b286830 with the same pattern.
+
+**Cause.** When a stalled prefix is decided, the watermark advances by seconds at once. A replica whose retention is full truncated all of that in
+the same step, before a peer that had missed the decision could even hear of it.
+
+**Fix.** What a peer in contact lacks outlasts the retention by 1 s, and longer on long routes (`PullRetention`). The instance store limit still applies.
+
+**Cost.** Up to one more second of instances in memory while a peer lags.
+
+**Tests.** `CompactionTest.peerThatMissesTheDecisionAtTheEndOfAStallPullsIt` fails without the fix. So does the schedule of
+`FaultyMinorityTest.quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas`, where the quorum installed one and two snapshots, and answered 34 and 67
+commands as unknown. No script reached the full 5 s, so the tests show the removal of this step, not that no other schedule can miss the bound.
 
 ## Two crashes beside a full laggard: open
 

@@ -18,8 +18,47 @@ A temporary variant ran 1,970 seeds with relaying, links of up to 125 ms, at lea
 | A cost for a recent outage, and twice as much for loss | 9 | 12.4 s | 52 |
 | The stuck limit grows with the round trip | 6 | 6.7 s | 45 |
 
+## An unknown outcome came too early
+
+In the traces of the remaining failures, a command was proposed just before the links were cut, and answered with `OUTCOME_UNKNOWN` after 2.5 s.
+From then on only its execution counts: a recovery of every prefix, a new proposal and its dependencies. A refusal needs only the recovery of
+the own prefix, but the attempt had been answered by then.
+
+**Fix.** While a quorum is in contact over round trips above 300 ms, not counting a quorum's queues, and syncs are not slow, the deadline is 4.9 s. A command
+whose instance becomes Nop in that time is refused. Peers also [keep what a replica has missed](faulty-minority.md#the-snapshot-was-not-needed), since a snapshot ends all attempts.
+
+**Cost.** On such routes `OUTCOME_UNKNOWN` comes up to 2.4 s later, which delays a client that does not hedge.
+
+**Test.** `RelayingTest.longRoutesGiveAnOutcomeWithinFiveSecondsOfAnOutage` failed before.
+
+A temporary variant ran 600 seeds with relaying, links of up to 125 ms and routes that mostly have three or four hops:
+
+| | No outcome in 5 s | Slowest outcome over 3.5 s | No execution in 5 s |
+|---|---|---|---|
+| Before | 10 | 30 | 29 |
+| Both changes | 2 | 11 | 23 |
+
+The 68 seeds that took over 2.5 s compared the options. Each applied only from the heal on, so that all started from the same state.
+Small differences are noise, and the first row is biased upwards by the selection.
+
+| Option | No outcome in 5 s | Over 3.5 s |
+|---|---|---|
+| None | 10 | 30 |
+| A: no coordinator counts as lagging on long routes; a rival whose range starts later has not failed; no preemption within two round trips; a coordinator recovers only its blocked timestamps | 8 | 24 |
+| B: no proposal while the own prefix is stuck | 7 | 24 |
+| A, B and retention for pulls | 8 | 23 |
+| The longer deadline | 2 | 16 |
+| **The longer deadline and retention for pulls** | 2 | 14 |
+| Those, A and B | 2 | 12 |
+| The longer deadline on every route, and without a quorum | 1 | 12 |
+
+Recoverers do preempt each other, but A and B removed too few failures to justify five more rules. The last option would delay the failover from an isolated replica.
+
 ## Still open
 
-All six remaining seeds have routes of three or four hops; none of the 1,402 with one or two missed an outcome. Traces of earlier variants show
-recoverers that preempt each other, and snapshots that make a pending command's outcome unknown. A large sweep will find such seeds.
-`RelayingTest.longRoutesGiveAnOutcomeWithinFiveSecondsOfAnOutage` is expected to fail.
+Both remaining seeds have eight replicas and four hops. In one, the quorum needs a replica that starts at the heal. Routes took 1.4 s, and its
+probe, clock samples and limit 1.5 s more. A recovery takes two further round trips, and a command that was proposed before the cut cannot be refused
+without one. With a round trip of 1 s, these steps exceed 5 s whatever the timeouts are. The promise does not count a starting replica as up, but the check does.
+`RelayingTest.chainGivesAnOutcomeWithinFiveSecondsWhileItsQuorumNeedsAStartingReplica` is expected to fail.
+
+In the other, the three replicas outside the quorum had slow disks, the deadline was not extended, and recoverers preempted each other for 3 s.

@@ -7,10 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.AcceptNop;
+import io.seatlog.core.message.Message.AcceptNopOk;
+import io.seatlog.core.message.Message.AcceptOk;
+import io.seatlog.core.message.Message.Commit;
+import io.seatlog.core.message.Message.CommitNop;
+import io.seatlog.core.message.Message.PullDone;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
+import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.simulator.Network.BandwidthLimit;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +52,31 @@ class FaultyMinorityTest {
                 new Impairment(Effect.DROP, ALL_MASK, ALL_MASK, Message.class, 0.6, 0), FOREVER);
         script.cluster.network.healLinks(new Topology(quorumMask));
         script.assertProgress(quorumMask);
+    }
+
+    /** The first step of both seeds' failure: a snapshot, which makes the outcomes of all pending commands unknown. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.6, 0.7})
+    void quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas(double lossProbability) {
+        ScriptedCluster script = startCluster();
+        List.of(
+                        Accept.class,
+                        AcceptOk.class,
+                        AcceptNop.class,
+                        AcceptNopOk.class,
+                        Commit.class,
+                        CommitNop.class,
+                        Recover.class,
+                        RecoverOk.class,
+                        PullDone.class,
+                        SnapshotPart.class)
+                .forEach(type -> script.dropMessages(0b10100, 0b00001, type, FOREVER));
+        script.cluster.network.addImpairment(
+                new Impairment(Effect.DROP, 0b10100, ALL_MASK, Message.class, lossProbability, 0), FOREVER);
+        script.assertProgress(0b01011);
+        assertThat(script.cluster.listHosts(0b01011))
+                .map(host -> host.getProcess().getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL))
+                .containsOnly(0L);
     }
 
     /** What both seeds led to: R0 lacks decisions of R4 until its peers have truncated them. */

@@ -28,7 +28,7 @@ class RelayingTest {
         startStar(true).assertProgress(ALL_MASK);
         assertThatThrownBy(() -> startStar(false).assertProgress(ALL_MASK))
                 .isInstanceOf(Violation.class)
-                .hasMessageContaining("has neither executed nor refused");
+                .hasMessageContaining("has not executed");
     }
 
     @ParameterizedTest
@@ -91,15 +91,34 @@ class RelayingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Recovery and a new proposal can need more relayed round trips than fit into 5 s",
-            withExceptions = Violation.class)
     void longRoutesGiveAnOutcomeWithinFiveSecondsOfAnOutage() {
         for (long outageMillis = 1_000; outageMillis <= 2_000; outageMillis += 125) {
             for (long hopMillis = 125; hopMillis >= 85; hopMillis -= 10) {
                 interruptRing(hopMillis * MILLISECOND, 0b00001, outageMillis * MILLISECOND)
                         .assertProgress(ALL_MASK, 20 * SECOND);
             }
+        }
+    }
+
+    /** The probes start just before the cuts take effect, while every replica still serves. */
+    @Test
+    @ExpectedToFail(
+            value = "New routes, a start and a recovery need more relayed round trips than fit into 5 s",
+            withExceptions = Violation.class)
+    void chainGivesAnOutcomeWithinFiveSecondsWhileItsQuorumNeedsAStartingReplica() {
+        for (long hopMillis = 125; hopMillis >= 105; hopMillis -= 5) {
+            long hopMicros = hopMillis * MILLISECOND;
+            var script =
+                    new ScriptedCluster(8, Lookahead.OFF, PlantedBug.NONE, 125 * MILLISECOND, /* isRelaying= */ true);
+            script.cluster.network.setLatencies((_, _) -> hopMicros);
+            script.scheduler.advanceTime(SECOND);
+            for (int sender = 0; sender < 5; sender++) {
+                int senderMask = 1 << sender;
+                script.dropMessages(senderMask, ~(senderMask << 1 | senderMask >> 1), Message.class, FOREVER);
+            }
+            script.cluster.listHosts(0b11100000).forEach(Host::stopProcess);
+            script.restartReplica(4);
+            script.assertProgress(ALL_MASK, 20 * SECOND);
         }
     }
 

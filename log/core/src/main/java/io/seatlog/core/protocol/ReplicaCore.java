@@ -155,7 +155,7 @@ public final class ReplicaCore {
         catchUp = new CatchUp(store, detector, snapshotFetcher, backlogLimit, clock, outbox);
         catchUpMonitor = new CatchUpMonitor(config, store, detector, backlogLimit, snapshotFetcher, clock);
         feed = new ExecutorFeed(store, clock, outbox);
-        compaction = new Compaction(config, store, feed, snapshotSender, clock, outbox);
+        compaction = new Compaction(config, store, feed, snapshotSender, detector, clock, outbox);
         submissions = new Submissions(
                 Math.min(config.maxBatchCommands(), config.heap().getMaxBatchCommands()), clock, counters);
         load = new ClusterLoad(config, detector, clock);
@@ -391,7 +391,7 @@ public final class ReplicaCore {
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
             cleanedAt = now;
-            submissions.expireFlights(now);
+            submissions.expireFlights(now - (hasLongRoutes() ? Timeouts.LONG_ROUTE_DEADLINE_EXTENSION : 0));
             learner.removeDecided();
             comparison.runChecks();
         }
@@ -533,6 +533,13 @@ public final class ReplicaCore {
             proposer.propose(proposal, allocator.isLatestProposalLeased(), allocator.canSendLatestProposalEarly());
             dispatcher.finishStep();
         }
+    }
+
+    /** Whether a quorum is in contact, if only starting, over routes that are long without a queue or a slow sync. */
+    private boolean hasLongRoutes() {
+        return detector.getSyncDelayMicros() == 0
+                && detector.getRoundTripMicros() - 2 * load.getQuorumStallMicros() > Timeouts.LONG_ROUND_TRIP
+                && detector.isQuorumInContact();
     }
 
     private boolean isWarm() {

@@ -176,6 +176,29 @@ class BoundedStateTest extends Scenario {
         settleCluster();
     }
 
+    /** Seed 3001314. Both laggards lack an instance of R1, and each has filled its store with other instances of R0. */
+    @Test
+    void fullLaggardTakesNoBacklogFromAnotherLaggard() {
+        startCluster(createSettings());
+        partitionReplicas(R3, R4);
+        submitRequest(R1, createRequest("missed", KEY));
+        runFor(3 * SECOND);
+        for (int isolated : new int[] {R4, R3}) {
+            cluster.clearDropRules();
+            cluster.addDropRule(BoundedStateTest::isPack);
+            partitionReplicas(isolated);
+            runLoad(7 * SECOND, _ -> false);
+        }
+        assertThat(peakBytes[R4]).isBetween(MAX_STORE_BYTES, MAX_PEAK_BYTES);
+
+        cluster.clearDropRules();
+        cluster.addDropRule(BoundedStateTest::isPack);
+        runLoad(3 * SECOND, _ -> false);
+
+        assertThat(LongStream.of(peakBytes)).allMatch(byteCount -> byteCount <= MAX_PEAK_BYTES);
+        settleCluster();
+    }
+
     @Test
     void laggardsShareOneSnapshotIfTwoDoNotFit() {
         startCluster(createSettings().setMaxSnapshotBytes(0));

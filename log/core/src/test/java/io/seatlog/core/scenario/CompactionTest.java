@@ -8,13 +8,16 @@ import io.seatlog.core.message.Message.AcceptNop;
 import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.CommitNop;
 import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.Truncated;
+import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.testing.Settings;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Truncation of memory and log, and replicas that fall behind it. */
@@ -39,6 +42,40 @@ class CompactionTest extends Scenario {
         settleCluster();
         assertThat(hasExecuted(R3, x.attempt().request)).isTrue();
         assertThat(getReplica(R3).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isPositive();
+    }
+
+    /** Seeds 675184, 899128 and 3001319. The watermark of R0's peers advances by 1.5 s before R0 can ask for the decision. */
+    @Test
+    void peerThatMissesTheDecisionAtTheEndOfAStallPullsIt() {
+        startCluster(new Settings().enableEagerCompaction());
+        Proposed x = propose(R4, "x", KEY);
+        deliverPreAccept(x, R1, R2);
+        Predicate<Packet> isRecovery = packet -> packet.hasType(Recover.class);
+        runFor(
+                1_500 * MILLISECOND,
+                isRecovery.or(packet -> packet.hasType(Vote.class) || packet.hasType(PreAccept.class)));
+        Attempt pending = submitRequest(R0, createRequest("y", KEY));
+        cluster.addDropRule(packet -> packet.receiver() == R0 && !packet.isLivenessTraffic());
+        runUntil(() -> hasExecuted(R1, x.attempt().request) || cluster.checker.isNop(x.getId()));
+        runFor(400 * MILLISECOND);
+
+        cluster.clearDropRules();
+        runUntil(() -> pending.outcome != null);
+
+        assertThat(pending.isAcknowledged()).isTrue();
+        assertThat(getReplica(R0).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
+    }
+
+    @Test
+    void retainsInstancesOnlyBrieflyForAPeerThatDoesNotPullThem() {
+        startCluster(new Settings().enableEagerCompaction());
+        cluster.addDropRule(packet -> packet.receiver() == R4 && !packet.isLivenessTraffic());
+        submitRequest(R0, createRequest("x", KEY));
+
+        runFor(2_500 * MILLISECOND);
+
+        assertThat(getReplica(R0).getMetric(Metric.RETAINED_BYTES)).isZero();
+        settleCluster();
     }
 
     @Test

@@ -60,6 +60,12 @@ public final class BacklogLimit {
 
     /** Of an ignored peer, only the messages that add no state are handled. Its heartbeat may only show contact. */
     public boolean canHandle(int sender, Message message) {
+        // A pull from another laggard could double the backlog. Among more than f ignored peers, one can send a
+        // snapshot.
+        if (message instanceof Message.Payload
+                && Integer.bitCount(getIgnoredMask()) > config.thresholds().maxFailures()) {
+            return false;
+        }
         return !(isIgnored(sender) || mayHaveTruncated(sender))
                 || switch (message) {
                     case Heartbeat _, Truncated _, Pull _, PullDone _, SnapshotRequest _, SnapshotPart _ -> true;

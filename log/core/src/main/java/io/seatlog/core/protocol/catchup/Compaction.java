@@ -6,6 +6,7 @@ import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
@@ -25,6 +26,7 @@ public final class Compaction {
     private final InstanceStore store;
     private final ExecutorFeed feed;
     private final SnapshotSender snapshotSender;
+    private final PullRetention pullRetention;
     private final ClusterClock clock;
     private final Outbox outbox;
 
@@ -40,12 +42,14 @@ public final class Compaction {
             InstanceStore store,
             ExecutorFeed feed,
             SnapshotSender snapshotSender,
+            FailureDetector detector,
             ClusterClock clock,
             Outbox outbox) {
         this.config = config;
         this.store = store;
         this.feed = feed;
         this.snapshotSender = snapshotSender;
+        pullRetention = new PullRetention(detector, clock);
         this.clock = clock;
         this.outbox = outbox;
     }
@@ -111,7 +115,9 @@ public final class Compaction {
         // Every undecided instance covers all up to here, so no vote or validation needs them.
         long limit = watermark - Proposal.STALENESS_BOUND_MICROS;
         long pinnedLimit = snapshotSender.findPinnedWatermark(limit) - Proposal.STALENESS_BOUND_MICROS;
-        truncateOldest(Math.min(limit, pinnedLimit), config.heap().retentionBytes(), watermark - Timeouts.RETENTION);
+        long pullLimit = pullRetention.updateLimit(limit, store.getTruncatedThrough());
+        truncateOldest(
+                Math.min(pullLimit, pinnedLimit), config.heap().retentionBytes(), watermark - Timeouts.RETENTION);
         // A peer that needs more than this must start again with a newer snapshot.
         truncateOldest(limit, config.heap().maxStoreBytes(), 0);
     }

@@ -164,6 +164,12 @@ public final class FailureDetector {
         return config.thresholds().isQuorum(getContactMask() | 1 << config.self());
     }
 
+    /** Like {@link #hasQuorum}, but also counts the peers that do not vote yet. */
+    public boolean isQuorumInContact() {
+        long now = clock.getMonotonicMicros();
+        return config.thresholds().isQuorum(getPeerMask(peer -> peer.isInContact(now)) | 1 << config.self());
+    }
+
     /** Returns the voting peers in two-way contact. */
     public int getContactMask() {
         long now = clock.getMonotonicMicros();

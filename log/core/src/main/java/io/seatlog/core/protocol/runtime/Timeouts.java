@@ -122,6 +122,18 @@ public final class Timeouts {
     /** An admitted command is answered after this time, with OUTCOME_UNKNOWN if necessary. */
     public static final long REQUEST_DEADLINE = 2_500_000;
 
+    /** A round trip above this is not that of a direct link, even with the syncs at both ends. */
+    public static final long LONG_ROUND_TRIP = 300_000;
+
+    /**
+     * Extends {@link #REQUEST_DEADLINE} on long routes. A recovery and a second attempt do not fit into 5 s there, but a command
+     * whose instance becomes Nop can still be refused, unless it has been answered with OUTCOME_UNKNOWN.
+     */
+    public static final long LONG_ROUTE_DEADLINE_EXTENSION = 2_400_000;
+
+    /** How long an instance that a peer in contact lacks outlasts the retention: enough for a pull from a second source. */
+    public static final long PULL_RETENTION = 1_000_000;
+
     /** Executed instances stay in memory at most this long, for peers that lag. */
     public static final long RETENTION = 30_000_000;
 
