@@ -4,7 +4,8 @@
 All five took the wrong time, and holds expired.
 
 **Cause.** A majority that starts waited only 400 ms for further peers. The tester suspected that distance alone would do: a
-connection, a probe and a clock sample take up to six round trips. A scripted test with a delay of 1.2 s confirmed that.
+connection, a probe and a clock sample take up to six round trips. A scripted test with a delay of 1.2 s confirmed that. So did processes whose two running
+replicas resumed 1.5 s after the others had opened their ports: the hold expired in one of three rounds before the fix, and in none after it.
 
 **Fix.** A restarting replica that has sampled no established time waits 2 s for its remaining peers. The simulator has no handshakes, and keeps the 400 ms.
 

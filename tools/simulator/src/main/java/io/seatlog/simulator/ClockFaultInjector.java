@@ -48,7 +48,7 @@ final class ClockFaultInjector {
             long jumpMicros = Math.abs(drawError());
             host.printEvent("has its monotonic clock advanced by " + Trace.formatSeconds(jumpMicros));
             process.advanceMonotonicClock(jumpMicros);
-            cluster.checkers.times.onMonotonicJump(host.index);
+            cluster.checkers.times.onMonotonicJump(host.index, jumpMicros);
         } else {
             long errorMicros = drawError();
             int sharedMask = random.chooseBits(faultyMask & targetMask, random.drawIndex(cluster.hosts.size() + 1));

@@ -117,10 +117,12 @@ final class ClusterTimeChecker {
         updateExpiry(wrongUntil, replica, Math.abs(offsetMicros) > Scenario.MAX_SKEW);
         updateExpiry(slowUntil, replica, offsetMicros < -Scenario.MAX_SKEW);
         steppedMask |= hadWrongMajority || hasWrongMajority() ? 1 << replica : 0;
+        widenBoundsOfSingleReplica(offsetMicros);
     }
 
-    void onMonotonicJump(int replica) {
+    void onMonotonicJump(int replica, long jumpMicros) {
         applySlew();
+        maxLeadMicros += majoritySize == 1 ? jumpMicros : 0;
         jumpedUntil[replica] = UNBOUNDED;
         minLagByReplica[replica] = UNBOUNDED;
     }
@@ -171,10 +173,6 @@ final class ClusterTimeChecker {
 
     /** A command that executes before its timestamp sees holds expire early. No clock of this replica excuses that. */
     void checkExecution(int replica, long timestamp) {
-        if (majoritySize == 1) {
-            // A single replica sends no heartbeats, from which the bounds would follow its clock.
-            return;
-        }
         applySlew();
         requireAtMost(
                 replica,
@@ -248,6 +246,14 @@ final class ClusterTimeChecker {
             maxLeadMicros = Math.max(maxLeadMicros, baseErrorMicros + Math.max(errorMicros, wallErrorMicros));
         }
         startWindow();
+    }
+
+    /** A single replica is its own majority, and sends no heartbeats that would show which time it has taken. */
+    private void widenBoundsOfSingleReplica(long errorMicros) {
+        if (majoritySize == 1 && Math.abs(errorMicros) > Scenario.MAX_SKEW) {
+            maxLeadMicros = Math.max(maxLeadMicros, baseErrorMicros + errorMicros);
+            maxLagMicros = Math.max(maxLagMicros, baseErrorMicros - errorMicros);
+        }
     }
 
     /** Once every running replica has reported established times for a whole window, none may leave their range. */

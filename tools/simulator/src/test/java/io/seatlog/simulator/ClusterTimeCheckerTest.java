@@ -54,7 +54,7 @@ class ClusterTimeCheckerTest {
 
     @Test
     void rejectsTimeOfOneJumpedReplicaAtStart() {
-        checker.onMonotonicJump(0);
+        checker.onMonotonicJump(0, ERROR);
         reportFromAll(0, false);
         assertThatThrownBy(() -> reportFromAll(ERROR, true)).isInstanceOf(Violation.class);
     }
@@ -91,7 +91,7 @@ class ClusterTimeCheckerTest {
 
     @Test
     void excusesJumpOnlyOnItsReplicaAndNeverInExecution() {
-        checker.onMonotonicJump(0);
+        checker.onMonotonicJump(0, ERROR);
         reportTime(0, 1500 * MILLISECOND, true);
 
         assertThatThrownBy(() -> reportTime(1, 1500 * MILLISECOND, true)).isInstanceOf(Violation.class);
