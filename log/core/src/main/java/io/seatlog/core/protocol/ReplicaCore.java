@@ -466,7 +466,7 @@ public final class ReplicaCore {
         List<String> notices = new ArrayList<>(rejoinNotices.listNotices());
         notices.addAll(ClockNotices.listNotices(clock));
         comparison.addStatus(metrics, notices);
-        catchUpMonitor.addNotices(notices);
+        catchUpMonitor.addNotices(notices, comparison.hasDisputedPeer());
         return new LogStatus(admission.getState(), suspected, metrics, notices);
     }
 

@@ -246,6 +246,18 @@ class DivergenceTest extends Scenario {
     }
 
     @Test
+    void laggardNamesTheDisputeThatWithholdsItsSnapshot() {
+        startDisputeWithTwoLaggards();
+
+        getReplica(R3).startProcess();
+        runFor(20 * SECOND);
+
+        assertThat(getReplica(R3).getNotices())
+                .anyMatch(notice -> notice.contains("#disputed-results"))
+                .noneMatch(notice -> notice.contains("too slow"));
+    }
+
+    @Test
     void disputeOutlivesLogTruncation() {
         startCluster(new Settings().enableEagerCompaction());
         crashReplicas(R4);

@@ -38,10 +38,7 @@ final class StatusPublisher {
         LogStatus previous = status;
         LogStatus current = core.getStatus();
         status = current;
-        // Under overload the state alternates many times a second.
-        if (current.state() != previous.state()
-                && current.state() != LogStatus.State.OVERLOADED
-                && previous.state() != LogStatus.State.OVERLOADED) {
+        if (isLoggedTransition(previous.state(), current.state())) {
             LOGGER.info("State is {}", current.state());
         }
         if (!current.suspectedReplicas().equals(previous.suspectedReplicas())) {
@@ -51,5 +48,10 @@ final class StatusPublisher {
                 .filter(notice -> !loggedNotices.contains(notice))
                 .forEach(LOGGER::warn);
         loggedNotices = current.notices();
+    }
+
+    /** Under overload the state alternates between SERVING and OVERLOADED many times a second. */
+    static boolean isLoggedTransition(LogStatus.State previous, LogStatus.State current) {
+        return current != previous && !(previous.isServing() && current.isServing());
     }
 }

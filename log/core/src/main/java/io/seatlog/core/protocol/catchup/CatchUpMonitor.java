@@ -66,13 +66,16 @@ public final class CatchUpMonitor {
                 || (now - transferStartedAt > OBSERVATION_MICROS && willStoreFillDuringTransfer());
     }
 
-    public void addNotices(List<String> notices) {
+    public void addNotices(List<String> notices, boolean hasDisputedPeer) {
         if (isWaitingForSmallerTable()) {
             notices.add("This replica needs a snapshot, but its peers' deduplication table exceeds the "
                     + (config.heap().maxDeduplicationBytes() >> 20) + " MiB that its heap allows. They refuse commands"
                     + " until the table has shrunk, for up to one retry window. Give it the same -Xmx as its peers.");
         }
-        if (isTooSlow) {
+        if (isTooSlow && hasDisputedPeer && fetcher.getReceivedRatio() == 0) {
+            notices.add("This replica needs a snapshot, but peers with disputed results send none;"
+                    + " see docs/operations.md#disputed-results.");
+        } else if (isTooSlow) {
             notices.add("This replica's link is too slow to catch up: commands accumulate faster than it can fetch"
                     + " what it has missed. It needs more bandwidth from its peers, or a lower load.");
         }

@@ -43,6 +43,10 @@ final class PeerReports {
         return reportsByPeer.values().stream().map(Report::sums).toList();
     }
 
+    boolean hasDisputes() {
+        return reportsByPeer.values().stream().anyMatch(report -> !report.disputes.isEmpty());
+    }
+
     /** Returns the peers' own sums, and those that dispute theirs, which may come from replicas that are silent now. */
     List<ReplicaSums> listSumsAndDisputes() {
         return Stream.concat(

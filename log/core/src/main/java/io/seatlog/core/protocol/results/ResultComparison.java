@@ -67,6 +67,10 @@ public final class ResultComparison {
         return !disputesByPeer.isEmpty();
     }
 
+    public boolean hasDisputedPeer() {
+        return reports.hasDisputes();
+    }
+
     public void markDiverged(Diverged record) {
         divergence = record;
         onChange.run();
