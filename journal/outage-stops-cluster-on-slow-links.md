@@ -18,10 +18,12 @@
 | An envelope of 240 KiB silenced its sender, the peers abstained, and its commands were proposed again as the same burst | Envelopes of 16 KiB, smaller batches after a Nop, and admission for repeated proposals |
 | Each sender took its one congested link for a faulty peer | Every link counts while a quorum's decisions are overdue |
 | The backlog after a long outage saturated all links. A queue of answers to pulls on one link counted as a fault, and never drained | Every link also counts for 1 s after the links to every quorum had a queue |
+| After a long outage, the first retries left in batches of several hundred KB. Each silenced its link for over 150 ms, so the link was reported as down, and the relay moved up to four streams onto one saturated link | A batch holds what the replica has recently committed in 40 ms, at least 16 KiB. This replaces the smaller batches after a Nop |
+| New commands that shared a batch with those of a Nop ended as unknown at the Nop's deadline, after as little as 1.3 s | The deadlines in a batch differ by at most 100 ms |
 
 ## Result
 
-One run each on processes, before the last fix, at 400,000/s with seed 1. Five replicas and the generator shared 12 cores of a busy machine.
+One run each on processes, before the last three fixes, at 400,000/s with seed 1. Five replicas and the generator shared 12 cores of a busy machine.
 No command that was submitted after the heal had an unknown outcome.
 
 | Bandwidth, outage | Half the load executes in this second after the heal, and all later ones | Slowest answer after the heal, s |
@@ -30,13 +32,14 @@ No command that was submitted after the heal had an unknown outcome.
 | 400 Mbit/s, 3 s | 3rd | 1.0 |
 | 200 Mbit/s, 10 s | 3rd | 1.7 |
 
-In the simulator, the last fix took the slowest answer after an outage of 10 s from 9.2 s to 3.0 s. Of 16 outages of 1 to 15 s, 15 then stayed
-within 3.3 s. **The one of 12 s still fails:** a request has neither a result nor a final refusal at the end. That run was not traced. Its
-clients repeat every refused request without end, and neither fail over nor set `may_have_executed`.
+In the simulator, counting every link took the slowest answer after an outage of 10 s from 9.2 s to 3.0 s. One of 18 outages of 10 to 18 s then
+still failed, and the others took up to 3.2 s: 19 requests ended as unknown, and their retries, which do not set `may_have_executed`, were refused
+for up to 10 s. With the last two fixes, 12 outages of 12 to 17 s took at most 1.6 s, and no request ended as unknown.
 
 **Cost.** The wire format changed. A replica with overdue instances admits less, so it refuses commands that used to end as unknown.
+A burst after low load takes more instances.
 
-**Tests.** `SlowLinkTest`, `RepairTrafficTest`, the link bottleneck of `OverloadSimulationTest`, and
+**Tests.** `SlowLinkTest`, `RepairTrafficTest`, `SubmissionsTest.newCommandsDoNotInheritTheDeadlineOfANop`, the link bottleneck of `OverloadSimulationTest`, and
 `CatchUpTest.installsSnapshotWhosePartsEachTakeLongerThanTheTimeout`.
 
 ## What failed
@@ -46,6 +49,6 @@ clients repeat every refused request without end, and neither fail over nor set 
 - Smaller batches alone changed nothing, because one turn put them into one envelope.
 - A window that compared the round trip with its recent minimum shrank to 4 KiB when a route became longer. It now compares with the
   last round trip before its own traffic.
-- In place of the last fix, these left outages of the simulator above 5 s: answers to pulls in the bulk lane while the link has a queue
+- In place of counting every link, these left outages of the simulator above 5 s: answers to pulls in the bulk lane while the link has a queue
   (4 of 10), or above 16 or 64 KiB (4 of 10 each); no pull of proposals that are in transit (2 of 8); counting every link only while the
   queueing delay is above its target (2 of 10).

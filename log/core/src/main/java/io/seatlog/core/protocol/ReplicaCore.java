@@ -503,6 +503,7 @@ public final class ReplicaCore {
         snapshotFetcher.runChecks();
         snapshotSender.releaseIfOverBudget(snapshotFetcher.getRetainedBytes());
         compaction.runChecks();
+        submissions.setMaxBatchBytes(proposer.getMaxBatchBytes());
         admission.runChecks();
         if (feed.getProgress().graphInstanceCount() > 0) {
             policy.onExecutionLag(readiness.getExecutionLagMicros());

@@ -37,6 +37,21 @@ class RepairTrafficTest extends Scenario {
         settleCluster();
     }
 
+    /** On a link of 1 MB/s, a single batch of these commands would silence its sender for 200 ms. */
+    @Test
+    void burstAfterLowLoadIsProposedInSmallBatches() {
+        startCluster();
+        for (int index = 0; index < 50; index++) {
+            submitRequest(R0, new Request("burst" + index, cluster.getTime(), 4_000, KEY));
+        }
+        runFor(100 * MILLISECOND);
+
+        assertThat(listSent(PreAccept.class, R0))
+                .isNotEmpty()
+                .allMatch(request -> request.proposal().batch().getByteCount() <= 16 << 10);
+        settleCluster();
+    }
+
     @Test
     void answerToRecoverOmitsProposalsThatTheRecovererHas() {
         startCluster();

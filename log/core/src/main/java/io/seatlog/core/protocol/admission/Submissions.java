@@ -31,8 +31,8 @@ public final class Submissions {
     /** The parts in one proposed batch, and the indexes in that batch that have been reported. */
     private record Flight(List<Part> parts, int commandCount, long deadline, BitSet reported) {}
 
-    private static final int MIN_BATCH_BYTES = 16 << 10;
-    private static final long BATCH_DOUBLING_MICROS = 2_000_000;
+    /** A batch expires at its earliest deadline, so the commands of a Nop must not share one with much newer commands. */
+    private static final long MAX_DEADLINE_SPREAD_MICROS = 100_000;
 
     private final int maxBatchCommands;
     private final ClusterClock clock;
@@ -42,13 +42,7 @@ public final class Submissions {
     private final Queue<Part> failedParts = new PriorityQueue<>(Comparator.comparingLong(Part::deadline));
     private final Map<Long, Flight> flightsByTimestamp = new LinkedHashMap<>();
 
-    /**
-     * Falls when a large batch becomes Nop. On a slow link the peers hear nothing while it is in transit, and abstain from
-     * it, so the same batch would fail again.
-     */
     private int maxBatchBytes = MessageSizes.MAX_BATCH_BYTES;
-
-    private long resizedAt;
     private long deadlineMicros = Timeouts.REQUEST_DEADLINE;
     private long queuedCommandCount;
     private long queuedByteCount;
@@ -80,6 +74,11 @@ public final class Submissions {
     /** Sets the time within which the commands that are admitted from now on are reported. */
     void setDeadlineMicros(long newDeadlineMicros) {
         deadlineMicros = newDeadlineMicros;
+    }
+
+    /** A single command may exceed {@code byteCount}. */
+    public void setMaxBatchBytes(int byteCount) {
+        maxBatchBytes = byteCount;
     }
 
     /** Commands stay queued while this many are proposed and unreported. */
@@ -126,18 +125,17 @@ public final class Submissions {
 
     /** Removes the next batch from the queue, which must not be empty, for the instance at {@code timestamp}. */
     public Batch takeBatch(long timestamp) {
-        if (clock.getMonotonicMicros() - resizedAt > BATCH_DOUBLING_MICROS) {
-            maxBatchBytes = Math.min(2 * maxBatchBytes, MessageSizes.MAX_BATCH_BYTES);
-            resizedAt = clock.getMonotonicMicros();
-        }
         // The limit may have fallen since the part was queued.
         splitPart(queue.remove()).reversed().forEach(queue::addFirst);
         List<Part> parts = new ArrayList<>();
         int commandCount = 0;
         int byteCount = 0;
-        long deadline = Long.MAX_VALUE;
+        long deadline = queue.element().deadline;
+        long latestDeadline = deadline;
         for (Part part = queue.peek(); part != null; part = queue.peek()) {
-            if (!fitsInBatch(commandCount + part.commands.commandCount(), byteCount + part.commands.getByteCount())) {
+            latestDeadline = Math.max(latestDeadline, part.deadline);
+            if (!fitsInBatch(commandCount + part.commands.commandCount(), byteCount + part.commands.getByteCount())
+                    || latestDeadline - Math.min(deadline, part.deadline) > MAX_DEADLINE_SPREAD_MICROS) {
                 break;
             }
             parts.add(queue.remove());
@@ -185,13 +183,6 @@ public final class Submissions {
     public void onNotExecuted(long timestamp) {
         Flight flight = flightsByTimestamp.remove(timestamp);
         if (flight != null) {
-            int byteCount = flight.parts.stream()
-                    .mapToInt(part -> part.commands.getByteCount())
-                    .sum();
-            if (byteCount > MIN_BATCH_BYTES) {
-                maxBatchBytes = Math.clamp(byteCount / 4, MIN_BATCH_BYTES, maxBatchBytes);
-                resizedAt = clock.getMonotonicMicros();
-            }
             proposedCommandCount -= flight.commandCount;
             failedParts.addAll(flight.parts);
         }

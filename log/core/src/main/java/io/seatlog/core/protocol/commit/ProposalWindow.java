@@ -1,5 +1,8 @@
 package io.seatlog.core.protocol.commit;
 
+import io.seatlog.core.message.MessageSizes;
+import io.seatlog.core.protocol.runtime.Timeouts;
+
 /**
  * Bounds the bytes of this replica's undecided instances by what the cluster has just committed. Unlike a measured delay,
  * that acts before a burst has filled the links.
@@ -15,6 +18,8 @@ final class ProposalWindow {
 
     /** The size of the transport's queue. */
     private static final long MAX_BYTES = 32 << 20;
+
+    private static final int MIN_BATCH_BYTES = 16 << 10;
 
     private long undecidedBytes;
 
@@ -35,6 +40,15 @@ final class ProposalWindow {
 
     long getAvailableBytes() {
         return Math.min(Math.round(committedBytes + stepBytes), MAX_BYTES) - undecidedBytes;
+    }
+
+    /**
+     * Returns the bytes that commit within an announcement deadline. The peers hear nothing while a batch is in transit, so on a
+     * slow link a larger one makes them abstain from it and report the link as down.
+     */
+    int getMaxBatchBytes(long commitTimeoutMicros) {
+        long byteCount = Math.round(committedBytes * Timeouts.ANNOUNCEMENT_DEADLINE / commitTimeoutMicros);
+        return Math.clamp(byteCount, MIN_BATCH_BYTES, MessageSizes.MAX_BATCH_BYTES);
     }
 
     /** @param oldestAgeMicros the age of the oldest undecided instance, or 0 */

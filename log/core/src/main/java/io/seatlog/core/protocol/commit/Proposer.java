@@ -6,6 +6,7 @@ import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.core.message.Message.Commit;
 import io.seatlog.core.message.Message.PreAccept;
 import io.seatlog.core.message.Message.Vote;
+import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Thresholds;
@@ -152,6 +153,13 @@ public final class Proposer {
     /** Returns the bytes of commands that may be proposed now. */
     public long getAvailableBytes() {
         return window.getAvailableBytes();
+    }
+
+    /** See {@link ProposalWindow#getMaxBatchBytes}. A single replica has no link to silence. */
+    public int getMaxBatchBytes() {
+        return detector.getPeers().isEmpty()
+                ? MessageSizes.MAX_BATCH_BYTES
+                : window.getMaxBatchBytes(detector.getCommitTimeout());
     }
 
     /** Returns for how long this replica's messages have been waiting for a sync. */

@@ -78,6 +78,24 @@ class SubmissionsTest {
     }
 
     @Test
+    void newCommandsDoNotInheritTheDeadlineOfANop() {
+        var submissions = new Submissions(10, clock, new Counters());
+        admitCommands(submissions, "a", 1, 0);
+        submissions.takeBatch(1);
+        clock.setTime(1_800_000, 0);
+        admitCommands(submissions, "b", 1, 0);
+        submissions.onNotExecuted(1);
+        requeueFailed(submissions, 10);
+        admitCommands(submissions, "c", 1, 0);
+        for (long timestamp = 2; submissions.hasQueuedCommands(); timestamp++) {
+            submissions.takeBatch(timestamp);
+        }
+
+        submissions.expireFlights(Timeouts.REQUEST_DEADLINE);
+        assertThat(answers).isEqualTo(Map.of("a0", Outcome.OUTCOME_UNKNOWN));
+    }
+
+    @Test
     void refusesCommandsOfANopThatCannotCommitBeforeTheirDeadline() {
         var submissions = new Submissions(10, clock, new Counters());
         admitCommands(submissions, "a", 3, 0);
@@ -93,12 +111,13 @@ class SubmissionsTest {
     }
 
     @Test
-    void proposesSmallerBatchesAfterALargeOneHasBecomeNop() {
+    void splitsCommandsOfANopByTheCurrentByteLimit() {
         var submissions = new Submissions(1_000, clock, new Counters());
         admitCommands(submissions, "a", 100, 4_000);
         int byteCount = submissions.takeBatch(1).getByteCount();
         submissions.onNotExecuted(1);
         requeueFailed(submissions, 100);
+        submissions.setMaxBatchBytes(byteCount / 4);
 
         assertThat(submissions.takeBatch(2).getByteCount()).isBetween(byteCount / 5, byteCount / 4);
     }
