@@ -33,11 +33,34 @@ the same step, before a peer that had missed the decision could even hear of it.
 `FaultyMinorityTest.quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas`, where the quorum installed one and two snapshots, and answered 34 and 67
 commands as unknown. No script reached the full 5 s, so the tests show the removal of this step, not that no other schedule can miss the bound.
 
-## Two crashes beside a full laggard: open
+## Two crashes beside a full laggard
 
-A [full laggard](bounded-memory.md#the-laggard) does not vote. If two other replicas then crash, new commands are refused in time. Those that
-were proposed before contact ended cannot be refused, since the crashed replicas may have accepted them. They stay unknown until the laggard has its
-snapshot or a replica returns.
+**Found by** a developer (a model).
 
-A fix needs a reserve in the laggard's store for deciding open instances, and a signal that stops admission while it is used. It has not been built.
-`FaultyMinorityTest.proposedCommandsAreDecidedWhileTheQuorumNeedsAFullLaggard` is expected to fail.
+**Symptom.** A [full laggard](bounded-memory.md#the-laggard) did not vote. If two other replicas then crashed, new commands were refused in time. Those that
+were proposed before contact ended cannot be refused, since the crashed replicas may have accepted them. They stayed unknown until the laggard had its
+snapshot or a replica returned. The same happened if the laggard became full while two replicas were down.
+
+**Fix.** Heartbeats say that a laggard is full. A peer that has no quorum without it stops admitting new commands, and requests its reserve for 5 s.
+The laggard handles the messages of such peers as any voter does, up to an eighth above its limit and at least 16 MiB. It pulls nothing into the reserve.
+The fix only drops fewer messages, so it needs no new safety argument.
+
+| Option | Assessment |
+|---|---|
+| Decide the open instances as Nop | Some may be committed, and those execute only once the prefixes of all five coordinators are decided. Not built. |
+| The laggard detects the crashes itself | Its slow link makes it suspect healthy peers, whose full load would then use up the reserve. Not built. |
+| Vote until the transfer ends | Abstentions and limits alone fill the log. Not built. |
+| Admit no retries | The clients of the crashed replicas would never learn their outcomes. Not built. |
+
+The new test also showed that a full laggard beside two crashes started ballots whose replies it ignored, and logged a promise for each: four records
+in 5 s, without end. It now starts none while it is suspended.
+
+**Result.** In the simulator, for all 30 choices of the laggard and the two crashes, the commands of the first 0.7 s after the crashes had executed
+within 1.7 s. After the laggard had been full for over a minute, which lets its limit expire, seven choices took up to 2.3 s. No outcome was unknown.
+
+**Cost.** The wire format changed, and a laggard can exceed its limit by the reserve. Only a snapshot frees the reserve, so repeated losses of the
+quorum during one transfer can use it up. Open commands then stay unknown as before.
+
+**Tests.** `FaultyMinorityTest.proposedCommandsAreDecidedWhileTheQuorumNeedsAFullLaggard`, and in `BoundedStateTest`
+`fullLaggardVotesOnOpenCommandsAndRetriesAfterTwoCrashes`, `everyCommandHasAnOutcomeIfTheLaggardBecomesFullInTheOnlyQuorum` and
+`retriesCannotExceedTheReserveOfAFullLaggard`.

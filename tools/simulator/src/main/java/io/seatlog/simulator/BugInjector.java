@@ -145,6 +145,7 @@ final class BugInjector {
                 heartbeat.stuckMask(),
                 heartbeat.load(),
                 heartbeat.table(),
+                heartbeat.backlog(),
                 heartbeat.truncatedThrough(),
                 heartbeat.knownThrough(),
                 heartbeat.decidedThrough(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.BacklogReport;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LoadReport;
@@ -132,6 +133,7 @@ class ClusterTimeCheckerTest {
                 0,
                 LoadReport.IDLE,
                 new TableReport(0, 1, false),
+                BacklogReport.NONE,
                 0,
                 zero,
                 zero,

@@ -25,7 +25,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The 5 s promise beside replicas that are neither healthy nor silent. See journal/faulty-minority.md. */
 class FaultyMinorityTest {
@@ -99,9 +98,6 @@ class FaultyMinorityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A proposal cannot be refused, and the full laggard does not vote on it",
-            withExceptions = Violation.class)
     void proposedCommandsAreDecidedWhileTheQuorumNeedsAFullLaggard() {
         assertOutcomesInTime(crashTwoBesideFullLaggard());
     }

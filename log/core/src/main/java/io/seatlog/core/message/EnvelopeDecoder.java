@@ -210,6 +210,7 @@ public final class EnvelopeDecoder {
                 readInt((1 << replicaCount) - 1),
                 new Message.LoadReport(new StageDelay(readValue(), readValue()), readValue()),
                 new Message.TableReport(readValue(), readValue(), readFlag()),
+                new Message.BacklogReport(readFlag(), readFlag()),
                 readValue(),
                 readVector(clock.wallMicros()),
                 readVector(clock.wallMicros()),

@@ -180,6 +180,8 @@ public final class EnvelopeEncoder {
                         heartbeat.table().byteCount(),
                         heartbeat.table().maxBytes())
                 .writeFlag(heartbeat.table().isFull())
+                .writeFlag(heartbeat.backlog().isFull())
+                .writeFlag(heartbeat.backlog().requestsReserve())
                 .writeValues(heartbeat.truncatedThrough())
                 .writeVector(heartbeat.knownThrough(), clock.wallMicros())
                 .writeVector(heartbeat.decidedThrough(), clock.wallMicros())

@@ -163,6 +163,7 @@ public sealed interface Message {
             int stuckMask,
             LoadReport load,
             TableReport table,
+            BacklogReport backlog,
             long truncatedThrough,
             TimestampVector knownThrough,
             TimestampVector decidedThrough,
@@ -186,6 +187,14 @@ public sealed interface Message {
      * @param isFull false while the sender lags, since its table then says nothing about the present
      */
     record TableReport(long byteCount, long maxBytes, boolean isFull) {}
+
+    /**
+     * @param isFull whether the sender is a laggard that votes only from its reserve
+     * @param requestsReserve whether the sender admits no new commands, and asks such laggards to vote
+     */
+    record BacklogReport(boolean isFull, boolean requestsReserve) {
+        public static final BacklogReport NONE = new BacklogReport(false, false);
+    }
 
     /** @param commandRate the commands per second that the sender has recently proposed */
     record LoadReport(StageDelay delay, long commandRate) {

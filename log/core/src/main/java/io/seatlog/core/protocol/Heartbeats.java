@@ -1,6 +1,7 @@
 package io.seatlog.core.protocol;
 
 import io.seatlog.core.message.Message.Announcement;
+import io.seatlog.core.message.Message.BacklogReport;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.TimestampVector;
@@ -69,7 +70,8 @@ final class Heartbeats {
                 : dueTime;
     }
 
-    void sendHeartbeats(boolean isLookaheadOn, int stuckMask, boolean isSuspended, boolean isWarm) {
+    void sendHeartbeats(
+            boolean isLookaheadOn, int stuckMask, BacklogReport backlog, boolean isSuspended, boolean isWarm) {
         long now = clock.getMonotonicMicros();
         sentAt = now;
         clockExchange.sendReports();
@@ -94,6 +96,7 @@ final class Heartbeats {
                             stuckMask,
                             load.createReport(),
                             tableLimit.createReport(),
+                            backlog,
                             store.getTruncatedThrough(),
                             knownThrough,
                             decidedThrough,

@@ -42,6 +42,7 @@ import io.seatlog.core.protocol.commit.TimestampAllocator;
 import io.seatlog.core.protocol.liveness.AnnouncementDeadline;
 import io.seatlog.core.protocol.liveness.DecisionMonitor;
 import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.ReserveRequest;
 import io.seatlog.core.protocol.recovery.Abstentions;
 import io.seatlog.core.protocol.recovery.Recovery;
 import io.seatlog.core.protocol.recovery.RecoveryTrigger;
@@ -101,6 +102,7 @@ public final class ReplicaCore {
     private final SnapshotSender snapshotSender;
     private final CatchUp catchUp;
     private final BacklogLimit backlogLimit;
+    private final ReserveRequest reserveRequest;
     private final CatchUpMonitor catchUpMonitor;
     private final ExecutorFeed feed;
     private final Compaction compaction;
@@ -152,6 +154,7 @@ public final class ReplicaCore {
         snapshotFetcher = new SnapshotFetcher(heap, detector, clock, outbox);
         snapshotSender = new SnapshotSender(config, store, detector, clock, outbox, random);
         backlogLimit = new BacklogLimit(config, store, detector, clock, outbox);
+        reserveRequest = new ReserveRequest(config, detector, clock);
         catchUp = new CatchUp(store, detector, snapshotFetcher, backlogLimit, clock, outbox);
         catchUpMonitor = new CatchUpMonitor(config, store, detector, backlogLimit, snapshotFetcher, clock);
         feed = new ExecutorFeed(store, clock, outbox);
@@ -162,7 +165,16 @@ public final class ReplicaCore {
         tableLimit = new TableLimit(config, detector, feed, clock);
         comparison = new ResultComparison(config, feed, rejoin, clock, outbox, this::onComparisonChanged);
         readiness = new Readiness(
-                rejoin, detector, announcementDeadline, allocator, feed, comparison, load, tableLimit, clock);
+                rejoin,
+                detector,
+                announcementDeadline,
+                allocator,
+                feed,
+                comparison,
+                load,
+                tableLimit,
+                reserveRequest,
+                clock);
         admission = new AdmissionController(config, readiness, load, tableLimit, submissions, proposer, clock);
         heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, tableLimit, clock, outbox);
         dispatcher = new MessageDispatcher(
@@ -386,7 +398,9 @@ public final class ReplicaCore {
         earlyMessages.runChecks();
         proposeBatches();
         if (isHeartbeatDue) {
-            heartbeats.sendHeartbeats(policy.isOn(), trigger.getStuckMask(), backlogLimit.isSuspended(), isWarm());
+            var backlog = new Message.BacklogReport(backlogLimit.needsReserveToVote(), reserveRequest.isActive());
+            heartbeats.sendHeartbeats(
+                    policy.isOn(), trigger.getStuckMask(), backlog, backlogLimit.isSuspended(), isWarm());
             comparison.sendReportIfDue();
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
@@ -490,9 +504,13 @@ public final class ReplicaCore {
         trigger.updateStuckMask(
                 proposer.getOldestTimestamp() <= allocator.findBlockedThrough() || allocator.hasOpenReservation(),
                 proposer.isOldestRoundRejected());
-        recovery.runChecks(trigger);
+        // A suspended replica ignores the replies, and would log a promise for each new ballot without end.
+        if (!backlogLimit.isSuspended()) {
+            recovery.runChecks(trigger);
+        }
         dispatcher.finishStep();
         backlogLimit.recordProgress();
+        reserveRequest.runChecks();
         catchUpMonitor.runChecks();
         // What seems to be missing may be among the deferred messages.
         if (inbox.getDeferredMask() == 0 || clock.getMonotonicMicros() - repairedAt > Timeouts.CONTACT) {

@@ -178,6 +178,7 @@ class AdmissionTest extends Scenario {
                 heartbeat.stuckMask(),
                 heartbeat.load(),
                 new TableReport(0, Long.MAX_VALUE, false),
+                heartbeat.backlog(),
                 heartbeat.truncatedThrough(),
                 heartbeat.knownThrough(),
                 heartbeat.decidedThrough(),

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
 import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Message.Accept;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** R0 proposes 600 KB/s. R4 has missed more than its peers retain, and cannot catch up. */
 class BoundedStateTest extends Scenario {
     private static final long MAX_STORE_BYTES = 3 << 20;
+    private static final long RESERVE_BYTES = 16 << 20;
     private static final int COMMAND_BYTES = 60_000;
     private static final long COMMAND_INTERVAL = 100 * MILLISECOND;
 
@@ -98,6 +101,63 @@ class BoundedStateTest extends Scenario {
         assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.NO_QUORUM);
         runSlowTransferUntilServing(R4);
         requireProgress(R0, R1, R4);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ON", "OFF"})
+    void fullLaggardVotesOnOpenCommandsAndRetriesAfterTwoCrashes(Lookahead lookahead) {
+        startLaggard(createSettings().setLookahead(lookahead));
+        cluster.addDropRule(BoundedStateTest::isPack);
+        runLoad(8 * SECOND, _ -> false);
+        Attempt interrupted = propose(R2, "interrupted", KEY).attempt();
+        deliverMessages(lookahead == Lookahead.ON ? Accept.class : PreAccept.class, R2, R3);
+        crashReplicas(R2, R3);
+        Attempt open = submitRequest(R0, createRequest("open", KEY));
+        runFor(2 * SECOND);
+        assertThat(open.outcome).isEqualTo(Outcome.EXECUTED);
+
+        assertThat(submitRequest(R0, createRequest("new", KEY)).outcome).isEqualTo(Outcome.NO_QUORUM);
+        // Clients send no retry to a replica that advises hedging and does not serve.
+        getReplica(R0).runStep(core -> assertThat(core.getHedgingDelayMicros()).isPositive());
+        Attempt retry = submitUnresolved(interrupted.request);
+        runFor(SECOND);
+        assertThat(retry.outcome).isEqualTo(Outcome.EXECUTED);
+
+        runFor(70 * SECOND);
+        assertLogIsConstant(R4);
+        assertThat(getReplica(R4).getMetric(Metric.RETAINED_BYTES)).isLessThanOrEqualTo(MAX_PEAK_BYTES);
+        settleCluster();
+    }
+
+    @Test
+    void everyCommandHasAnOutcomeIfTheLaggardBecomesFullInTheOnlyQuorum() {
+        startLaggard(createSettings());
+        cluster.addDropRule(BoundedStateTest::isPack);
+        crashReplicas(R2, R3);
+        cluster.enableLatency();
+        runLoad(15 * SECOND, _ -> false);
+
+        assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.NO_QUORUM);
+        assertThat(getReplica(R0).getMetric(Metric.IN_FLIGHT_COMMANDS)).isZero();
+        assertThat(getReplica(R0).getMetric(Metric.UNKNOWN_COMMANDS_TOTAL)).isZero();
+        assertThat(peakBytes[R4]).isBetween(MAX_STORE_BYTES, MAX_STORE_BYTES + 10 * COMMAND_BYTES);
+        settleCluster();
+    }
+
+    @Test
+    void retriesCannotExceedTheReserveOfAFullLaggard() {
+        startLaggard(createSettings());
+        cluster.addDropRule(BoundedStateTest::isPack);
+        runLoad(8 * SECOND, _ -> false);
+        crashReplicas(R2, R3);
+        for (int index = 0; index < 600; index++) {
+            submitUnresolved(new Request("retry" + index, cluster.getTime(), COMMAND_BYTES, OTHER_KEY));
+            runFor(10 * MILLISECOND);
+        }
+
+        assertThat(getReplica(R4).getMetric(Metric.RETAINED_BYTES))
+                .isBetween(MAX_STORE_BYTES + RESERVE_BYTES - COMMAND_BYTES, MAX_PEAK_BYTES + RESERVE_BYTES);
+        settleCluster();
     }
 
     @Test
@@ -306,6 +366,10 @@ class BoundedStateTest extends Scenario {
                 R0, createRequest("-".repeat(50_000), LongStream.range(100, 180).toArray()));
         runFor(3 * SECOND);
         cluster.clearDropRules();
+    }
+
+    private Attempt submitUnresolved(Request request) {
+        return cluster.submitRequests(R0, List.of(request), /* isRetry= */ true).getFirst();
     }
 
     /** Delivers one pack per second. */

@@ -121,11 +121,15 @@ final class ScriptedCluster {
 
     /** Submits {@code requests} in one call. The replica proposes them when its timers run next. */
     List<Attempt> submitRequests(int replica, List<Request> requests) {
+        return submitRequests(replica, requests, /* isRetry= */ false);
+    }
+
+    List<Attempt> submitRequests(int replica, List<Request> requests, boolean isRetry) {
         List<Attempt> submitted =
                 requests.stream().map(request -> new Attempt(request, now)).toList();
         attempts.addAll(submitted);
         replicas.get(replica)
-                .runStep(core -> core.submit(Request.createBatch(requests), results -> {
+                .runStep(core -> core.submit(Request.createBatch(requests), isRetry, results -> {
                     for (int entry = 0; entry < results.getCount(); entry++) {
                         submitted.get(results.getCommandIndex(entry)).recordAnswer(results, entry, now);
                     }

@@ -24,6 +24,7 @@ class IdleHeartbeatsTest {
             0,
             LoadReport.IDLE,
             new TableReport(0, 1, false),
+            Message.BacklogReport.NONE,
             0,
             ZERO,
             ZERO,

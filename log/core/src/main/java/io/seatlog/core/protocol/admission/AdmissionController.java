@@ -69,7 +69,9 @@ public final class AdmissionController {
     }
 
     public long getCredits() {
-        return computeCredits(newCommands, isShedding ? SHEDDING_QUEUE_MICROS : Timeouts.REQUEST_DEADLINE);
+        return readiness.getState() == State.SERVING
+                ? computeCredits(newCommands, isShedding ? SHEDDING_QUEUE_MICROS : Timeouts.REQUEST_DEADLINE)
+                : 0;
     }
 
     /** Returns the new commands per second that can be proposed now. */
@@ -162,13 +164,13 @@ public final class AdmissionController {
 
     /** Most old requests were only refused or held back, so they leave the queue to those that may have executed. */
     private long getRetryCredits(boolean mayHaveExecuted) {
-        return computeCredits(retries, mayHaveExecuted ? Timeouts.MAX_RETRY_DELAY : SHEDDING_QUEUE_MICROS);
+        if (mayHaveExecuted) {
+            return readiness.canAdmitUnresolved() ? computeCredits(retries, Timeouts.MAX_RETRY_DELAY) : 0;
+        }
+        return readiness.getState() == State.SERVING ? computeCredits(retries, SHEDDING_QUEUE_MICROS) : 0;
     }
 
     private long computeCredits(PacedQueue queue, long queueMicros) {
-        if (readiness.getState() != State.SERVING) {
-            return 0;
-        }
         long capacity = (long) Math.ceil(limit.computeNominalRate(getRecentRate(queue)) * queueMicros / SECOND);
         return Math.max(0, capacity - queue.getCommandCount());
     }

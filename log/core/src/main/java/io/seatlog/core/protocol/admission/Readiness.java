@@ -5,6 +5,7 @@ import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.TimestampAllocator;
 import io.seatlog.core.protocol.liveness.AnnouncementDeadline;
 import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.ReserveRequest;
 import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.results.ResultComparison;
@@ -21,10 +22,12 @@ public final class Readiness {
     private final ResultComparison comparison;
     private final ClusterLoad load;
     private final TableLimit tableLimit;
+    private final ReserveRequest reserveRequest;
     private final ClusterClock clock;
 
     private State state = State.STARTING;
     private boolean isStopping;
+    private boolean isServingFromReserve;
 
     /** After a long stall of a quorum, suspicions and recoveries impair all replicas alike until this time. */
     private long stalledUntil;
@@ -38,6 +41,7 @@ public final class Readiness {
             ResultComparison comparison,
             ClusterLoad load,
             TableLimit tableLimit,
+            ReserveRequest reserveRequest,
             ClusterClock clock) {
 
         this.rejoin = rejoin;
@@ -48,6 +52,7 @@ public final class Readiness {
         this.comparison = comparison;
         this.load = load;
         this.tableLimit = tableLimit;
+        this.reserveRequest = reserveRequest;
         this.clock = clock;
     }
 
@@ -72,12 +77,17 @@ public final class Readiness {
                 && timestamp - clock.getClusterMicros() <= Timeouts.MAX_TIMESTAMP_LEAD;
     }
 
+    /** Whether commands that may have executed are admitted. Refusing them would leave their outcome unknown. */
+    boolean canAdmitUnresolved() {
+        return state == State.SERVING || (state == State.NO_QUORUM && isServingFromReserve);
+    }
+
     /** Whether another replica would answer sooner, even if this one's stages had no delay. */
     boolean isImpaired() {
         // Congestion everywhere also ends the quorum and moves timestamps ahead, and hedges would only add to it.
         return switch (state) {
             case STARTING, REJOINING, CATCHING_UP, STOPPING, DIVERGED, DISPUTED -> true;
-            case NO_QUORUM -> !isClusterStalled();
+            case NO_QUORUM -> !isClusterStalled() && !isServingFromReserve;
             case SERVING, OVERLOADED ->
                 !isClusterStalled()
                         && (deadline.isCutOff()
@@ -111,6 +121,10 @@ public final class Readiness {
             state = isClusterStalled() ? State.OVERLOADED : State.CATCHING_UP;
         } else {
             state = tableLimit.isReached() ? State.OVERLOADED : State.SERVING;
+        }
+        isServingFromReserve = state == State.SERVING && reserveRequest.isActive();
+        if (state.isServing() && reserveRequest.isLaggardNeeded()) {
+            state = State.NO_QUORUM;
         }
     }
 }

@@ -10,6 +10,8 @@ import io.seatlog.core.message.Message.Truncated;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.liveness.ReserveRequest;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.CoordinatorLog;
 import io.seatlog.core.protocol.store.InstanceStore;
@@ -20,6 +22,8 @@ import io.seatlog.core.protocol.store.InstanceStore;
  * <p>It may forget nothing that it has voted on. Once it is full, it therefore ignores the peers that have truncated what it
  * lacks, as if their messages were lost. That cannot deadlock, since the snapshot of any of them ends the condition. What
  * the other peers send is bounded by their own instance stores. See journal/bounded-memory.md.
+ *
+ * <p>A reserve above the limit is only for peers that have stopped admission and have sent a {@link ReserveRequest}.
  */
 public final class BacklogLimit {
     /** Small records fill the disk before the instance store, since each sync is padded to 4 KiB. This allows 4 times its size. */
@@ -27,6 +31,11 @@ public final class BacklogLimit {
 
     /** An interval in both {@link CoordinatorLog#decided} and {@link CoordinatorLog#known}. */
     private static final long INTERVAL_BYTES = 100;
+
+    /** The reserve is this fraction of the limit. The minimum holds the open instances and retries of the reference load. */
+    private static final int RESERVE_DIVISOR = 8;
+
+    private static final long MIN_RESERVE_BYTES = 16 << 20;
 
     private final CoreConfig config;
     private final InstanceStore store;
@@ -55,7 +64,18 @@ public final class BacklogLimit {
     }
 
     public boolean isIgnored(int peer) {
-        return detector.getPeer(peer).truncatedThrough > decidedWatermark && isFull();
+        return isOverLimit(detector.getPeer(peer)) && !canUseReserve(detector.getPeer(peer));
+    }
+
+    private boolean isOverLimit(Peer peer) {
+        return peer.truncatedThrough > decidedWatermark && isFull();
+    }
+
+    private boolean canUseReserve(Peer peer) {
+        long maxBytes = config.heap().maxStoreBytes();
+        return peer.heartbeat != null
+                && peer.heartbeat.backlog().requestsReserve()
+                && countBacklogBytes() <= maxBytes + Math.max(MIN_RESERVE_BYTES, maxBytes / RESERVE_DIVISOR);
     }
 
     /** Of an ignored peer, only the messages that add no state are handled. Its heartbeat may only show contact. */
@@ -79,13 +99,22 @@ public final class BacklogLimit {
         return !detector.getPeer(peer).isHeard(clock.getMonotonicMicros()) && isFull();
     }
 
+    /** Returns the peers that are ignored unless they use the reserve, which is not for pulls. */
     int getIgnoredMask() {
-        return detector.getPeerMask(peer -> isIgnored(peer.index));
+        return detector.getPeerMask(this::isOverLimit);
     }
 
     /** Whether the peers must not count this replica as a voter, since those that it does not ignore are no quorum. */
     public boolean isSuspended() {
-        int ignoredMask = getIgnoredMask();
+        return lacksQuorumWithout(detector.getPeerMask(peer -> isIgnored(peer.index)));
+    }
+
+    /** Whether this replica is suspended, or would be without its reserve. */
+    public boolean needsReserveToVote() {
+        return lacksQuorumWithout(getIgnoredMask());
+    }
+
+    private boolean lacksQuorumWithout(int ignoredMask) {
         long now = clock.getMonotonicMicros();
         return ignoredMask != 0
                 && !config.thresholds()
@@ -94,12 +123,15 @@ public final class BacklogLimit {
     }
 
     private boolean isFull() {
+        return countBacklogBytes() > config.heap().maxStoreBytes();
+    }
+
+    private long countBacklogBytes() {
         long byteCount = store.getRetainedBytes();
         for (int coordinator = 0; coordinator < store.getReplicaCount(); coordinator++) {
             byteCount += INTERVAL_BYTES * store.getLog(coordinator).decided.getIntervalCount();
         }
         long recordCount = outbox.getPosition() - advancedPosition;
-        return Math.max(byteCount, recordCount * STORE_BYTES_PER_RECORD)
-                > config.heap().maxStoreBytes();
+        return Math.max(byteCount, recordCount * STORE_BYTES_PER_RECORD);
     }
 }

@@ -79,7 +79,7 @@ public final class CatchUpMonitor {
             notices.add("This replica's link is too slow to catch up: commands accumulate faster than it can fetch"
                     + " what it has missed. It needs more bandwidth from its peers, or a lower load.");
         }
-        if (backlogLimit.isSuspended()) {
+        if (backlogLimit.needsReserveToVote()) {
             notices.add("This replica's backlog is full, so it does not vote until it has installed a snapshot.");
         }
     }

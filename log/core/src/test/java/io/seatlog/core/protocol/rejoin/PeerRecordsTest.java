@@ -2,6 +2,7 @@ package io.seatlog.core.protocol.rejoin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.core.message.Message.BacklogReport;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LoadReport;
@@ -50,6 +51,7 @@ class PeerRecordsTest {
                 0,
                 LoadReport.IDLE,
                 new TableReport(0, 1, false),
+                BacklogReport.NONE,
                 0,
                 ZERO,
                 ZERO,
