@@ -29,8 +29,11 @@ On processes at 2 s and 4 commands/s, every command after the first 10 s execute
 7.6 s after it had opened its port, and 1.5 s at 700 ms.
 
 **Still open.** The 5 s bound: an independent tester (a model) measured 6.5 s at 450 ms with one crash, and 7.5 s with two. The simulator shows 4.0 to 4.7 s
-there, and exceeds the bound at 600 ms with two crashes. By the code, the detection and each message of the ballot wait for one or two syncs. A shorter
+there, and with two crashes 5.0 s at 600 ms and 11.2 s at 700 ms. By the code, the detection and each message of the ballot wait for one or two syncs. A shorter
 detection would bring the false suspicions back; the difference between processes and the simulator was not traced.
+
+Also open: while one replica is down, another's slow disk keeps delaying hot seats. At 350 ms, busy processes had a median of 1.0 s instead of 0.4 s, and the
+simulator shows 0.9 s. By the code, the replica that is down grants no lease, so the slow one sends no proposal early. No fix has been tried.
 
 **Cost.** While every quorum has a slow disk, a crash is detected later, and a command takes up to eight syncs: over 5 s at 700 ms.
 A rejoin waits for the longer limit. There is a new message type. The timeouts stop growing at syncs of 10 s.

@@ -39,6 +39,7 @@ final class LoadedCluster {
     private final List<Sample> samples = new ArrayList<>();
     private final BatchBuilder builder = new BatchBuilder();
     private boolean isRetrying = true;
+    private int seatCount = SaleWorkload.SEAT_COUNT;
 
     private LoadedCluster(Cluster cluster) {
         this.cluster = cluster;
@@ -72,6 +73,11 @@ final class LoadedCluster {
     void cutLinks(int senderMask, int receiverMask, long durationMicros) {
         cluster.network.addImpairment(
                 new Impairment(Effect.DROP, senderMask, receiverMask, Message.class, 1, 0), durationMicros);
+    }
+
+    /** From now on, the commands use only the first {@code count} seats. */
+    void setSeatCount(int count) {
+        seatCount = count;
     }
 
     void setSyncDelay(int replicaMask, long delayMicros) {
@@ -144,7 +150,7 @@ final class LoadedCluster {
     /** The inventory answers a payload of zeros as invalid, which takes the same path through the log. */
     private Request createRequest(int commandBytes) {
         var id = new UUID(((cluster.getClusterMicros() / MILLISECOND) << 16) | 0x7000, samples.size());
-        long[] seats = {samples.size() % SaleWorkload.SEAT_COUNT};
+        long[] seats = {samples.size() % seatCount};
         var payload = new ByteWriter(commandBytes);
         payload.writeBytes(new byte[commandBytes], 0, commandBytes);
         builder.addCommand(id.getMostSignificantBits(), id.getLeastSignificantBits(), seats, 1, payload);

@@ -110,6 +110,35 @@ class SlowDiskTest {
         });
     }
 
+    @Test
+    void slowDiskStopsDelayingHotSeatsOfOtherReplicas() {
+        assertOtherReplicasAreFast(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a replica that is down grants no lease, so the slow replica's proposals wait for its syncs",
+            withExceptions = AssertionError.class)
+    void slowDiskStopsDelayingHotSeatsOfOtherReplicasWhileOneIsDown() {
+        assertOtherReplicasAreFast(0b10000);
+    }
+
+    /** R3 has a slow disk and proposes commands on the same seats as R0 to R2. */
+    private static void assertOtherReplicasAreFast(int stoppedMask) {
+        LoadedCluster.runScript(script -> {
+            script.setSeatCount(3);
+            script.cluster.listHosts(stoppedMask).forEach(Host::stopProcess);
+            script.runLoad(0b01111, 100, 20, 3 * SECOND);
+            script.setSyncDelay(0b01000, 350 * MILLISECOND);
+            script.runLoad(0b01111, 100, 20, 10 * SECOND);
+            long startMicros = script.scheduler.getTime();
+            script.runLoad(0b00111, 100, 20, 200 * MILLISECOND);
+            script.scheduler.advanceTime(3 * SECOND);
+
+            assertThat(script.findSlowestAnswerMicros(startMicros)).isLessThan(480 * MILLISECOND);
+        });
+    }
+
     private static void restartReplicas(LoadedCluster script, int replicaMask, boolean isPowerLoss) {
         script.cluster.listHosts(replicaMask).forEach(isPowerLoss ? Host::cutPower : Host::stopProcess);
         script.scheduler.advanceTime(2 * SECOND);

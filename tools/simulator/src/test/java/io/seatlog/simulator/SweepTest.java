@@ -36,7 +36,7 @@ class SweepTest {
     @ValueSource(
             longs = {
                 890, 71_569, 73_698, 84_090, 86_226, 95_509, 675_184, 871_957, 899_128, 1_004_768, 1_007_395, 1_012_177,
-                1_012_582, 1_227_806, 1_256_059, 1_278_302, 1_297_664
+                1_012_582, 1_227_806, 1_256_059, 1_278_302, 1_297_664, 3_020_139
             })
     void formerlyFailingSeedPasses(long seed) {
         assertThat(Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures())
