@@ -31,7 +31,7 @@ If the deduplication table holds a command's ID and payload before its own insta
 
 Each own command is looked up once, and its hash enters a queue with a chained index. Each executed command probes that
 queue. A match only causes a second lookup, so an error in the queue can delay an answer, but cannot change it. Joining stops
-where early execution does, at 1,200,000 commands/s. A refused retry does not join.
+where early execution does, at 1,200,000 commands/s. Retries that wait for admission [join too](retry-waits-exceed-bound.md), but a refused one does not.
 
 ## Gain
 

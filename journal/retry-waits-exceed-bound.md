@@ -8,10 +8,38 @@
 
 **Test.** `RepairTrafficTest.refusesRetryThatHasWaitedForOneAndAHalfSeconds`.
 
-**Still open.** The storm itself misses its requirements on 12 cores of a busy machine (seed 2). Its size depends on how many instances the
-coordinator can propose before the kill. The load of the machine differed between the runs, so they do not show which build is faster.
+With that fix, two runs took 5.5 and 6.1 s, against 4.96 s for d081118, on 12 cores of a busy machine.
 
-| Build | Recovered commands | Decided after the kill, s | Slowest answer, s |
-|---|---|---|---|
-| d081118 | 8,000 | 1.7 | 4.96 |
-| With the fix | 14,250 and 38,408 | 2.6 and 3.2 | 5.5 and 6.1 |
+## Retries that wait for a storm
+
+**Found by** a developer (a model), from each replica's state, logged every 100 ms.
+
+| Cause | Fix |
+|---|---|
+| A retry joined only once it was proposed, so each recovered command cost a second instance and a token | Queued retries join too (`RetryWatcher`), and only the rest of a submission is proposed |
+| The survivors proposed up to 20,000 retries before they began to recover | Retries wait while a peer's storm is open (`StormDetector`) |
+| The delay of the recovery drove the rate limit to 96 commands/s, and it took over 1 s to return | The headroom stays at its maximum until 2.5 s after the storm |
+| The warm-up ignored `max_batch_commands`, so it never compiled the code for single-command instances | It uses the real limit |
+
+**Cost.** Up to 8 MiB for the index of queued retries. With a tiny batch limit, retries of any command wait for a storm.
+
+**Tests.** `QueuedRetryTest` and `WarmupTest.warmsUpWithTheRealBatchLimit`.
+
+`recovery-storm-unbatched` on 12 virtual cores of a machine whose other cores were saturated, every run in order. The storm's size depends on how many
+instances the coordinator proposes in 0.7 s, so only rows of a similar size are comparable.
+
+| Code | Recovered commands | Decided after the kill, s | Refused | Slowest answer, s |
+|---|---|---|---|---|
+| Only queued retries join | 25,214 | 3.2 | 0 | 6.7 |
+| Before | 13,000 | 2.4 | 5,285 | 5.9 |
+| Also the warm-up, and a wait while the peer is suspected; with a profiler | 16,000 and 25,693 | 1.9 and 2.0 | 0 | 4.2 and 5.6 |
+| Also the headroom | 49,050 | 3.5 | 0 | 7.3 |
+| All fixes | 27,747 and 48,389 | 3.0 and 2.8 | 0 | 5.7 and 5.3 |
+| All fixes, `recovery-storm-acknowledged` | 59,060 | 4.4 | 0 | 7.3 |
+
+**Tried and dropped:** a minimum size of the retry queue at any rate limit. In an overload it holds hedges that could have been refused.
+
+**Still open.** On those cores the storm misses its limits, which are for 32 cores, and often its size. The survivors need up to 1.5 s after the kill
+to handle the proposals, 1.5 to 2 s to recover them, and 1 s to execute them. The profile is flat. In one run a turn of over 300 ms got the
+recoverer suspected. As in [an overload](late-answers-in-overload.md), admission accepts more than shared cores finish in 5 s.
+A larger storm cannot be forced: the coordinator loses its quorum 600 ms after the cut.

@@ -52,6 +52,8 @@ public final class Executor {
     private DependencyGraph graph;
     private EarlyExecutionFilter filter;
     private RetryJoiner joiner;
+    private RetryJoiner queueJoiner;
+    private long firstQueuedSequence;
     private long watermark;
     private long deduplicationBytes;
     private long measuredCommandCount;
@@ -80,7 +82,8 @@ public final class Executor {
         applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity(), tableExecutor);
         graph = new DependencyGraph(config.getReplicaCount(), 0);
         filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
-        joiner = new RetryJoiner(applier, output);
+        joiner = new RetryJoiner(applier, ExecutorOutput.Joined::new, output);
+        queueJoiner = new RetryJoiner(applier, ExecutorOutput.RetryJoined::new, output);
     }
 
     /** Records {@code input}. Call {@link #executeReadyInstances} after one or more inputs. */
@@ -90,7 +93,8 @@ public final class Executor {
                 if (proposal.id().timestamp() > watermark) {
                     Node node = graph.addProposal(proposal);
                     if (isOwn(node.id)) {
-                        joiner.addOwnNode(node);
+                        joiner.addAttempt(new RetryJoiner.Attempt(
+                                node.timestamp, proposal.batch(), node.timestamp, () -> node.isRemoved));
                     }
                 }
             }
@@ -107,6 +111,10 @@ public final class Executor {
                 }
             }
             case ExecutorInput.Known known -> graph.advanceKnown(known.through());
+            case ExecutorInput.RetryQueued(long sequence, Batch commands, long timestamp) ->
+                queueJoiner.addAttempt(
+                        new RetryJoiner.Attempt(sequence, commands, timestamp, () -> sequence < firstQueuedSequence));
+            case ExecutorInput.RetriesDequeued(long firstSequence) -> firstQueuedSequence = firstSequence;
             case ExecutorInput.CaptureSnapshot _ ->
                 output.accept(new ExecutorOutput.SnapshotCaptured(new Snapshot(
                         watermark,
@@ -130,9 +138,12 @@ public final class Executor {
             }
         }
         advanceWatermark();
-        joiner.releaseRemovedNodes();
+        joiner.releaseRemovedAttempts();
+        queueJoiner.releaseRemovedAttempts();
         if (!isRateHigh) {
-            joiner.watchNewNodes(executedCommands.keySet());
+            joiner.watchNewAttempts(
+                    timestamp -> executedCommands.containsKey(new InstanceId(config.self(), timestamp)));
+            queueJoiner.watchNewAttempts(_ -> false);
         }
         output.accept(new ExecutorOutput.Progress(
                 watermark,
@@ -207,7 +218,8 @@ public final class Executor {
             return;
         }
         executedCommands.put(node.id, executed);
-        orderedBatches.add(new OrderedBatch(batch, node.timestamp, selection, joiner.isWatching()));
+        orderedBatches.add(
+                new OrderedBatch(batch, node.timestamp, selection, joiner.isWatching() || queueJoiner.isWatching()));
         orderedIds.add(node.id);
     }
 
@@ -225,8 +237,10 @@ public final class Executor {
                 joiner.onOwnResults(id.timestamp(), results);
             }
             joiner.matchRequests(appliedBatches.get(index));
+            queueJoiner.matchRequests(appliedBatches.get(index));
         }
         joiner.reportMatches();
+        queueJoiner.reportMatches();
         orderedBatches.clear();
         orderedIds.clear();
     }
@@ -241,7 +255,8 @@ public final class Executor {
         earlyCandidates.clear();
         graph = new DependencyGraph(config.getReplicaCount(), watermark);
         filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
-        joiner = new RetryJoiner(applier, output);
+        joiner = new RetryJoiner(applier, ExecutorOutput.Joined::new, output);
+        queueJoiner = new RetryJoiner(applier, ExecutorOutput.RetryJoined::new, output);
         listener.onSnapshotRestored(watermark, snapshot.getHorizon());
     }
 

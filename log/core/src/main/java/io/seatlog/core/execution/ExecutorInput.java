@@ -1,5 +1,6 @@
 package io.seatlog.core.execution;
 
+import io.seatlog.command.Batch;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
@@ -19,6 +20,17 @@ public sealed interface ExecutorInput {
 
     /** A peer's result sums start at {@code origin}, and only sums with the same origin can be compared. */
     record RaiseSumOrigin(long origin) implements ExecutorInput {}
+
+    /**
+     * Retries wait for admission, and may join other attempts meanwhile. Changes no state.
+     *
+     * @param sequence rises with each input
+     * @param timestamp the cluster time at which the expiry of their request IDs is judged
+     */
+    record RetryQueued(long sequence, Batch commands, long timestamp) implements ExecutorInput {}
+
+    /** No {@link RetryQueued} below {@code firstSequence} waits any longer. */
+    record RetriesDequeued(long firstSequence) implements ExecutorInput {}
 
     record CaptureSnapshot() implements ExecutorInput {}
 

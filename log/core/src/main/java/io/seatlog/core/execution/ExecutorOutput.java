@@ -14,6 +14,9 @@ public sealed interface ExecutorOutput {
      */
     record Joined(long timestamp, Results results) implements ExecutorOutput {}
 
+    /** Other attempts of some commands of an {@link ExecutorInput.RetryQueued} have executed. */
+    record RetryJoined(long sequence, Results results) implements ExecutorOutput {}
+
     /** The own instance at {@code timestamp} will never execute. */
     record NotExecuted(long timestamp) implements ExecutorOutput {}
 

@@ -4,9 +4,9 @@ import io.seatlog.applier.AppliedBatch;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.applier.FoundDuplicates;
 import io.seatlog.applier.OrderedBatch;
+import io.seatlog.command.Batch;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
-import io.seatlog.core.model.InstanceId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,53 +14,66 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Answers a command of an own instance as soon as another attempt has executed here. The command is then ordered after that
- * attempt, so the answer is the one that its own execution will give. See journal/joining.md.
+ * Answers a command of an own instance, or of a queued retry, as soon as another attempt has executed here. The command is
+ * then ordered after that attempt, so the answer is the one that its own execution will give. See journal/joining.md.
  *
  * <p>Any command may be a retry, so all are watched. A matching hash only causes a lookup in the deduplication table.
  */
 final class RetryJoiner {
     /**
+     * @param key identifies it in the output
+     * @param isRemoved whether it needs no further answer; attempts are released in the order of their addition
+     */
+    record Attempt(long key, Batch batch, long timestamp, BooleanSupplier isRemoved) {}
+
+    /**
      * @param firstSequence the sequence number of its first command in {@link #hashes}
      * @param matches the commands whose request ID may have executed since the last lookup
      */
-    private record WatchedInstance(Node node, long firstSequence, BitSet matches) {}
+    private record WatchedInstance(Attempt attempt, long firstSequence, BitSet matches) {}
 
     private final CommandApplier applier;
     private final Consumer<ExecutorOutput> output;
-    private final Queue<Node> newNodes = new ArrayDeque<>();
+    private final BiFunction<Long, Results, ExecutorOutput> createOutput;
+    private final Queue<Attempt> newAttempts = new ArrayDeque<>();
     private final RequestHashQueue hashes = new RequestHashQueue();
     private final NavigableMap<Long, WatchedInstance> instancesBySequence = new TreeMap<>();
-    private final Long2ObjectHashMap<WatchedInstance> instancesByTimestamp = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<WatchedInstance> instancesByKey = new Long2ObjectHashMap<>();
     private final List<WatchedInstance> matchedInstances = new ArrayList<>();
     private final LongConsumer onMatch = this::recordMatch;
 
-    RetryJoiner(CommandApplier applier, Consumer<ExecutorOutput> output) {
+    RetryJoiner(
+            CommandApplier applier,
+            BiFunction<Long, Results, ExecutorOutput> createOutput,
+            Consumer<ExecutorOutput> output) {
+        this.createOutput = createOutput;
         this.applier = applier;
         this.output = output;
     }
 
-    void addOwnNode(Node node) {
-        newNodes.add(node);
+    void addAttempt(Attempt attempt) {
+        newAttempts.add(attempt);
     }
 
-    /** @param startedIds the instances that have applied some commands, which a lookup would report again */
-    void watchNewNodes(Set<InstanceId> startedIds) {
-        for (Node node = newNodes.poll(); node != null; node = newNodes.poll()) {
-            if (!node.isRemoved && !startedIds.contains(node.id)) {
-                var instance = new WatchedInstance(node, hashes.getNextSequence(), new BitSet(0));
+    /** @param hasStarted whether the attempt with a key has applied some commands, which a lookup would report again */
+    void watchNewAttempts(LongPredicate hasStarted) {
+        for (Attempt attempt = newAttempts.poll(); attempt != null; attempt = newAttempts.poll()) {
+            if (!attempt.isRemoved.getAsBoolean() && !hasStarted.test(attempt.key)) {
+                var instance = new WatchedInstance(attempt, hashes.getNextSequence(), new BitSet(0));
                 FoundDuplicates found =
-                        applier.findDuplicates(new OrderedBatch(node.proposal.batch(), node.timestamp, null));
+                        applier.findDuplicates(new OrderedBatch(attempt.batch, attempt.timestamp, null));
                 hashes.addHashes(found.requestHashes());
                 instancesBySequence.put(instance.firstSequence, instance);
-                instancesByTimestamp.put(node.timestamp, instance);
+                instancesByKey.put(attempt.key, instance);
                 reportDuplicates(instance, found.results());
             }
         }
@@ -73,7 +86,7 @@ final class RetryJoiner {
 
     /** Stops watching the commands that the own instance at {@code timestamp} has applied. */
     void onOwnResults(long timestamp, Results results) {
-        WatchedInstance instance = instancesByTimestamp.get(timestamp);
+        WatchedInstance instance = instancesByKey.get(timestamp);
         if (instance != null) {
             unwatchCommands(instance, results);
         }
@@ -81,7 +94,7 @@ final class RetryJoiner {
 
     /** Records which watched commands may repeat a command that {@code batch} has executed. */
     void matchRequests(AppliedBatch batch) {
-        for (int entry = 0; entry < batch.requestHashes().length; entry++) {
+        for (int entry = 0; isWatching() && entry < batch.requestHashes().length; entry++) {
             if (batch.results().getOutcome(entry) == Outcome.EXECUTED) {
                 hashes.findSequences(batch.requestHashes()[entry], onMatch);
             }
@@ -91,8 +104,8 @@ final class RetryJoiner {
     /** Requires that {@link #onOwnResults} has seen everything that the applier has applied. */
     void reportMatches() {
         for (WatchedInstance instance : matchedInstances) {
-            if (!instance.matches.isEmpty() && !instance.node.isRemoved) {
-                var batch = new OrderedBatch(instance.node.proposal.batch(), instance.node.timestamp, instance.matches);
+            if (!instance.matches.isEmpty() && !instance.attempt.isRemoved.getAsBoolean()) {
+                var batch = new OrderedBatch(instance.attempt.batch, instance.attempt.timestamp, instance.matches);
                 reportDuplicates(instance, applier.findDuplicates(batch).results());
             }
             instance.matches.clear();
@@ -100,16 +113,15 @@ final class RetryJoiner {
         matchedInstances.clear();
     }
 
-    void releaseRemovedNodes() {
-        while (!newNodes.isEmpty() && newNodes.element().isRemoved) {
-            newNodes.remove();
+    void releaseRemovedAttempts() {
+        while (!newAttempts.isEmpty() && newAttempts.element().isRemoved.getAsBoolean()) {
+            newAttempts.remove();
         }
         while (!instancesBySequence.isEmpty()
-                && instancesBySequence.firstEntry().getValue().node.isRemoved) {
+                && instancesBySequence.firstEntry().getValue().attempt.isRemoved.getAsBoolean()) {
             WatchedInstance instance = instancesBySequence.pollFirstEntry().getValue();
-            instancesByTimestamp.remove(instance.node.timestamp);
-            hashes.removeEntriesBefore(
-                    instance.firstSequence + instance.node.proposal.batch().commandCount());
+            instancesByKey.remove(instance.attempt.key);
+            hashes.removeEntriesBefore(instance.firstSequence + instance.attempt.batch.commandCount());
         }
     }
 
@@ -125,7 +137,7 @@ final class RetryJoiner {
     private void reportDuplicates(WatchedInstance instance, Results duplicates) {
         if (duplicates.getCount() > 0) {
             unwatchCommands(instance, duplicates);
-            output.accept(new ExecutorOutput.Joined(instance.node.timestamp, duplicates));
+            output.accept(createOutput.apply(instance.attempt.key, duplicates));
         }
     }
 

@@ -23,6 +23,7 @@ import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.admission.AdmissionController;
 import io.seatlog.core.protocol.admission.ClusterLoad;
 import io.seatlog.core.protocol.admission.Readiness;
+import io.seatlog.core.protocol.admission.StormDetector;
 import io.seatlog.core.protocol.admission.Submissions;
 import io.seatlog.core.protocol.admission.TableLimit;
 import io.seatlog.core.protocol.catchup.BacklogLimit;
@@ -175,7 +176,17 @@ public final class ReplicaCore {
                 tableLimit,
                 reserveRequest,
                 clock);
-        admission = new AdmissionController(config, readiness, load, tableLimit, submissions, proposer, clock);
+        admission = new AdmissionController(
+                config,
+                readiness,
+                load,
+                tableLimit,
+                new StormDetector(store, detector, clock),
+                submissions,
+                proposer,
+                clock,
+                outbox,
+                counters);
         heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, tableLimit, clock, outbox);
         dispatcher = new MessageDispatcher(
                 self,
@@ -345,6 +356,7 @@ public final class ReplicaCore {
         switch (output) {
             case ExecutorOutput.Executed executed -> submissions.onExecuted(executed.timestamp(), executed.results());
             case ExecutorOutput.Joined joined -> submissions.onJoined(joined.timestamp(), joined.results());
+            case ExecutorOutput.RetryJoined joined -> admission.onRetryJoined(joined.sequence(), joined.results());
             case ExecutorOutput.NotExecuted(long timestamp) -> submissions.onNotExecuted(timestamp);
             case ExecutorOutput.Progress progress -> feed.onProgress(progress);
             case ExecutorOutput.SnapshotCaptured(Snapshot snapshot)

@@ -43,6 +43,7 @@ final class WarmupConfig {
                 .withSetting(Setting.SEAT_COUNT, SEAT_COUNT)
                 .withSetting(Setting.RETRY_WINDOW_MS, RETRY_WINDOW_MILLIS)
                 .withSetting(Setting.LOOKAHEAD, realConfig.getSetting(Setting.LOOKAHEAD))
+                .withSetting(Setting.MAX_BATCH_COMMANDS, realConfig.getSetting(Setting.MAX_BATCH_COMMANDS))
                 .withEmulation(new EmulationConfig(ROUND_TRIP_MILLIS, LOSS_RATIO, 1, 0, peerTlsDirectory));
         if (realConfig.security().isPresent()) {
             config = config.withSecurity(

@@ -29,6 +29,13 @@ class WarmupTest {
     Path directory;
 
     @Test
+    void warmsUpWithTheRealBatchLimit() throws Exception {
+        ClusterConfig config =
+                WarmupConfig.createConfig(directory, PLAINTEXT_CONFIG.withSetting(Setting.MAX_BATCH_COMMANDS, 1));
+        assertThat(config.getSetting(Setting.MAX_BATCH_COMMANDS)).isOne();
+    }
+
+    @Test
     void plaintextClusterWarmsUpWithoutTls() throws Exception {
         ClusterConfig config = WarmupConfig.createConfig(directory, PLAINTEXT_CONFIG);
         assertThat(config.security()).isEmpty();

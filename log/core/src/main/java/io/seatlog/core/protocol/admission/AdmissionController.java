@@ -10,6 +10,9 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.admission.PacedQueue.Entry;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.Proposer;
+import io.seatlog.core.protocol.results.JoinableListener;
+import io.seatlog.core.protocol.runtime.Counters;
+import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.function.Consumer;
 
@@ -26,10 +29,12 @@ public final class AdmissionController {
     private final Readiness readiness;
     private final ClusterLoad load;
     private final TableLimit tableLimit;
+    private final StormDetector storms;
     private final Submissions submissions;
     private final Proposer proposer;
     private final ClusterClock clock;
     private final RateLimit limit;
+    private final RetryWatcher retryWatcher;
     private final PacedQueue newCommands = new PacedQueue();
 
     /** Commands that may have executed. With their own queue and rate, they neither wait for new ones nor displace them. */
@@ -46,16 +51,21 @@ public final class AdmissionController {
             Readiness readiness,
             ClusterLoad load,
             TableLimit tableLimit,
+            StormDetector storms,
             Submissions submissions,
             Proposer proposer,
-            ClusterClock clock) {
+            ClusterClock clock,
+            Outbox outbox,
+            Counters counters) {
         this.readiness = readiness;
         this.load = load;
         this.tableLimit = tableLimit;
+        this.storms = storms;
         this.submissions = submissions;
         this.proposer = proposer;
         this.clock = clock;
         limit = new RateLimit(config.admissionHeadroom());
+        retryWatcher = new RetryWatcher(retries, clock, outbox, counters);
     }
 
     public State getState() {
@@ -99,15 +109,23 @@ public final class AdmissionController {
         if (commands.commandCount() == 0) {
             return;
         }
-        var entry = new Entry(commands, listener, clock.getMonotonicMicros());
+        var entry = new Entry(commands, new JoinableListener(listener), clock.getMonotonicMicros());
         boolean hasPriority = isRetry || startsWithOldRequest(commands);
         if ((hasPriority ? getRetryCredits(isRetry) : getCredits()) == 0) {
             refuseEntry(entry);
             return;
         }
         PacedQueue queue = hasPriority ? retries : newCommands;
-        queue.addEntry(entry);
-        queue.releaseEntries(this::hasRoom, this::proposeEntry);
+        long sequence = queue.addEntry(entry);
+        queue.releaseEntries(hasPriority ? this::hasRoomForRetries : this::hasRoom, this::proposeEntry);
+        if (hasPriority) {
+            retryWatcher.watchEntry(entry, sequence);
+        }
+    }
+
+    /** Answers commands of a queued retry with the results of other attempts. */
+    public void onRetryJoined(long sequence, Results results) {
+        retryWatcher.onJoined(sequence, results);
     }
 
     public void runChecks() {
@@ -124,6 +142,10 @@ public final class AdmissionController {
         submissions.setMaxProposedCommands(tableLimit.computeMaxProposedCommands());
         readiness.updateState();
         limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
+        storms.runChecks();
+        if (storms.isRecovering()) {
+            limit.restoreHeadroom();
+        }
 
         retries.expireEntries(now - Timeouts.MAX_RETRY_DELAY, this::refuseEntry);
         limitedAt = newCommands.getCommandCount() + retries.getCommandCount() > 0 || getState() != State.SERVING
@@ -140,8 +162,9 @@ public final class AdmissionController {
         while (submissions.hasFailedCommands() && retries.getTokenCount() > 0 && hasRoom()) {
             retries.takeTokens(submissions.requeueFailed(retries.getTokenCount()));
         }
-        retries.releaseEntries(this::hasRoom, this::proposeEntry);
+        retries.releaseEntries(this::hasRoomForRetries, this::proposeEntry);
         newCommands.releaseEntries(this::hasRoom, this::proposeEntry);
+        retryWatcher.removeDequeuedEntries();
     }
 
     /** Refuses every command that has not been proposed. */
@@ -186,6 +209,11 @@ public final class AdmissionController {
 
     private boolean hasRoom() {
         return submissions.hasRoom() && submissions.getQueuedByteCount() < proposer.getAvailableBytes();
+    }
+
+    /** The retries mostly repeat the commands that are being recovered, and would slow that down. */
+    private boolean hasRoomForRetries() {
+        return !storms.isStormOpen() && hasRoom();
     }
 
     private void proposeEntry(Entry entry) {

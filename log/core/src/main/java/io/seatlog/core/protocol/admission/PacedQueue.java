@@ -1,7 +1,7 @@
 package io.seatlog.core.protocol.admission;
 
 import io.seatlog.command.Batch;
-import io.seatlog.command.Results;
+import io.seatlog.core.protocol.results.JoinableListener;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -10,7 +10,11 @@ import java.util.function.Consumer;
 
 /** Submissions that wait for a token bucket. Until they leave, they have cost the cluster nothing and can be refused. */
 final class PacedQueue {
-    record Entry(Batch commands, Consumer<Results> listener, long arrivalMicros) {}
+    record Entry(Batch commands, JoinableListener listener, long arrivalMicros) {
+        int countUnanswered() {
+            return commands.commandCount() - listener.getJoinedCount();
+        }
+    }
 
     private static final double SECOND = 1e6;
 
@@ -18,6 +22,7 @@ final class PacedQueue {
     private static final double AVERAGING_MICROS = 1_000_000;
 
     private final Queue<Entry> entries = new ArrayDeque<>();
+    private long firstSequence;
     private long commandCount;
     private double tokens;
     private double averageRate;
@@ -31,9 +36,16 @@ final class PacedQueue {
         return averageRate;
     }
 
-    void addEntry(Entry entry) {
+    /** Every entry with a lower sequence number has left the queue. */
+    long getFirstSequence() {
+        return firstSequence;
+    }
+
+    /** Returns the sequence number of {@code entry}. */
+    long addEntry(Entry entry) {
         entries.add(entry);
         commandCount += entry.commands.commandCount();
+        return firstSequence + entries.size() - 1;
     }
 
     /** @param rate commands per second; a burst at this rate fills a stage's queue to its target at most */
@@ -53,9 +65,9 @@ final class PacedQueue {
 
     /** The last entry may overdraw the bucket, so that no submission is too large for it. */
     void releaseEntries(BooleanSupplier hasRoom, Consumer<Entry> target) {
-        while (tokens > 0 && !entries.isEmpty() && hasRoom.getAsBoolean()) {
+        while (skipAnsweredEntries() && tokens > 0 && hasRoom.getAsBoolean()) {
             Entry entry = removeEntry();
-            takeTokens(entry.commands.commandCount());
+            takeTokens(entry.countUnanswered());
             target.accept(entry);
         }
     }
@@ -63,14 +75,23 @@ final class PacedQueue {
     /** Removes the entries that arrived up to {@code arrivalMicros}, and returns whether there were any. */
     boolean expireEntries(long arrivalMicros, Consumer<Entry> target) {
         long previousCount = commandCount;
-        while (!entries.isEmpty() && entries.element().arrivalMicros <= arrivalMicros) {
+        while (skipAnsweredEntries() && entries.element().arrivalMicros <= arrivalMicros) {
             target.accept(removeEntry());
         }
         return commandCount < previousCount;
     }
 
+    /** Returns whether an entry remains. */
+    private boolean skipAnsweredEntries() {
+        while (!entries.isEmpty() && entries.element().countUnanswered() == 0) {
+            removeEntry();
+        }
+        return !entries.isEmpty();
+    }
+
     private Entry removeEntry() {
         Entry entry = entries.remove();
+        firstSequence++;
         commandCount -= entry.commands.commandCount();
         return entry;
     }

@@ -38,6 +38,10 @@ final class RateLimit {
                 maxHeadroom);
     }
 
+    void restoreHeadroom() {
+        headroom = maxHeadroom;
+    }
+
     /** Returns the limit at the target delay. */
     double computeNominalRate(double recentRate) {
         return recentRate + headroom;

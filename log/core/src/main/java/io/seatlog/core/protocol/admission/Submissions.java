@@ -101,13 +101,15 @@ public final class Submissions {
     }
 
     public void admit(Batch commands, Consumer<Results> submitter) {
-        var listener = new JoinableListener(submitter);
+        var listener = submitter instanceof JoinableListener joinable ? joinable : new JoinableListener(submitter);
         long deadline = clock.getMonotonicMicros() + deadlineMicros;
-        int count = commands.commandCount();
-        queuedCommandCount += count;
-        queuedByteCount += commands.getByteCount();
-        inFlightCommandCount += count;
-        queue.addAll(splitPart(new Part(commands, 0, listener, deadline)));
+        for (Part part : omitJoinedCommands(new Part(commands, 0, listener, deadline))) {
+            int count = part.commands.commandCount();
+            queuedCommandCount += count;
+            queuedByteCount += part.commands.getByteCount();
+            inFlightCommandCount += count;
+            queue.addAll(splitPart(part));
+        }
     }
 
     public void refuse(Batch commands, Consumer<Results> listener, Outcome outcome) {
@@ -256,6 +258,25 @@ public final class Submissions {
             }
             batchIndex += part.commands.commandCount();
         }
+    }
+
+    private List<Part> omitJoinedCommands(Part submission) {
+        if (submission.listener.getJoinedCount() == 0) {
+            return List.of(submission);
+        }
+        reader.load(submission.commands);
+        List<Part> parts = new ArrayList<>();
+        int count = submission.commands.commandCount();
+        int start = 0;
+        for (int end = 0; end <= count; end++) {
+            if (end == count || submission.listener.hasJoined(end)) {
+                if (start < end) {
+                    parts.add(copyPart(submission, start, end));
+                }
+                start = end + 1;
+            }
+        }
+        return parts;
     }
 
     private List<Part> splitPart(Part part) {

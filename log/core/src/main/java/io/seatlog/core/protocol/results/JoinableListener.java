@@ -23,6 +23,14 @@ public final class JoinableListener implements Consumer<Results> {
         reportResults(results);
     }
 
+    public int getJoinedCount() {
+        return joinedIndexes.cardinality();
+    }
+
+    public boolean hasJoined(int commandIndex) {
+        return joinedIndexes.get(commandIndex);
+    }
+
     /** Returns the number of commands that had not joined before. */
     public int reportJoinedResults(Results results) {
         int reportedCount = reportResults(results);
