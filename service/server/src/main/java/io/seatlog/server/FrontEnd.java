@@ -131,7 +131,8 @@ public final class FrontEnd implements AutoCloseable {
 
     private void startGrpcServer(FrontEndOptions options) throws IOException {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(options.grpcAddress())
-                .channelFactory(() -> grpcConnections.createServerChannel(GrpcConnectionUsage::installHandler))
+                .channelFactory(() -> grpcConnections.createServerChannel(
+                        connection -> GrpcConnectionUsage.installHandler(connection, this::recordRefusal)))
                 .addStreamTracerFactory(GrpcConnectionUsage.createTracerFactory(options.security()))
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)
@@ -193,6 +194,11 @@ public final class FrontEnd implements AutoCloseable {
                 "cannot listen for " + protocol + " on " + address.getHostString() + ":" + address.getPort() + ": "
                         + Objects.requireNonNullElse(cause.getMessage(), cause.toString()),
                 cause);
+    }
+
+    private void recordRefusal() {
+        log.recordRefusals(1);
+        latencies.recordImmediateRefusals(1);
     }
 
     private Dispatcher getCurrentDispatcher() {

@@ -25,6 +25,7 @@ final class InProcessLog implements CommandLog {
     volatile long checkedRequestMillis;
 
     volatile boolean hasWatermark = true;
+    volatile Runnable onGetStatus = () -> {};
 
     private final CommandApplier applier = new CommandApplier(new SeatInventory(SEAT_COUNT), 60_000_000);
     private List<Runnable> deferredReports;
@@ -75,6 +76,7 @@ final class InProcessLog implements CommandLog {
 
     @Override
     public LogStatus getStatus() {
+        onGetStatus.run();
         var metrics = new EnumMap<Metric, Long>(Metric.class);
         for (Metric metric : Metric.values()) {
             metrics.put(metric, 7L);

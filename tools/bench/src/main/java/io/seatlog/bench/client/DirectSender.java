@@ -34,6 +34,7 @@ public final class DirectSender implements CommandSender {
     private final ResultHandler handler;
     private final EventLoopGroup loopGroup;
     private final List<EventLoop> loops = new ArrayList<>();
+    private final List<LoopSendQueue> sendQueues = new ArrayList<>();
     /** Connection i belongs to loop i modulo the number of loops. */
     private final List<DirectConnection> connections = new ArrayList<>();
     /** Per loop, the commands since the last flush. */
@@ -55,6 +56,7 @@ public final class DirectSender implements CommandSender {
         loopGroup = Connector.createEventLoops(loopCount);
         for (int index = 0; index < loopCount; index++) {
             loops.add(loopGroup.next());
+            sendQueues.add(new LoopSendQueue(loops.getLast(), System::nanoTime, this::reportResult));
             buffers.add(new IdentityHashMap<>());
         }
     }
@@ -109,8 +111,7 @@ public final class DirectSender implements CommandSender {
         bufferedCount = 0;
         for (int index = 0; index < loops.size(); index++) {
             if (!buffers.get(index).isEmpty()) {
-                Map<DirectConnection, List<DirectCommand>> buffer = buffers.set(index, new IdentityHashMap<>());
-                loops.get(index).execute(() -> buffer.forEach(DirectConnection::sendCommands));
+                sendQueues.get(index).addCommands(buffers.set(index, new IdentityHashMap<>()));
             }
         }
     }

@@ -1,0 +1,52 @@
+# Late answers when the load exceeds the CPU
+
+**Found by** a developer (a model), in two `bench` runs whose generator shared the machine.
+
+All runs below used 6 to 12 virtual cores of a machine whose other cores were saturated. They are single runs, in order.
+
+## Unary calls on 10,000 connections
+
+    bin/seatlog bench --interface unary --connections 10000 --rate 400000 --warmup 5s --duration 15s
+
+Answers took up to 50 s, and some ended as unknown. A probe task on each event loop, and the sockets' queues, showed two causes.
+
+**The replica.** An event loop reads all ready sockets before it runs the tasks that submit commands and send results. With the generator on
+cores of its own, one turn took 21 s, and 56 MB waited in the replicas' receive buffers. Admission saw no load, so nothing was refused.
+
+**Fix.** After 256 calls and 500 ms, a turn refuses further unary calls (`ReadTurn`). `UnaryShedder` writes the refusal as HTTP/2 frames, which leave
+at once and create no gRPC call. **Cost:** such a call is not validated, and its token is not checked if the connection has sent a valid one.
+
+**The generator.** Its commands waited in the event loops' task queues for up to 5 s, and every write and answer waited behind them again.
+
+**Fix.** They wait in a queue of their own, and count as refused after 1 s (`LoopSendQueue`).
+
+| Cores of replicas and generator | Code | Slowest answer, s | Unknown | Longest turn of a replica, s | Of the generator, s |
+|---|---|---|---|---|---|
+| 6 and 6 | Before | 36.2 | 107,975 | 20.9 (one replica) | 5.0 |
+| 6 and 6 | Both fixes | 13.2; 16.4 with a profiler | 0 | 10.2 | 0.1 |
+| 12, shared | Both, with 1,024 commands per turn of the generator | 6.4 | 0 | 1.4 | 1.7 |
+UNARY12
+| 4 for one replica, and 8 | The generator's fix, with and without the replica's | 1.6 and 1.5 | 0 | | |
+
+In the last three rows the generator was the bottleneck, and all refusals were its own.
+
+**Tests.** `UnaryOverloadTest` and `LoopSendQueueTest`.
+
+**Still open, without a test.** A refusal needs CPU time too. With 1.2 cores per replica, of which the compiler took a third, the loops refused about
+as fast as calls arrived. The profile is flat and lies in Netty. HTTP requests and streams have no such refusal, and were not measured.
+
+## 3,000,000 commands/s on 8 cores, with a crash
+
+    bin/seatlog bench --rate 3000000 --duration 20s --random-faults 1 --fault-kinds kill --fault-duration 10s --seed 101
+
+K22A Only commands of the first second took over 2.6 s, and the generator was at most 0.3 s late. Each replica's state, logged every 100 ms:
+
+| Time, s | Event |
+|---|---|
+| 0 to 0.4 | Each of the five replicas assumes 8 cores, and together they admit 450,000 commands before a delay shows. Clients hedge |
+| 0.4 to 2.5 | The executors work on those. The rate limit falls to its minimum, and hedges wait in the retry queues |
+| 2.4 | The kill. Commands with an attempt on that replica can no longer be refused |
+| 2.5 to 5.4 | Their retries share a slowly rising rate limit with new commands |
+
+**Still open.** A smaller headroom would delay the opening of a sale, and a strict priority for retries would let one client starve the others.
+Neither was built. **Test:** `OverloadSimulationTest.answersWithinFiveSecondsOfASuddenOverloadAndACrash`, which is expected to fail.

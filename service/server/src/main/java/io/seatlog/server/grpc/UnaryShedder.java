@@ -1,0 +1,166 @@
+package io.seatlog.server.grpc;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Status.Code;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionEncoder;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Stream;
+import io.netty.util.AsciiString;
+import io.seatlog.api.Command;
+import io.seatlog.api.Result;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.Status;
+import io.seatlog.server.connection.ClientConnection;
+import io.seatlog.server.submission.ResultDecoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses Submit and GetSeat calls while the {@link ReadTurn} is overdue. It answers their HTTP/2 frames itself, because a
+ * refusal through gRPC costs as much as an admission. See journal/late-answers-in-overload.md.
+ */
+final class UnaryShedder extends Http2FrameListenerDecorator {
+    private enum State {
+        AWAITING_COMMAND,
+        ANSWERED
+    }
+
+    private static final AsciiString SUBMIT_PATH =
+            AsciiString.of("/" + SeatLogGrpc.getSubmitMethod().getFullMethodName());
+    private static final AsciiString GET_SEAT_PATH =
+            AsciiString.of("/" + SeatLogGrpc.getGetSeatMethod().getFullMethodName());
+    private static final Http2Headers HEADERS = createHeaders();
+    private static final Http2Headers TRAILERS = addStatus(new DefaultHttp2Headers(), Code.OK);
+    private static final Http2Headers READ_REFUSAL = addStatus(createHeaders(), Code.RESOURCE_EXHAUSTED)
+            .add("grpc-message", Status.OVERLOADED.name())
+            .addInt(GrpcSeatService.RETRY_DELAY_KEY.name(), ResultDecoder.OVERLOADED_RETRY_MILLIS);
+
+    /** A compression flag and a length. */
+    private static final int PREFIX_BYTES = 5;
+
+    /** No valid command is longer. */
+    private static final int MAX_ECHOED_COMMAND_BYTES = 1 << 10;
+
+    private final ClientConnection connection;
+    private final Http2Connection streams;
+    private final Http2ConnectionEncoder encoder;
+    private final Http2Connection.PropertyKey stateKey;
+    private final Runnable onRefusal;
+
+    UnaryShedder(Http2ConnectionHandler handler, ClientConnection connection, Runnable onRefusal) {
+        super(handler.decoder().frameListener());
+        this.connection = connection;
+        this.onRefusal = onRefusal;
+        streams = handler.connection();
+        encoder = handler.encoder();
+        stateKey = streams.newKey();
+    }
+
+    @Override
+    public void onHeadersRead(
+            ChannelHandlerContext context,
+            int streamId,
+            Http2Headers headers,
+            int streamDependency,
+            short weight,
+            boolean exclusive,
+            int padding,
+            boolean endOfStream)
+            throws Http2Exception {
+        Http2Stream stream = streams.stream(streamId);
+        State state = findState(stream);
+        if (state == State.AWAITING_COMMAND) {
+            refuseCommand(context, stream, "");
+        }
+        if (state != null) {
+            return;
+        }
+        boolean isRead = AsciiString.contentEquals(GET_SEAT_PATH, headers.path());
+        // After a stream's first headers, gRPC may have a call that executes. It also checks the first token.
+        if (stream == null
+                || stream.isTrailersReceived()
+                || endOfStream
+                || !connection.isAuthenticated()
+                || !(isRead || AsciiString.contentEquals(SUBMIT_PATH, headers.path()))
+                || ReadTurn.getCurrentTurn().admitCall()) {
+            super.onHeadersRead(context, streamId, headers, streamDependency, weight, exclusive, padding, endOfStream);
+            return;
+        }
+        onRefusal.run();
+        stream.setProperty(stateKey, isRead ? State.ANSWERED : State.AWAITING_COMMAND);
+        if (isRead) {
+            var _ = encoder.writeHeaders(context, streamId, READ_REFUSAL, 0, true, context.newPromise());
+        }
+    }
+
+    @Override
+    public int onDataRead(ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream)
+            throws Http2Exception {
+        Http2Stream stream = streams.stream(streamId);
+        State state = findState(stream);
+        if (state == null) {
+            return super.onDataRead(context, streamId, data, padding, endOfStream);
+        }
+        if (state == State.AWAITING_COMMAND) {
+            refuseCommand(context, stream, readRequestId(data));
+        }
+        return data.readableBytes() + padding;
+    }
+
+    private @Nullable State findState(@Nullable Http2Stream stream) {
+        return stream == null ? null : stream.getProperty(stateKey);
+    }
+
+    /** The HTTP/2 handler flushes the frames at the end of the read. */
+    private void refuseCommand(ChannelHandlerContext context, Http2Stream stream, String requestId) {
+        stream.setProperty(stateKey, State.ANSWERED);
+        byte[] result = Result.newBuilder()
+                .setRequestId(requestId)
+                .setStatus(Status.OVERLOADED)
+                .setRetryAfterMs(ResultDecoder.OVERLOADED_RETRY_MILLIS)
+                .build()
+                .toByteArray();
+        ByteBuf message = Unpooled.buffer(PREFIX_BYTES + result.length)
+                .writeByte(0)
+                .writeInt(result.length)
+                .writeBytes(result);
+        var _ = encoder.writeHeaders(context, stream.id(), HEADERS, 0, false, context.newPromise());
+        var _ = encoder.writeData(context, stream.id(), message, 0, false, context.newPromise());
+        var _ = encoder.writeHeaders(context, stream.id(), TRAILERS, 0, true, context.newPromise());
+    }
+
+    /** Returns "" unless {@code data} is one whole, uncompressed command. */
+    private static String readRequestId(ByteBuf data) {
+        int start = data.readerIndex();
+        int length = data.readableBytes() - PREFIX_BYTES;
+        if (length < 0
+                || length > MAX_ECHOED_COMMAND_BYTES
+                || data.getByte(start) != 0
+                || data.getInt(start + 1) != length) {
+            return "";
+        }
+        try {
+            return Command.parseFrom(data.nioBuffer(start + PREFIX_BYTES, length))
+                    .getRequestId();
+        } catch (InvalidProtocolBufferException _) {
+            return "";
+        }
+    }
+
+    private static Http2Headers createHeaders() {
+        return new DefaultHttp2Headers()
+                .status(AsciiString.of("200"))
+                .add(AsciiString.of("content-type"), AsciiString.of("application/grpc"));
+    }
+
+    private static Http2Headers addStatus(Http2Headers headers, Code code) {
+        return headers.addInt(AsciiString.of("grpc-status"), code.value());
+    }
+}
