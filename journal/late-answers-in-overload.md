@@ -25,10 +25,10 @@ at once and create no gRPC call. **Cost:** such a call is not validated, and its
 | 6 and 6 | Before | 36.2 | 107,975 | 20.9 (one replica) | 5.0 |
 | 6 and 6 | Both fixes | 13.2; 16.4 with a profiler | 0 | 10.2 | 0.1 |
 | 12, shared | Both, with 1,024 commands per turn of the generator | 6.4 | 0 | 1.4 | 1.7 |
-UNARY12
+| 12, shared | Both, with 128 | 3.95 | 0 | | |
 | 4 for one replica, and 8 | The generator's fix, with and without the replica's | 1.6 and 1.5 | 0 | | |
 
-In the last three rows the generator was the bottleneck, and all refusals were its own.
+In the last three rows the generator was the bottleneck, and nearly all refusals were its own. No pair of runs isolates the fix of the replica.
 
 **Tests.** `UnaryOverloadTest` and `LoopSendQueueTest`.
 
@@ -39,7 +39,8 @@ as fast as calls arrived. The profile is flat and lies in Netty. HTTP requests a
 
     bin/seatlog bench --rate 3000000 --duration 20s --random-faults 1 --fault-kinds kill --fault-duration 10s --seed 101
 
-K22A Only commands of the first second took over 2.6 s, and the generator was at most 0.3 s late. Each replica's state, logged every 100 ms:
+Two runs took 5.4 and 4.1 s, with no unknown outcome; the second had all [fixes for retries](retry-waits-exceed-bound.md). In the first, only commands of the
+first second took over 2.6 s, and the generator was at most 0.3 s late. Each replica's state, logged every 100 ms:
 
 | Time, s | Event |
 |---|---|

@@ -24,7 +24,8 @@ class OverloadSimulationTest {
     /** The headroom is 25 times the capacity, as if the replicas had far less CPU time than their cores suggest. */
     @Test
     @ExpectedToFail(
-            value = "the first burst is admitted before any delay is measured, and its retries then wait for the rate limit",
+            value =
+                    "the first burst is admitted before any delay is measured, and its retries then wait for the rate limit",
             withExceptions = AssertionError.class)
     void answersWithinFiveSecondsOfASuddenOverloadAndACrash() {
         var report = new LatencyReport();
