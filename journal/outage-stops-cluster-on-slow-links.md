@@ -23,14 +23,18 @@
 
 ## Result
 
-One run each on processes, before the last three fixes, at 400,000/s with seed 1. Five replicas and the generator shared 12 cores of a busy machine.
-No command that was submitted after the heal had an unknown outcome.
+The six outage scenarios of `bench` on processes, at 400,000/s with seeds 1, 2 and 3. Five replicas and the generator shared 12 cores of a busy machine.
+All 18 runs met both bounds of 5 s, and none was repeated. No command that was submitted after the heal had an unknown outcome; 0.5 to 1.3 million per run were refused.
+The closest run took 4.999 s to execute half the load again.
 
-| Bandwidth, outage | Half the load executes in this second after the heal, and all later ones | Slowest answer after the heal, s |
+| Bandwidth, outage | `executing_again_ms`, in s | Slowest answer after the heal, s |
 |---|---|---|
-| 200 Mbit/s, 1 s | 4th | 4.1 |
-| 400 Mbit/s, 3 s | 3rd | 1.0 |
-| 200 Mbit/s, 10 s | 3rd | 1.7 |
+| 200 Mbit/s, 1 s | 3.0, 5.0, 3.0 | 3.0, 3.2, 2.6 |
+| 200 Mbit/s, 3 s | 2.0, 2.0, 2.0 | 1.1, 1.3, 1.2 |
+| 200 Mbit/s, 10 s | 2.0, 3.0, 3.0 | 1.2, 1.3, 1.4 |
+| 400 Mbit/s, 1 s | 3.0, 1.0, 1.0 | 2.3, 2.0, 1.6 |
+| 400 Mbit/s, 3 s | 3.0, 2.0, 2.0 | 1.0, 1.1, 1.2 |
+| 400 Mbit/s, 10 s | 2.0, 3.0, 2.0 | 0.8, 1.0, 1.2 |
 
 In the simulator, counting every link took the slowest answer after an outage of 10 s from 9.2 s to 3.0 s. One of 18 outages of 10 to 18 s then
 still failed, and the others took up to 3.2 s: 19 requests ended as unknown, and their retries, which do not set `may_have_executed`, were refused
