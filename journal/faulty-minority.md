@@ -57,6 +57,7 @@ in 5 s, without end. It now starts none while it is suspended.
 
 **Result.** In the simulator, for all 30 choices of the laggard and the two crashes, the commands of the first 0.7 s after the crashes had executed
 within 1.7 s. After the laggard had been full for over a minute, which lets its limit expire, seven choices took up to 2.3 s. No outcome was unknown.
+The fix has not been shown on processes: in four attempts, the laggard was not full, or not running, when the two replicas crashed.
 
 **Cost.** The wire format changed, and a laggard can exceed its limit by the reserve. Only a snapshot frees the reserve, so repeated losses of the
 quorum during one transfer can use it up. Open commands then stay unknown as before.
