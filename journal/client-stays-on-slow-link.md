@@ -8,9 +8,14 @@ unlimited links, 7,358 and 43,133 of 90,000 commands ended as unknown in two run
 **Cause.** `attemptTimeout` did not apply while the replica still answered earlier messages, and those answers also ruled out silence.
 That exception was meant for the client's shared uplink, but had no bound.
 
-**Fix.** The exception ends once another replica has answered a later message. During congestion it lasts 2 s longer, since a ping on an
-idle connection can overtake a burst on a shared link.
+**Fix.** The exception ends once another replica has answered a later message. During congestion it stays, since a ping on an idle connection
+overtakes a backlog on a shared link. New commands then go to another replica instead, which adds no bytes.
 
-**Cost.** New commands still go to the nearest replica first, and so take `attemptTimeout` more while its link is slow.
+**A fix that failed.** During congestion, the exception first lasted only 2 s longer. Another independent tester (a model) then got the hedge
+storm back: bursts at 70% of a shared 1 Mbit/s left up to 51,808 of 120,000 commands unknown. Now three runs leave none, although up to 27,050
+take over 5 s on busy cores, as up to 19,760 did before both changes.
 
-**Test.** `SlowUplinkTest.leavesReplicasWhoseOwnLinksAreSlowerThanTheLoad`.
+**Cost.** Outside congestion, new commands still go to the nearest replica first, and so take `attemptTimeout` more while its link is slow.
+
+**Tests.** `SlowUplinkTest.leavesReplicasWhoseOwnLinksAreSlowerThanTheLoad` and `copiesNoBacklogDuringCongestion`. In the first tester's
+script, all 90,000 commands execute within 5 s.

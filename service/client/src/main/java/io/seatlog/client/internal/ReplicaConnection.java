@@ -51,7 +51,7 @@ public final class ReplicaConnection {
     private final long pingDelayNanos;
     private final long pingTimeoutNanos;
     private final long streamTimeoutNanos;
-    private final long maxCongestedWaitNanos;
+    private final long attemptTimeoutNanos;
     /** A ping holds its send time relative to this, which is never 0. */
     private final long originNanos;
 
@@ -83,7 +83,7 @@ public final class ReplicaConnection {
         pingDelayNanos = Math.min(options.silenceTimeout().toNanos() * 3 / 8, POLL_INTERVAL_NANOS);
         pingTimeoutNanos = options.silenceTimeout().toNanos() - pingDelayNanos;
         streamTimeoutNanos = Math.max(options.requestTimeout().toNanos(), MIN_STREAM_TIMEOUT_NANOS);
-        maxCongestedWaitNanos = options.attemptTimeout().toNanos() + CongestionDetector.SILENCE_EXTENSION_NANOS;
+        attemptTimeoutNanos = options.attemptTimeout().toNanos();
         reconnectNanos = scheduler.getTimeNanos();
         originNanos = reconnectNanos - 1;
         deliveredThroughNanos = originNanos;
@@ -140,13 +140,18 @@ public final class ReplicaConnection {
 
     /**
      * Returns true if the replica is still answering earlier messages, and a hedge of {@code attempt} would probably wait
-     * in the same queue. Another replica's answer to a later message refutes that, although a ping can overtake a burst.
+     * in the same queue. Another replica's answer to a later message refutes that, except in congestion: a ping overtakes the backlog of another connection.
      */
     boolean isBehindSharedQueue(Attempt attempt, long nowNanos) {
         return health.isReady()
                 && attempt.sentNanos - deliveredThroughNanos >= 0
-                && (!congestion.hasDeliveryAfter(attempt.sentNanos)
-                        || (congestion.isCongested(nowNanos) && nowNanos - attempt.sentNanos < maxCongestedWaitNanos));
+                && (!congestion.hasDeliveryAfter(attempt.sentNanos) || congestion.isCongested(nowNanos));
+    }
+
+    /** Returns true if congestion withholds a hedge. New commands can go elsewhere, since that adds no bytes to the link. */
+    boolean isBacklogged(long nowNanos) {
+        Attempt oldest = congestion.isCongested(nowNanos) ? attempts.findOldestActiveAttempt() : null;
+        return oldest != null && nowNanos - oldest.sentNanos >= attemptTimeoutNanos;
     }
 
     /** Records the arrival of a ResultBatch, and its state if it has one. */

@@ -151,10 +151,10 @@ public final class ReplicaSet {
         return replica.roundTrip.hasSample() ? replica.roundTrip.getRoundTripNanos() : Long.MAX_VALUE;
     }
 
-    /** Lower is better. Readiness matters most, then being untried, then being past probation. */
+    /** Lower is better. Readiness matters most, then being untried, then being past probation and without a backlog. */
     private static int computeRank(ReplicaConnection replica, long triedReplicas, long nowNanos) {
         return (replica.health.isReady() ? 0 : 4)
                 + ((replica.bit & triedReplicas) == 0 ? 0 : 2)
-                + (replica.health.isStable(nowNanos) ? 0 : 1);
+                + (replica.health.isStable(nowNanos) && !replica.isBacklogged(nowNanos) ? 0 : 1);
     }
 }

@@ -32,6 +32,17 @@ class SlowUplinkTest {
         }
     }
 
+    /** Gives the connection a queue of its own, in which each command takes 20 ms. */
+    private void limitConnection(FakeReplica replica) {
+        var idleMillis = new AtomicLong();
+        replica.uplinkDelayNanos = batch -> {
+            long nowMillis = client.scheduler.getElapsedMillis();
+            idleMillis.set(Math.max(idleMillis.get(), nowMillis) + 20L * batch.getOwnersCount());
+            return TimeUnit.MILLISECONDS.toNanos(idleMillis.get() - nowMillis);
+        };
+        replica.commitMillis = 0;
+    }
+
     @ParameterizedTest
     @CsvSource({"300, 1, 500", "300, 4, 2000", "10, 300, 4000"})
     void sendsFewHedgesOnALinkThatCarriesTheLoad(long batchMillis, int batchCount, long intervalMillis) {
@@ -53,21 +64,29 @@ class SlowUplinkTest {
         assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
     }
 
+    /** A ping overtakes the backlog of another connection, which is no sign of spare bandwidth. */
+    @Test
+    void copiesNoBacklogDuringCongestion() {
+        sendBursts(300, 1, 500, 10);
+        client.replicas.forEach(this::limitConnection);
+
+        for (int index = 0; index < 300; index++) {
+            client.sendCommand();
+        }
+
+        assertThat(client.awaitResults())
+                .filteredOn(result -> result.tag() >= 10)
+                .hasSize(300)
+                .allMatch(result -> result.attemptCount() == 1);
+    }
+
     /** Answers keep arriving every 20 ms, so only the age of a command shows that its link is too slow. */
     @ParameterizedTest
     @CsvSource({"1, 0, 2500", "2, 0, 4500", "1, 10, 4500"})
     void leavesReplicasWhoseOwnLinksAreSlowerThanTheLoad(int slowLinkCount, int earlierBurstCount, long maxMillis) {
         sendBursts(300, 1, 500, earlierBurstCount);
         client.replicas.forEach(replica -> replica.uplinkDelayNanos = batch -> 0);
-        for (FakeReplica replica : client.replicas.subList(0, slowLinkCount)) {
-            var idleMillis = new AtomicLong();
-            replica.uplinkDelayNanos = batch -> {
-                long nowMillis = client.scheduler.getElapsedMillis();
-                idleMillis.set(Math.max(idleMillis.get(), nowMillis) + 20L * batch.getOwnersCount());
-                return TimeUnit.MILLISECONDS.toNanos(idleMillis.get() - nowMillis);
-            };
-            replica.commitMillis = 0;
-        }
+        client.replicas.subList(0, slowLinkCount).forEach(this::limitConnection);
 
         for (int index = 0; index < 3_000; index++) {
             client.sendCommand();
