@@ -25,8 +25,7 @@ class AdmissionTest extends Scenario {
 
     @Test
     void refusesAtDeduplicationLimitAndKeepsEveryResultOfRetryWindow() {
-        // The limit on commands in flight follows maxBytes, and must allow two batches for this load.
-        long maxBytes = 200_000;
+        long maxBytes = 100_000;
         long retryWindowMicros = 4 * SECOND;
         startCluster(new Settings().setMaxDeduplicationBytes(maxBytes).setRetryWindowMicros(retryWindowMicros));
         // R1 has no limit and hears of none, so it still answers retries while R0 refuses.
@@ -37,14 +36,13 @@ class AdmissionTest extends Scenario {
         runUntil(() -> cluster.replicas.stream().allMatch(replica -> replica.getState() == LogStatus.State.SERVING));
 
         List<Attempt> attempts = new ArrayList<>();
-        // The state follows the table's size one step later, and a batch submitted in between is refused.
-        while (getReplica(R0).getMetric(Metric.DEDUPLICATION_BYTES) <= maxBytes && requestCount < 10_000) {
+        while (getReplica(R0).getState() == LogStatus.State.SERVING && requestCount < 10_000) {
             attempts.addAll(submitBatch(R0));
             runFor(10 * MILLISECOND);
         }
         runFor(200 * MILLISECOND);
         long tableBytes = getReplica(R0).getMetric(Metric.DEDUPLICATION_BYTES);
-        assertThat(tableBytes).isBetween(maxBytes, maxBytes + 100_000);
+        assertThat(tableBytes).isBetween(maxBytes, 2 * maxBytes);
         assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.OVERLOADED);
         assertThat(submitBatch(R0)).allMatch(attempt -> attempt.outcome == Outcome.OVERLOADED);
 
@@ -166,7 +164,6 @@ class AdmissionTest extends Scenario {
         return attempts.getLast().outcome;
     }
 
-    /** Each command has a new request ID and a key of its own. */
     private static Packet removeTableLimit(Packet packet) {
         if (!(packet.message() instanceof Heartbeat heartbeat)) {
             return packet;
@@ -190,6 +187,7 @@ class AdmissionTest extends Scenario {
         return new Packet(packet.sender(), packet.receiver(), packet.incarnation(), packet.position(), rewritten);
     }
 
+    /** Each command has a new request ID and a key of its own. */
     private List<Attempt> submitBatch(int replica) {
         return cluster.submitRequests(
                 replica,

@@ -70,7 +70,8 @@ public final class AdmissionController {
 
     public State getState() {
         State state = readiness.getState();
-        return state == State.SERVING && getCredits() == 0 ? State.OVERLOADED : state;
+        // The table can have filled since the last update, and the next one would refuse what is admitted now.
+        return state == State.SERVING && (getCredits() == 0 || tableLimit.isReached()) ? State.OVERLOADED : state;
     }
 
     /** Returns the number of admitted commands that have not been reported. */
