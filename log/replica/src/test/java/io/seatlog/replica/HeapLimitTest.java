@@ -17,6 +17,7 @@ import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.runtime.Output;
 import java.nio.file.Path;
@@ -126,6 +127,8 @@ class HeapLimitTest {
                     new Message.CommitNop(0, unused),
                     new Message.CommitNop(2, unused));
         }
+        // Without peers, a command executes only if the log shows that a majority has reached its time.
+        stored.syncRecord(stored.createCurrentState(new StoredTime(timestamp, timestamp)));
         stored.writeMarker();
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ class MixedFilesTest {
         for (int restart = 0; restart < 4; restart++) {
             replica.startProcess();
             replica.syncPromises(5);
-            replica.syncRecord(replica.createCurrentState());
+            replica.syncRecord(replica.createCurrentState(StoredTime.UNKNOWN));
             replica.writeMarker();
         }
         replica.writeFiles(copy);

@@ -132,7 +132,7 @@ final class StoredReplica {
         retainUntilByRecord.clear();
         unmarkedRecords.clear();
         incarnation = ++highestIncarnation;
-        syncRecord(createCurrentState());
+        syncRecord(createCurrentState(StoredTime.UNKNOWN));
         writeMarker();
     }
 
@@ -153,7 +153,7 @@ final class StoredReplica {
         long watermark = timestamp++;
         storage.saveSnapshotUrgently(
                 new Snapshot(watermark, new TreeMap<>(), createBackup().parts()));
-        syncRecord(new Message.SnapshotSaved(watermark), createCurrentState());
+        syncRecord(new Message.SnapshotSaved(watermark), createCurrentState(StoredTime.UNKNOWN));
         writeMarker();
         storage.truncateLog(watermark);
         unmarkedRecords.clear();
@@ -180,10 +180,10 @@ final class StoredReplica {
         position++;
     }
 
-    MembershipState createCurrentState() {
+    MembershipState createCurrentState(StoredTime time) {
         var zero = TimestampVector.createZero(REPLICA_COUNT);
         var incarnations = TimestampVector.create(REPLICA_COUNT, index -> index == config.self() ? incarnation : 0);
         return new MembershipState(
-                config.identity(), DiskState.CURRENT, 0, incarnations, zero, zero, zero, 0, StoredTime.UNKNOWN);
+                config.identity(), DiskState.CURRENT, 0, incarnations, zero, zero, zero, 0, time);
     }
 }

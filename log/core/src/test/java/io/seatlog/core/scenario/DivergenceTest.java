@@ -5,6 +5,7 @@ import static io.seatlog.command.LogStatus.State.DISPUTED;
 import static io.seatlog.command.LogStatus.State.DIVERGED;
 import static io.seatlog.command.LogStatus.State.SERVING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DivergenceTest extends Scenario {
     private static final long CORRUPTED_KEY = 7;
@@ -286,11 +288,7 @@ class DivergenceTest extends Scenario {
         cluster.clearDropRules();
         runUntil(() -> getReplica(R4).getState() == DIVERGED);
         restartWithEmptyDisk(R4);
-        for (int index = 0; index < ResultSums.MAX_ENTRY_COUNT + 100; index++) {
-            submitRequest(R0, createRequest("command" + index, 100 + index));
-            runFor(ResultSums.CHECKPOINT_MICROS);
-            cluster.sentPackets.clear();
-        }
+        replaceAllSums();
         getReplica(R4).startProcess();
         // R4 has a copy of the state of R0 or R2, so those three cannot outvote its earlier state.
         crashReplicas(R3);
@@ -300,6 +298,26 @@ class DivergenceTest extends Scenario {
 
         assertThat(getReplica(R1).getState()).isEqualTo(SERVING);
         assertThat(getReplica(R1).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("x");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no peer has the sums that would show the repair", withExceptions = AssertionError.class)
+    void replicaThatMissedTheRepairByARestartCatchesUpAfterAnyAbsence() {
+        startDisputeWithTwoLaggards();
+        crashReplicas(R1);
+        // As if the fault had never reached the disk of R2.
+        getReplica(R2).savedSnapshot = getReplica(R0).savedSnapshot;
+        getReplica(R2).startProcess();
+        getReplica(R3).startProcess();
+        getReplica(R4).startProcess();
+        runFor(8 * SECOND);
+        assumeThat(getReplica(R0).getState()).isEqualTo(SERVING);
+        replaceAllSums();
+
+        getReplica(R1).startProcess();
+        runCommands(10 * SECOND);
+
+        assertThat(getReplica(R1).getState()).isEqualTo(SERVING);
     }
 
     @Test
@@ -474,6 +492,14 @@ class DivergenceTest extends Scenario {
         for (long end = cluster.getTime() + durationMicros; cluster.getTime() < end; ) {
             submitRequest(R0, createRequest("command@" + cluster.getTime(), KEY));
             runFor(50 * MILLISECOND);
+        }
+    }
+
+    private void replaceAllSums() {
+        for (int index = 0; index < ResultSums.MAX_ENTRY_COUNT + 100; index++) {
+            submitRequest(R0, createRequest("command" + index, 100 + index));
+            runFor(ResultSums.CHECKPOINT_MICROS);
+            cluster.sentPackets.clear();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.LogStatus;
@@ -24,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first start on logs of an earlier release, which have a limit that a wrong clock has requested. */
 class InheritedLimitTest extends ClockScenario {
@@ -52,6 +54,22 @@ class InheritedLimitTest extends ClockScenario {
         restartWithEmptyDisk(R1);
         runUntilServing(R1, R2, R3, R4);
         requireProgressAtTrueTime(R1, R2, R3, R4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a rejoin lowers the inherited limit", withExceptions = AssertionError.class)
+    void rejoinAfterUpgradeWithTrustedDisksNeedsOnlyQuorum() {
+        stopWithInheritedLimit(false);
+        for (int replica : new int[] {R2, R3, R4}) {
+            getReplica(replica).startWithTrustedDisk();
+        }
+        startProcesses(R0, R1);
+        runFor(10 * SECOND);
+        assumeThat(cluster.replicas).allMatch(replica -> replica.getState() == LogStatus.State.SERVING);
+
+        crashReplicas(R0);
+        restartWithEmptyDisk(R1);
+        runUntilServing(R1, R2, R3, R4);
     }
 
     @ParameterizedTest(name = "killed after {0} ms")
