@@ -68,7 +68,7 @@ record ReplicaProbe(ReplicaConfig replica, ReplicaStatus status, String error) {
             }
         }
         if (description.startsWith("Network closed") || description.startsWith("Connection reset")) {
-            return "the replica closed the connection; if it uses TLS, cluster.toml needs a [security] table";
+            return "the replica closed the connection; if it still runs and uses TLS, cluster.toml needs a [security] table";
         }
         return failure.getCode() == Status.Code.DEADLINE_EXCEEDED && description.contains("CallOptions")
                 ? "no answer within the timeout"

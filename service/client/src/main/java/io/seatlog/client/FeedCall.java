@@ -78,6 +78,13 @@ final class FeedCall implements AutoCloseable {
         return received;
     }
 
+    /** Returns how many of the queued batches have a cursor. */
+    synchronized long countQueuedCursors() {
+        return queue.stream()
+                .filter(received -> !received.batch().getCursor().isEmpty())
+                .count();
+    }
+
     synchronized long readClockNanos() {
         return isFull() ? lastByteNanos : System.nanoTime() - originNanos;
     }

@@ -169,13 +169,17 @@ public final class FeedSubscription implements AutoCloseable {
         long deadlineNanos = options.endpoints().size() == 1
                 ? silenceDeadlineNanos
                 : Math.min(silenceDeadlineNanos, lag.getDeadlineNanos());
+        // One batch per poll would leave a consumer with a fixed cost per poll ever further behind.
+        long remainingCursorCount = currentCall.countQueuedCursors();
         for (FeedCall.ReceivedBatch received = currentCall.pollBatch(Math.min(timeoutNanos, deadlineNanos - nowNanos));
                 received != null;
                 received = currentCall.pollBatch(0)) {
             continuedBatches.add(received.batch());
             if (!received.batch().getCursor().isEmpty()) {
                 lag.recordCursor(received.batch(), received.arrivalNanos());
-                return advanceCursor(received.batch().getCursor());
+                if (--remainingCursorCount <= 0) {
+                    return advanceCursor(received.batch().getCursor());
+                }
             }
         }
         if (nowNanos < deadlineNanos) {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -112,7 +113,7 @@ public final class SeatClient implements AutoCloseable {
         }
         PendingCall call = new PendingCall(requestId, command.operation(), new CompletableFuture<>());
         int[] seats = command.seats().stream().mapToInt(Integer::intValue).toArray();
-        long ttlMillis = command.ttl().toMillis();
+        long ttlMillis = TimeUnit.MILLISECONDS.convert(command.ttl());
         long startNanos = System.nanoTime();
         while (!trySubmit(call, seats, command.owner(), ttlMillis, startNanos)) {
             if (!awaitCapacity(capacityTimeout.minusNanos(System.nanoTime() - startNanos))) {

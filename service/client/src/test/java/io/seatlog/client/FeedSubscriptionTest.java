@@ -99,6 +99,27 @@ class FeedSubscriptionTest {
     }
 
     @Test
+    void slowConsumerGetsAllQueuedChangesInOnePoll() throws Exception {
+        startReplica((cursor, responses) -> {
+            for (int owner = 1; owner <= 200; owner++) {
+                responses.onNext(createBatch(owner, "after " + owner));
+            }
+            responses.onNext(createBatch(201, ""));
+            responses.onError(Status.UNAVAILABLE.asException());
+        });
+        try (FeedSubscription subscription = openSubscription(TIMEOUT)) {
+            List<ChangeBatch> batches = new ArrayList<>();
+            for (int pollCount = 0; pollCount < 50 && batches.size() < 200; pollCount++) {
+                batches.addAll(subscription.pollChanges(TIMEOUT).orElseThrow().batches());
+                Thread.sleep(200);
+            }
+
+            assertThat(batches).hasSize(200).doesNotHaveDuplicates();
+            assertThat(subscription.getCursor()).isEqualTo("after 200");
+        }
+    }
+
+    @Test
     void reportsExpiryOnceEveryReplicaHasRejectedTheCursor() throws Exception {
         var secondStatus = new AtomicReference<>(Status.UNAVAILABLE);
         var secondCallCount = new AtomicInteger();

@@ -95,6 +95,7 @@ class SeatClientTest {
                 io.grpc.Status.INVALID_ARGUMENT.withDescription("seat is -2").asException());
 
         assertInvalid(client.release(-1, 1), "owner is -1");
+        assertInvalid(client.hold(-1, Duration.ofSeconds(Long.MAX_VALUE), 1), "owner is -1");
         assertInvalid(client.getSeat(-2), "seat is -2");
         assertInvalid(client.release(1, new int[65]), "got 65");
         assertInvalid(client.submit(UUID.randomUUID(), SeatCommand.release(1, 1)), "requestId");
