@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.DiskState;
-import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -183,7 +183,6 @@ final class StoredReplica {
     MembershipState createCurrentState(StoredTime time) {
         var zero = TimestampVector.createZero(REPLICA_COUNT);
         var incarnations = TimestampVector.create(REPLICA_COUNT, index -> index == config.self() ? incarnation : 0);
-        return new MembershipState(
-                config.identity(), DiskState.CURRENT, 0, incarnations, zero, zero, zero, 0, time);
+        return new MembershipState(config.identity(), DiskState.CURRENT, 0, incarnations, zero, zero, zero, 0, time);
     }
 }
