@@ -65,3 +65,6 @@ quorum during one transfer can use it up. Open commands then stay unknown as bef
 **Tests.** `FaultyMinorityTest.proposedCommandsAreDecidedWhileTheQuorumNeedsAFullLaggard`, and in `BoundedStateTest`
 `fullLaggardVotesOnOpenCommandsAndRetriesAfterTwoCrashes`, `everyCommandHasAnOutcomeIfTheLaggardBecomesFullInTheOnlyQuorum` and
 `retriesCannotExceedTheReserveOfAFullLaggard`.
+
+**Still open.** `BoundedStateTest.fullLaggardVotesOnOpenCommandsAfterRepeatedQuorumLosses` is expected to fail. Each of its five quorum losses brings 6 MB
+of retries. The third exhausts the reserve, and the open commands of the fourth and fifth end as unknown.

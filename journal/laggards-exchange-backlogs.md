@@ -9,3 +9,6 @@ for pulls, and delivered its whole backlog. In a script, a store with a limit of
 send a snapshot. With at most f of them, all may be faulty and a pull may be the only way forward, so the excess is still possible there.
 
 **Test.** `BoundedStateTest.fullLaggardTakesNoBacklogFromAnotherLaggard` fails without the fix.
+
+**Still open.** `BoundedStateTest.fullLaggardTakesNoBacklogFromAnotherLaggardIfItIgnoresOnlyTwoPeers` is expected to fail. It cuts one link to the
+laggard, which then knows of only two peers that have truncated. Its store again reaches 6.4 MB.

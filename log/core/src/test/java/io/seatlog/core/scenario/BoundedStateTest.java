@@ -23,9 +23,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** R0 proposes 600 KB/s. R4 has missed more than its peers retain, and cannot catch up. */
 class BoundedStateTest extends Scenario {
@@ -160,6 +163,31 @@ class BoundedStateTest extends Scenario {
         settleCluster();
     }
 
+    /** The retries of each quorum loss take 36% of the reserve, so the third loss exhausts it. */
+    @Test
+    @ExpectedToFail(value = "Only a snapshot frees the reserve", withExceptions = AssertionFailedError.class)
+    void fullLaggardVotesOnOpenCommandsAfterRepeatedQuorumLosses() {
+        startLaggard(createSettings());
+        List<@Nullable Outcome> outcomes = new ArrayList<>();
+        for (int loss = 0; loss < 5; loss++) {
+            cluster.clearDropRules();
+            cluster.addDropRule(packet -> packet.receiver() == R4 && isPack(packet));
+            runLoad(loss == 0 ? 8 * SECOND : 3 * SECOND, _ -> false);
+            partitionReplicas(R2, R3);
+            Attempt open = submitRequest(R0, createRequest("open" + loss, KEY));
+            runFor(2 * SECOND);
+            for (int index = 0; index < 100; index++) {
+                submitUnresolved(new Request("retry" + commandCount++, cluster.getTime(), COMMAND_BYTES, OTHER_KEY));
+                runFor(10 * MILLISECOND);
+            }
+            runFor(2 * SECOND);
+            outcomes.add(open.outcome);
+        }
+
+        assertThat(outcomes).startsWith(Outcome.EXECUTED, Outcome.EXECUTED);
+        assertThat(outcomes.getLast()).isEqualTo(Outcome.EXECUTED);
+    }
+
     @Test
     void finishesSlowTransferFromOnlySourceAfterRepeatedStarts() {
         startCluster(createSettings().setReplicaCount(3));
@@ -236,27 +264,26 @@ class BoundedStateTest extends Scenario {
         settleCluster();
     }
 
-    /** Seed 3001314. Both laggards lack an instance of R1, and each has filled its store with other instances of R0. */
+    /** Seed 3001314. */
     @Test
     void fullLaggardTakesNoBacklogFromAnotherLaggard() {
-        startCluster(createSettings());
-        partitionReplicas(R3, R4);
-        submitRequest(R1, createRequest("missed", KEY));
-        runFor(3 * SECOND);
-        for (int isolated : new int[] {R4, R3}) {
-            cluster.clearDropRules();
-            cluster.addDropRule(BoundedStateTest::isPack);
-            partitionReplicas(isolated);
-            runLoad(7 * SECOND, _ -> false);
-        }
-        assertThat(peakBytes[R4]).isBetween(MAX_STORE_BYTES, MAX_PEAK_BYTES);
-
-        cluster.clearDropRules();
-        cluster.addDropRule(BoundedStateTest::isPack);
-        runLoad(3 * SECOND, _ -> false);
+        connectTwoFullLaggards(_ -> false);
 
         assertThat(LongStream.of(peakBytes)).allMatch(byteCount -> byteCount <= MAX_PEAK_BYTES);
         settleCluster();
+    }
+
+    /** R4 receives nothing from R2, so it knows of only f = 2 peers that have truncated what it lacks. */
+    @Test
+    @ExpectedToFail(
+            value = "A full laggard drops pulled proposals only if it ignores more than f peers",
+            withExceptions = AssertionFailedError.class)
+    void fullLaggardTakesNoBacklogFromAnotherLaggardIfItIgnoresOnlyTwoPeers() {
+        connectTwoFullLaggards(packet -> packet.sender() == R2 && packet.receiver() == R4);
+
+        assertThat(Math.max(0, peakBytes[R4] - MAX_PEAK_BYTES))
+                .as("bytes of R4 above MAX_PEAK_BYTES")
+                .isEqualTo(0);
     }
 
     @Test
@@ -366,6 +393,25 @@ class BoundedStateTest extends Scenario {
                 R0, createRequest("-".repeat(50_000), LongStream.range(100, 180).toArray()));
         runFor(3 * SECOND);
         cluster.clearDropRules();
+    }
+
+    /** R3 and R4 lack an instance of R1, and each fills its store with other instances of R0 before they are connected. */
+    private void connectTwoFullLaggards(Predicate<Packet> isDropped) {
+        startCluster(createSettings());
+        partitionReplicas(R3, R4);
+        submitRequest(R1, createRequest("missed", KEY));
+        runFor(3 * SECOND);
+        for (int isolated : new int[] {R4, R3}) {
+            cluster.clearDropRules();
+            cluster.addDropRule(isDropped.or(BoundedStateTest::isPack));
+            partitionReplicas(isolated);
+            runLoad(7 * SECOND, _ -> false);
+        }
+        assertThat(peakBytes[R4]).isBetween(MAX_STORE_BYTES, MAX_PEAK_BYTES);
+
+        cluster.clearDropRules();
+        cluster.addDropRule(isDropped.or(BoundedStateTest::isPack));
+        runLoad(3 * SECOND, _ -> false);
     }
 
     private Attempt submitUnresolved(Request request) {
