@@ -29,9 +29,10 @@ the same step, before a peer that had missed the decision could even hear of it.
 
 **Cost.** Up to one more second of instances in memory while a peer lags.
 
-**Tests.** `CompactionTest.peerThatMissesTheDecisionAtTheEndOfAStallPullsIt` fails without the fix. So does the schedule of
-`FaultyMinorityTest.quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas`, where the quorum installed one and two snapshots, and answered 34 and 67
-commands as unknown. No script reached the full 5 s, so the tests show the removal of this step, not that no other schedule can miss the bound.
+**Tests.** `CompactionTest.peerThatMissesTheDecisionAtTheEndOfAStallPullsIt` fails without the fix. So do the two cases of
+`FaultyMinorityTest.quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas` in which a replica's pulls are lost for 2.2 s: it installs a snapshot.
+The other two cases failed before the fix, with one and two snapshots and 34 and 67 unknown commands, but a review found that they now pass
+with `PullRetention` disabled. No script reached the full 5 s, so the tests show the removal of this step, not that no other schedule can miss the bound.
 
 ## Two crashes beside a full laggard
 

@@ -24,6 +24,7 @@ import io.seatlog.simulator.Network.Impairment;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The 5 s promise beside replicas that are neither healthy nor silent. See journal/faulty-minority.md. */
@@ -53,10 +54,13 @@ class FaultyMinorityTest {
         script.assertProgress(quorumMask);
     }
 
-    /** The first step of both seeds' failure: a snapshot, which makes the outcomes of all pending commands unknown. */
+    /**
+     * The first step of both seeds' failure: a snapshot, which makes the outcomes of all pending commands unknown. If the
+     * pulls of R0 are lost for 2.2 s, its peers still have the decisions only because of {@code PullRetention}.
+     */
     @ParameterizedTest
-    @ValueSource(doubles = {0.6, 0.7})
-    void quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas(double lossProbability) {
+    @CsvSource({"0.6, 0", "0.7, 0", "0.6, 2200", "0.7, 2200"})
+    void quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas(double lossProbability, int pullOutageMillis) {
         ScriptedCluster script = startCluster();
         List.of(
                         Accept.class,
@@ -72,6 +76,7 @@ class FaultyMinorityTest {
                 .forEach(type -> script.dropMessages(0b10100, 0b00001, type, FOREVER));
         script.cluster.network.addImpairment(
                 new Impairment(Effect.DROP, 0b10100, ALL_MASK, Message.class, lossProbability, 0), FOREVER);
+        script.dropMessages(0b00001, ALL_MASK, Message.Pull.class, pullOutageMillis * MILLISECOND);
         script.assertProgress(0b01011);
         assertThat(script.cluster.listHosts(0b01011))
                 .map(host -> host.getProcess().getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL))
