@@ -62,3 +62,8 @@ without one. With a round trip of 1 s, these steps exceed 5 s whatever the timeo
 `RelayingTest.chainGivesAnOutcomeWithinFiveSecondsWhileItsQuorumNeedsAStartingReplica` is expected to fail.
 
 In the other, the three replicas outside the quorum had slow disks, the deadline was not extended, and recoverers preempted each other for 3 s.
+`RelayingTest.chainGivesAnOutcomeWithinFiveSecondsOfAnOutageBesideSlowDisks` scripts such faults, and is expected to fail. The slowest outcomes of its four
+schedules take 5.5 to 7.4 s. In the trace of the first, all five replicas of the quorum start ballots for one prefix, six in all. Of 36 similar schedules, 14 missed the bound,
+and the slowest took 7.6 s.
+
+Preemption is not the only cause. With a temporary patch that let only the middle replica recover, the first schedule took 4.0 s, but 10 of the 14 still missed the bound.

@@ -10,6 +10,7 @@ import io.seatlog.command.Metric;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.model.Lookahead;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,13 +113,55 @@ class RelayingTest {
                     new ScriptedCluster(8, Lookahead.OFF, PlantedBug.NONE, 125 * MILLISECOND, /* isRelaying= */ true);
             script.cluster.network.setLatencies((_, _) -> hopMicros);
             script.scheduler.advanceTime(SECOND);
-            for (int sender = 0; sender < 5; sender++) {
-                int senderMask = 1 << sender;
-                script.dropMessages(senderMask, ~(senderMask << 1 | senderMask >> 1), Message.class, FOREVER);
-            }
+            cutLinksOutsideChain(script);
             script.cluster.listHosts(0b11100000).forEach(Host::stopProcess);
             script.restartReplica(4);
             script.assertProgress(ALL_MASK, 20 * SECOND);
+        }
+    }
+
+    /** Each of the four schedules misses the bound, by 0.5 to 2.4 s. One miss is enough to fail. */
+    @Test
+    @ExpectedToFail(
+            value = "Recovery ballots over four hops preempt each other, and do not end within 5 s",
+            withExceptions = AssertionError.class)
+    void chainGivesAnOutcomeWithinFiveSecondsOfAnOutageBesideSlowDisks() {
+        List<Violation> progressViolations = new ArrayList<>();
+        for (long hopMillis : new long[] {115, 125}) {
+            for (long outageMillis : new long[] {1_000, 2_000}) {
+                ScriptedCluster script = interruptBesideSlowDisks(hopMillis * MILLISECOND, outageMillis * MILLISECOND);
+                try {
+                    script.assertProgress(ALL_MASK, 20 * SECOND);
+                } catch (Violation violation) {
+                    if (violation.getProperty() != Violation.Property.PROGRESS) {
+                        throw violation;
+                    }
+                    progressViolations.add(violation);
+                }
+            }
+        }
+        assertThat(progressViolations).isEmpty();
+    }
+
+    /** Returns eight replicas after an outage of all links. R0 to R4 form a chain, and the others have syncs of 600 ms. */
+    private static ScriptedCluster interruptBesideSlowDisks(long hopMicros, long outageMicros) {
+        int slowMask = 0b11100000;
+        var script = new ScriptedCluster(8, Lookahead.OFF, PlantedBug.NONE, 125 * MILLISECOND, /* isRelaying= */ true);
+        script.cluster.network.setLatencies((_, _) -> hopMicros);
+        script.scheduler.advanceTime(SECOND);
+        script.cluster.listHosts(slowMask).forEach(host -> host.extraSyncMicros = 600 * MILLISECOND);
+        script.dropMessages(ALL_MASK | slowMask, ALL_MASK | slowMask, Message.class, outageMicros);
+        script.scheduler.advanceTime(outageMicros);
+        cutLinksOutsideChain(script);
+        script.dropMessages(slowMask, 0b01111, Message.class, FOREVER);
+        return script;
+    }
+
+    /** Each of R0 to R4 can then send only to the replicas with an adjacent index. */
+    private static void cutLinksOutsideChain(ScriptedCluster script) {
+        for (int sender = 0; sender < 5; sender++) {
+            int senderMask = 1 << sender;
+            script.dropMessages(senderMask, ~(senderMask << 1 | senderMask >> 1), Message.class, FOREVER);
         }
     }
 
