@@ -37,6 +37,8 @@ public final class ClusterClock {
     /** After a majority has been sampled, the time left for a distant peer to report an established time. */
     private static final long SAMPLE_GRACE = 400_000;
 
+    private static final long NO_OFFSET = Long.MIN_VALUE;
+
     private enum Phase {
         /** The offset is that of the wall clock, and no timestamp is taken from it. */
         UNSET,
@@ -45,7 +47,7 @@ public final class ClusterClock {
         ESTABLISHED
     }
 
-    private record Sample(long takenAt, Reading reading, long provenOffset) {}
+    private record Sample(long takenAt, Reading reading, long provenOffset, long echoedAt) {}
 
     private final int replicaCount;
     private final int majoritySize;
@@ -70,6 +72,15 @@ public final class ClusterClock {
     private long lackedMajorityAt;
     private long leadOverMajority;
     private long disagreementCount;
+
+    /** An established offset that this replica has stepped back from, and that the wall clocks may still confirm. */
+    private long abandonedOffset = NO_OFFSET;
+
+    /** The latest offset that further wall clocks could prove, as of {@link #maxProvableOffsetSetAt}. */
+    private long maxProvableOffset = NO_OFFSET;
+
+    private long maxProvableOffsetSetAt;
+    private long oldestEchoedAt;
 
     public ClusterClock(CoreConfig config) {
         replicaCount = config.getReplicaCount();
@@ -111,6 +122,16 @@ public final class ClusterClock {
         Arrays.setAll(arrivalTimes, peer -> reportedMicrosByPeer[peer] + minRoundTripByPeer[peer] / 2);
         long majorityMicros = Math.max(storedTime.clusterMicros(), findMajorityMicros(arrivalTimes));
         return Math.min(getClusterMicros(), majorityMicros + MAX_EXECUTION_LEAD);
+    }
+
+    /** Returns the latest time that cluster time may still step to, once a clock is corrected or another one is sampled. */
+    public long getMaxStepTargetMicros() {
+        return monotonicMicros + Math.max(offset, maxProvableOffset);
+    }
+
+    /** Whether all samples in use answer heartbeats sent after the monotonic time {@code micros}, and so show an earlier freeze. */
+    public boolean hasSampledAfter(long micros) {
+        return majoritySize == 1 || oldestEchoedAt > micros;
     }
 
     /** Returns the local wall clock minus cluster time. */
@@ -198,7 +219,9 @@ public final class ClusterClock {
                 sample.wallStepMicros(),
                 new OffsetBounds(cluster, cluster + roundTripMicros),
                 sample.isEstablished());
-        samplesByPeer.put(peer, new Sample(monotonicMicros, reading, sample.provenMicros() - monotonicMicros));
+        samplesByPeer.put(
+                peer,
+                new Sample(monotonicMicros, reading, sample.provenMicros() - monotonicMicros, sample.echoedMicros()));
     }
 
     /** Applies the recent samples, if they cover a majority of all replicas. */
@@ -206,6 +229,7 @@ public final class ClusterClock {
         long elapsedMicros = Math.min(monotonicMicros - adjustedAt, Timeouts.CONTACT);
         adjustedAt = monotonicMicros;
         provenMicros = 0;
+        long establishedOffset = phase == Phase.ESTABLISHED ? offset : NO_OFFSET;
         samplesByPeer.values().removeIf(sample -> monotonicMicros - sample.takenAt > Timeouts.CONTACT);
         if (phase == Phase.ESTABLISHED && offset < getEarliestPossibleOffset()) {
             // The monotonic clock has stood still, which also invalidates the samples.
@@ -235,10 +259,50 @@ public final class ClusterClock {
         if (phase != Phase.ESTABLISHED) {
             raiseProvisionalTime(readings);
         }
+        restoreAbandonedTime(readings, establishedOffset);
         slewOffset(readings, elapsedMicros / SLEW_DIVISOR);
         boolean hadAgreed = Math.abs(leadOverMajority) <= ALERT_THRESHOLD;
         leadOverMajority = offset - readings.clampToMajority(offset);
         disagreementCount += hadAgreed && Math.abs(leadOverMajority) > ALERT_THRESHOLD ? 1 : 0;
+        updateMaxProvableOffset(readings);
+        oldestEchoedAt =
+                samplesByPeer.values().stream().mapToLong(Sample::echoedAt).reduce(monotonicMicros, Math::min);
+    }
+
+    /**
+     * Among a bare majority, one frozen replica looks like a jump of the others' clocks, and they step back to its time.
+     * They return as far as the wall clocks later prove. Wall clocks far beyond the abandoned time have stepped.
+     *
+     * @param establishedOffset the offset before this adjustment, or {@link #NO_OFFSET} if it was not established
+     */
+    private void restoreAbandonedTime(ClockReadings readings, long establishedOffset) {
+        if (establishedOffset > offset + OffsetBounds.TOLERANCE) {
+            abandonedOffset = Math.max(abandonedOffset, establishedOffset);
+        }
+        if (abandonedOffset == NO_OFFSET) {
+            return;
+        }
+        long proven = readings.findProvenOffset(getWrongClockThreshold());
+        long target = Math.min(abandonedOffset, proven);
+        if (target > offset + ClockReadings.STEP_THRESHOLD && proven <= abandonedOffset + MAX_UNCONFIRMED_LEAD) {
+            offset = target;
+        }
+        if (Math.min(abandonedOffset, readings.getMajorityUpperBound()) <= offset + OffsetBounds.TOLERANCE) {
+            abandonedOffset = NO_OFFSET;
+        }
+    }
+
+    /**
+     * An established time does not follow a majority that is ahead. But the correction that completes such a majority
+     * makes a peer restore its abandoned time, so the previous bound stays until that time has arrived.
+     */
+    private void updateMaxProvableOffset(ClockReadings readings) {
+        if (phase != Phase.ESTABLISHED || leadOverMajority >= -ClockReadings.STEP_THRESHOLD) {
+            maxProvableOffset = readings.getMajorityUpperBound();
+            maxProvableOffsetSetAt = monotonicMicros;
+        } else if (monotonicMicros - maxProvableOffsetSetAt > MAX_UNCONFIRMED_LEAD) {
+            maxProvableOffset = abandonedOffset;
+        }
     }
 
     /** Before wall clocks replace the time of a cluster that has run, its running replicas get the time to connect. */

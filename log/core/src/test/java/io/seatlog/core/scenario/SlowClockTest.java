@@ -1,0 +1,159 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.Outcome;
+import io.seatlog.core.testing.Request;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three replicas are up, and the clocks of R2 set cluster time back. */
+class SlowClockTest extends ClockScenario {
+    private static final int[] LIVE = {R0, R1, R2};
+
+    /** One round trip, and the age of a heartbeat. */
+    private static final long MAX_TIMESTAMP_LAG = 2 * MAX_ERROR + 100 * MILLISECOND;
+
+    @ParameterizedTest(name = "frozen for {0} ms, a fourth replica starts: {1}")
+    @CsvSource({"1000, false", "1000, true", "5000, false", "5000, true", "20000, false", "20000, true"})
+    void timeReturnsOnceMajorityOfClocksConfirmsIt(long frozenMillis, boolean startsFourthReplica) {
+        startThreeReplicas();
+        freezeReplica(frozenMillis * MILLISECOND);
+        runFor(6 * SECOND);
+
+        if (startsFourthReplica) {
+            startProcesses(R3);
+        } else {
+            setClockOffsets(0, R2);
+        }
+        runFor(3 * SECOND);
+        requireProgressAtTrueTime(LIVE);
+        assertThat(getNotices(R0)).isEmpty();
+    }
+
+    @Test
+    void stepOfAllClocksRestoresNoJumpedTime() {
+        startThreeReplicas();
+        for (int replica : new int[] {R0, R1}) {
+            getReplica(replica).monotonicOffsetMicros = 20 * SECOND;
+            setClockOffsets(20 * SECOND, replica);
+        }
+        runFor(3 * SECOND);
+        for (int replica : new int[] {R2, R0, R1}) {
+            getReplica(replica).clockOffsetMicros += HOUR;
+            runFor(SECOND);
+        }
+
+        requireProgressAtTrueTime(LIVE);
+    }
+
+    /** A hold lasts from its timestamp, so an earlier one shortens it when cluster time steps forward. */
+    @ParameterizedTest(name = "slow by {0} ms, frozen: {1}")
+    @CsvSource({"1000, false", "3000, false", "9000, false", "1000, true", "3000, true", "9000, true"})
+    void noCommandExecutesWithTimestampBeforeItsSubmission(long errorMillis, boolean isFrozen) {
+        startThreeReplicas();
+        if (isFrozen) {
+            freezeReplica(errorMillis * MILLISECOND);
+        } else {
+            crashReplicas(R2);
+            runFor(10 * SECOND);
+            setClockOffsets(-errorMillis * MILLISECOND, R2);
+            startProcesses(R2);
+        }
+        assertNoTimestampLags();
+    }
+
+    @ParameterizedTest(name = "frozen for {0} ms, the others crash: {1}")
+    @CsvSource({"500, false", "3000, false", "500, true", "3000, true"})
+    void replicaFrozenAmongFiveUsesNoPastTimestamp(long frozenMillis, boolean crashesOthers) {
+        startWideAreaCluster();
+        if (crashesOthers) {
+            crashReplicas(R3, R4);
+        }
+        freezeReplica(frozenMillis * MILLISECOND);
+        assertNoTimestampLags();
+    }
+
+    @Test
+    void refusesOnlyRequestsThatAreAheadOfUnconfirmedTime() {
+        startThreeReplicas();
+        setClockOffsets(HOUR, R2);
+        runFor(SECOND);
+        List<Attempt> attempts = cluster.submitRequests(
+                R0,
+                List.of(
+                        createRequest("first", KEY),
+                        new Request("ahead", cluster.getTime() + 2 * SECOND, 0, KEY),
+                        new Request("invalid", cluster.getTime() + HOUR, 0, KEY),
+                        createRequest("last", KEY)));
+        runFor(2 * SECOND);
+        assertThat(attempts)
+                .extracting(attempt -> attempt.outcome)
+                .containsExactly(Outcome.EXECUTED, Outcome.NO_QUORUM, Outcome.REQUEST_ID_IN_FUTURE, Outcome.EXECUTED);
+
+        Attempt retry = submitRequest(R0, attempts.get(1).request);
+        runUntil(retry::isAcknowledged);
+    }
+
+    @ParameterizedTest(name = "all clocks have stepped by {0} s")
+    @ValueSource(longs = {0, 5})
+    void servesFastClientWhileTimeCannotStepForward(long stepSeconds) {
+        startThreeReplicas();
+        setClockOffsets(stepSeconds * SECOND, ALL);
+        runFor(3 * SECOND);
+
+        Attempt attempt = submitRequest(R0, new Request("ahead", cluster.getTime() + 5 * SECOND, 0, KEY));
+        runUntil(attempt::isAcknowledged);
+    }
+
+    /** Submits requests before and after the wall clock of R2 is corrected. */
+    private void assertNoTimestampLags() {
+        List<Request> requests = new ArrayList<>(submitRequestsFor(5 * SECOND));
+        setClockOffsets(0, R2);
+        requests.addAll(submitRequestsFor(2 * SECOND));
+        requireProgress(LIVE);
+
+        for (Request request : requests) {
+            if (hasExecuted(R0, request)) {
+                var executions = getReplica(R0).stateMachine.getHistories().get(request.keys()[0]);
+                assertThat(request.createdMicros() - executions.getFirst().timestamp())
+                        .as("lag of the timestamp of %s", request.name())
+                        .isLessThanOrEqualTo(MAX_TIMESTAMP_LAG);
+            }
+        }
+        requireProgressAtTrueTime(LIVE);
+    }
+
+    private void startThreeReplicas() {
+        startWideAreaCluster();
+        crashReplicas(R3, R4);
+        runFor(3 * SECOND);
+    }
+
+    /** Pauses R2 with both of its clocks. */
+    private void freezeReplica(long durationMicros) {
+        getReplica(R2).pauseProcess();
+        runFor(durationMicros);
+        getReplica(R2).monotonicOffsetMicros -= durationMicros;
+        setClockOffsets(-durationMicros, R2);
+        getReplica(R2).resumeProcess();
+    }
+
+    /** Submits a request with its own key to each live replica every 50 ms. */
+    private List<Request> submitRequestsFor(long durationMicros) {
+        List<Request> requests = new ArrayList<>();
+        for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += 50 * MILLISECOND) {
+            for (int replica : LIVE) {
+                Request request = createRequest(replica + "@" + cluster.getTime(), cluster.getTime() + replica);
+                submitRequest(replica, request);
+                requests.add(request);
+            }
+            runFor(50 * MILLISECOND);
+        }
+        return requests;
+    }
+}
