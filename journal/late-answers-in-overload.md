@@ -32,8 +32,17 @@ In the last three rows the generator was the bottleneck, and nearly all refusals
 
 **Tests.** `UnaryOverloadTest` and `LoopSendQueueTest`.
 
-**Still open, without a test.** A refusal needs CPU time too. With 1.2 cores per replica, of which the compiler took a third, the loops refused about
-as fast as calls arrived. The profile is flat and lies in Netty. HTTP requests and streams have no such refusal, and were not measured.
+**Still open.** A refusal needs CPU time too. With 1.2 cores per replica, of which the compiler took a third, the loops refused about
+as fast as calls arrived. The profile is flat and lies in Netty. HTTP requests and streams have no such refusal, and were not measured on real processes.
+
+**Tests,** in `SaturatedEventLoopTest`, which are expected to fail. A sleep on the event loop represents 7 ms of CPU time for each of 1,000 commands.
+Each test passed with the experimental change of the last column, which was not run under load and not kept.
+
+| Test | Result | Passes with |
+|---|---|---|
+| `answersUnaryCallsThatArriveFasterThanTheyAreRefused` | 256 admitted and 744 refused, in 9 s | A GOAWAY frame after 100 refusals |
+| `answersStreamBatchesThatArriveFasterThanTheyAreAdmitted` | All admitted, in 8 s. Its client ignores credits | `ReadTurn` for batches |
+| `refusesHttpCommandsBehindALongTurn` | None of 300 refused after a turn of 600 ms. It checks the refusal, not the 5 s | `ReadTurn` for HTTP |
 
 ## 3,000,000 commands/s on 8 cores, with a crash
 

@@ -70,6 +70,8 @@ interval.
   110 ms nearer per round, but replicas do not know each other's round trips.
 - In `recovery-storm`, tokyo gets 250,000 retries at once on top of 340,000 commands/s, and refuses some. That is admission,
   not recovery.
+- Replicas that are short of CPU time [miss the 5 s bound](retry-waits-exceed-bound.md):
+  `RecoveryStormTest.answersWithinFiveSecondsWithInsufficientCpu` is expected to fail.
 
 ## Acknowledged commands
 

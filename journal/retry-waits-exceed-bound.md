@@ -43,3 +43,7 @@ instances the coordinator proposes in 0.7 s, so only rows of a similar size are 
 to handle the proposals, 1.5 to 2 s to recover them, and 1 s to execute them. The profile is flat. In one run a turn of over 300 ms got the
 recoverer suspected. As in [an overload](late-answers-in-overload.md), admission accepts more than shared cores finish in 5 s.
 A larger storm cannot be forced: the coordinator loses its quorum 600 ms after the cut.
+
+**Test.** `RecoveryStormTest.answersWithinFiveSecondsWithInsufficientCpu`, which is expected to fail. It simulates the scenario at a tenth of its rate, and
+charges all CPU time to the executor, so it does not cover a slow protocol thread. The slowest answer takes 7.6 s at 1,100 commands/s, and 2.5 s at 9,500.
+A smaller headroom alone is a poor fix: it takes 7.7 s at 2,000 instead of 10,000, 5.3 s at 300, and 3.5 s at 150.

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** A log without replication: the real applier and inventory, with controllable outcomes and timing. */
@@ -26,6 +27,8 @@ final class InProcessLog implements CommandLog {
 
     volatile boolean hasWatermark = true;
     volatile Runnable onGetStatus = () -> {};
+    volatile LongConsumer onSubmit = _ -> {};
+    volatile LongConsumer onRecordRefusals = _ -> {};
 
     private final CommandApplier applier = new CommandApplier(new SeatInventory(SEAT_COUNT), 60_000_000);
     private List<Runnable> deferredReports;
@@ -33,6 +36,7 @@ final class InProcessLog implements CommandLog {
 
     @Override
     public synchronized void submit(Batch commands, Consumer<Results> listener) {
+        onSubmit.accept(commands.commandCount());
         submittedCount += commands.commandCount();
         Results results = forcedOutcome == null
                 ? applier.applyBatch(commands, getTimeMicros(), null)
@@ -54,6 +58,11 @@ final class InProcessLog implements CommandLog {
     public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
         checkedRequestMillis = requestMillis;
         return state == LogStatus.State.OVERLOADED;
+    }
+
+    @Override
+    public void recordRefusals(long commandCount) {
+        onRecordRefusals.accept(commandCount);
     }
 
     synchronized void deferResults() {
