@@ -26,5 +26,5 @@ confirmed or has reached the ID.
 changes the results of old logs. Without the wait for samples, the three cases with a freeze failed. With new samples of only a majority,
 `replicaFrozenAmongFiveUsesNoPastTimestamp` failed: those of two peers that had crashed during the freeze still confirmed the time.
 
-**What remains,** by reading the code. The protection starts at the time in the request ID, so an ID that is older than its submission has less.
-A time that stays behind a majority of the clocks serves, and the restart of all replicas that repairs it shortens the holds of that period by up to 10 s.
+**What remains.** The protection starts at the time in the request ID, so an ID that is older than its submission has less
+(`oldRequestIdGetsNoTimestampBeforeItsSubmission` is expected to fail). By the code, a time that stays behind a majority of the clocks serves, and the restart of all replicas that repairs it shortens the holds of that period by up to 10 s.

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three replicas are up, and the clocks of R2 set cluster time back. */
 class SlowClockTest extends ClockScenario {
@@ -65,6 +66,27 @@ class SlowClockTest extends ClockScenario {
             startProcesses(R2);
         }
         assertNoTimestampLags();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a request ID that leads shows that time is behind",
+            withExceptions = AssertionError.class)
+    void oldRequestIdGetsNoTimestampBeforeItsSubmission() {
+        startThreeReplicas();
+        crashReplicas(R2);
+        runFor(10 * SECOND);
+        setClockOffsets(-9 * SECOND, R2);
+        startProcesses(R2);
+        runFor(5 * SECOND);
+
+        long submittedAt = cluster.getTime();
+        submitRequest(R0, new Request("old", submittedAt - 20 * SECOND, 0, KEY));
+        runFor(2 * SECOND);
+
+        assertThat(getReplica(R0).stateMachine.getHistories().getOrDefault(KEY, List.of()))
+                .filteredOn(execution -> execution.name().equals("old"))
+                .allMatch(execution -> submittedAt - execution.timestamp() <= MAX_TIMESTAMP_LAG);
     }
 
     @ParameterizedTest(name = "frozen for {0} ms, the others crash: {1}")
