@@ -132,6 +132,25 @@ class BoundedStateTest extends Scenario {
         settleCluster();
     }
 
+    /** HTTP and unary callers cannot mark a retry. */
+    @Test
+    void onlyRequestsFromBeforeTheQuorumLossUseTheReserveWithoutAMark() {
+        startLaggard(createSettings());
+        cluster.addDropRule(BoundedStateTest::isPack);
+        runLoad(8 * SECOND, _ -> false);
+        Request earlier = createRequest("earlier", KEY);
+        crashReplicas(R2, R3);
+        runFor(2 * SECOND);
+        Request later = createRequest("later", KEY);
+        runFor(1500 * MILLISECOND);
+
+        assertThat(submitRequest(R0, later).outcome).isEqualTo(Outcome.NO_QUORUM);
+        Attempt retry = submitRequest(R0, earlier);
+        runFor(SECOND);
+
+        assertThat(retry.outcome).isEqualTo(Outcome.EXECUTED);
+    }
+
     @Test
     void everyCommandHasAnOutcomeIfTheLaggardBecomesFullInTheOnlyQuorum() {
         startLaggard(createSettings());

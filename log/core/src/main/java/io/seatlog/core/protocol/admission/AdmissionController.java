@@ -111,8 +111,12 @@ public final class AdmissionController {
             return;
         }
         var entry = new Entry(commands, new JoinableListener(listener), clock.getMonotonicMicros());
-        boolean hasPriority = isRetry || startsWithOldRequest(commands);
-        if ((hasPriority ? getRetryCredits(isRetry) : getCredits()) == 0) {
+        // Not every caller marks its retries, but an old request ID shows one too.
+        long requestMillis =
+                Command.decodeRequestMillis(ByteReader.wrap(commands.data()).readLong());
+        boolean mayHaveExecuted = isRetry || readiness.predatesReserveRequest(requestMillis);
+        boolean hasPriority = mayHaveExecuted || requestMillis < getRetryCutoffMillis();
+        if ((hasPriority ? getRetryCredits(mayHaveExecuted) : getCredits()) == 0) {
             refuseEntry(entry);
             return;
         }
@@ -200,11 +204,6 @@ public final class AdmissionController {
     private long computeCredits(PacedQueue queue, long queueMicros) {
         long capacity = (long) Math.ceil(limit.computeNominalRate(getRecentRate(queue)) * queueMicros / SECOND);
         return Math.max(0, capacity - queue.getCommandCount());
-    }
-
-    /** Not every caller marks its retries, but an old request ID shows one too. */
-    private boolean startsWithOldRequest(Batch commands) {
-        return Command.decodeRequestMillis(ByteReader.wrap(commands.data()).readLong()) < getRetryCutoffMillis();
     }
 
     private long getRetryCutoffMillis() {

@@ -82,6 +82,11 @@ public final class Readiness {
         return state == State.SERVING || (state == State.NO_QUORUM && isServingFromReserve);
     }
 
+    /** Whether a command may have been proposed before the reserve became necessary, although its caller does not say so. */
+    boolean predatesReserveRequest(long requestMillis) {
+        return isServingFromReserve && requestMillis < reserveRequest.getStartMicros() / 1000;
+    }
+
     /** Whether another replica would answer sooner, even if this one's stages had no delay. */
     boolean isImpaired() {
         // Congestion everywhere also ends the quorum and moves timestamps ahead, and hedges would only add to it.

@@ -17,6 +17,7 @@ public final class ReserveRequest {
     private final ClusterClock clock;
     private boolean isLaggardNeeded;
     private long activeUntil;
+    private long startClusterMicros;
 
     public ReserveRequest(CoreConfig config, FailureDetector detector, ClusterClock clock) {
         this.config = config;
@@ -34,12 +35,18 @@ public final class ReserveRequest {
                 !config.thresholds().isQuorum(voterMask) && config.thresholds().isQuorum(voterMask | fullMask);
         if (isLaggardNeeded && !wasNeeded) {
             activeUntil = now + DURATION_MICROS;
+            startClusterMicros = clock.getClusterMicros();
         }
     }
 
     /** While this holds, no new command may be admitted, since it would fill the reserve. */
     public boolean isLaggardNeeded() {
         return isLaggardNeeded;
+    }
+
+    /** Returns the cluster time of the latest request. No command with a later request ID has been admitted here. */
+    public long getStartMicros() {
+        return startClusterMicros;
     }
 
     public boolean isActive() {

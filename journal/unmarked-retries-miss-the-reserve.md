@@ -1,0 +1,14 @@
+# HTTP retries could not use a full laggard's reserve
+
+**Found by** an independent tester (a model), in the [fix for two crashes beside a full laggard](faulty-minority.md). HTTP clients that retried on the
+survivors got 503 for 12 to 22 s, until the laggard had its snapshot, although their commands had executed.
+
+**Cause.** Only retries with `may_have_executed` were admitted, and only a stream can send that.
+
+**Fix.** A batch whose first request ID precedes the request for the reserve is admitted too.
+
+**Rejected.** Admitting every old ID: the retries of refused new commands would fill the reserve.
+
+**Cost.** The new commands of a client with a slow clock also use the reserve.
+
+**Test.** `BoundedStateTest.onlyRequestsFromBeforeTheQuorumLossUseTheReserveWithoutAMark`.
