@@ -26,5 +26,9 @@ confirmed or has reached the ID.
 changes the results of old logs. Without the wait for samples, the three cases with a freeze failed. With new samples of only a majority,
 `replicaFrozenAmongFiveUsesNoPastTimestamp` failed: those of two peers that had crashed during the freeze still confirmed the time.
 
-**What remains.** The protection starts at the time in the request ID, so an ID that is older than its submission has less
-(`oldRequestIdGetsNoTimestampBeforeItsSubmission` is expected to fail). By the code, a time that stays behind a majority of the clocks serves, and the restart of all replicas that repairs it shortens the holds of that period by up to 10 s.
+**A regression.** Another independent tester (a model) stepped all clocks by 240 ms over short round trips, and 549 of 550 holds were refused. A difference
+below 250 ms counted as a possible step, although an established time only slews across it (`smallStepOfAllClocksRefusesNothingOverShortRoundTrips`).
+
+**What remains.** That tester also showed two gaps on real processes, each with a test that is expected to fail. The protection starts at the time in the
+request ID, so a retry of the refusal passes once the slow time has reached it (`oldRequestIdGetsNoTimestampBeforeItsSubmission`). And replicas that start
+beside a frozen one take its time, and step forward when a partition heals (`replicasThatStartBesideFrozenOneUseNoPastTimestamp`). By the code, a time that stays behind a majority of the clocks serves, and the restart of all replicas that repairs it shortens the holds of that period by up to 10 s.

@@ -170,7 +170,7 @@ public final class FeedSubscription implements AutoCloseable {
                 ? silenceDeadlineNanos
                 : Math.min(silenceDeadlineNanos, lag.getDeadlineNanos());
         // One batch per poll would leave a consumer with a fixed cost per poll ever further behind.
-        long remainingCursorCount = currentCall.countQueuedCursors();
+        long remainingCursorCount = cursor.isEmpty() ? 1 : currentCall.countQueuedCursors();
         for (FeedCall.ReceivedBatch received = currentCall.pollBatch(Math.min(timeoutNanos, deadlineNanos - nowNanos));
                 received != null;
                 received = currentCall.pollBatch(0)) {

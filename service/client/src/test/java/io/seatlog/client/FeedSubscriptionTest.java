@@ -120,6 +120,21 @@ class FeedSubscriptionTest {
     }
 
     @Test
+    void firstResultWithoutACursorHasOnlyTheFirstBatch() throws Exception {
+        startReplica((cursor, responses) -> {
+            responses.onNext(ChangeBatch.newBuilder().setCursor("now").build());
+            responses.onNext(createBatch(1, "later"));
+        });
+        try (var subscription = new FeedSubscription(createOptions().withAttemptTimeout(TIMEOUT), "")) {
+            while (subscription.pollChanges(Duration.ZERO).isEmpty()) {
+                Thread.sleep(500);
+            }
+
+            assertThat(subscription.getCursor()).isEqualTo("now");
+        }
+    }
+
+    @Test
     void reportsExpiryOnceEveryReplicaHasRejectedTheCursor() throws Exception {
         var secondStatus = new AtomicReference<>(Status.UNAVAILABLE);
         var secondCallCount = new AtomicInteger();

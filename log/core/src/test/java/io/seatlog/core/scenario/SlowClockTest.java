@@ -84,9 +84,7 @@ class SlowClockTest extends ClockScenario {
         submitRequest(R0, new Request("old", submittedAt - 20 * SECOND, 0, KEY));
         runFor(2 * SECOND);
 
-        assertThat(getReplica(R0).stateMachine.getHistories().getOrDefault(KEY, List.of()))
-                .filteredOn(execution -> execution.name().equals("old"))
-                .allMatch(execution -> submittedAt - execution.timestamp() <= MAX_TIMESTAMP_LAG);
+        assertNoExecutionBefore(submittedAt, R0, "old");
     }
 
     @ParameterizedTest(name = "frozen for {0} ms, the others crash: {1}")
@@ -130,6 +128,44 @@ class SlowClockTest extends ClockScenario {
 
         Attempt attempt = submitRequest(R0, new Request("ahead", cluster.getTime() + 5 * SECOND, 0, KEY));
         runUntil(attempt::isAcknowledged);
+    }
+
+    @ParameterizedTest(name = "by {0} ms")
+    @ValueSource(longs = {150, 240, 260})
+    void smallStepOfAllClocksRefusesNothingOverShortRoundTrips(long stepMillis) {
+        startCluster();
+        runFor(2 * SECOND);
+        setClockOffsets(stepMillis * MILLISECOND, ALL);
+
+        for (int second = 0; second < 20; second++) {
+            var request = new Request("at" + second, cluster.getTime() + stepMillis * MILLISECOND, 0, KEY);
+            Attempt attempt = submitRequest(R0, request);
+            runFor(SECOND);
+            assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the later time of a replica without contact is unknown", withExceptions = AssertionError.class)
+    void replicasThatStartBesideFrozenOneUseNoPastTimestamp() {
+        startThreeReplicas();
+        partitionReplicas(R0, R1);
+        freezeReplica(8 * SECOND);
+        setClockOffsets(0, R2);
+        startProcesses(R3, R4);
+        runFor(6 * SECOND);
+
+        long submittedAt = cluster.getTime();
+        submitRequest(R3, createRequest("new", KEY));
+        runFor(2 * SECOND);
+
+        assertNoExecutionBefore(submittedAt, R3, "new");
+    }
+
+    private void assertNoExecutionBefore(long submittedAt, int replica, String name) {
+        assertThat(getReplica(replica).stateMachine.getHistories().getOrDefault(KEY, List.of()))
+                .filteredOn(execution -> execution.name().equals(name))
+                .allMatch(execution -> submittedAt - execution.timestamp() <= MAX_TIMESTAMP_LAG);
     }
 
     /** Submits requests before and after the wall clock of R2 is corrected. */

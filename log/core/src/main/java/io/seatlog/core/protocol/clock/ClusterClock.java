@@ -126,7 +126,9 @@ public final class ClusterClock {
 
     /** Returns the latest time that cluster time may still step to, once a clock is corrected or another one is sampled. */
     public long getMaxStepTargetMicros() {
-        return monotonicMicros + Math.max(offset, maxProvableOffset);
+        // An established time closes a smaller difference by slewing.
+        long maxSlewedOffset = offset + (phase == Phase.ESTABLISHED ? ClockReadings.STEP_THRESHOLD : 0);
+        return monotonicMicros + (maxProvableOffset > maxSlewedOffset ? maxProvableOffset : offset);
     }
 
     /** Whether all samples in use answer heartbeats sent after the monotonic time {@code micros}, and so show an earlier freeze. */
