@@ -146,7 +146,9 @@ class SlowClockTest extends ClockScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "the later time of a replica without contact is unknown", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the later time of a replica without contact is unknown",
+            withExceptions = AssertionError.class)
     void replicasThatStartBesideFrozenOneUseNoPastTimestamp() {
         startThreeReplicas();
         partitionReplicas(R0, R1);
