@@ -99,6 +99,24 @@ class SlowUplinkTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a backlog is not hedged during congestion", withExceptions = AssertionError.class)
+    void hedgesBacklogOfOneLinkThatIsFarSlowerThanTheLoadDuringCongestion() {
+        sendBursts(300, 1, 500, 10);
+        client.replicas.forEach(replica -> replica.uplinkDelayNanos = batch -> 0);
+        limitConnection(client.first);
+
+        for (int index = 0; index < 10_000; index++) {
+            client.sendCommand();
+            client.scheduler.runTasksFor(2);
+        }
+
+        assertThat(client.awaitResults().stream()
+                        .filter(result -> result.latencyMillis() > 5_000)
+                        .count())
+                .isZero();
+    }
+
+    @Test
     void failsOverDuringCongestion() {
         sendBursts(300, 1, 500, 30);
         client.first.pauseProcess();
