@@ -22,6 +22,9 @@ confirmed or has reached the ID.
 
 **Test.** `SlowClockTest.noCommandExecutesWithTimestampBeforeItsSubmission`; all six cases failed before.
 
+The first cost fails the simulator's progress check, in seeds 4,000,598, 4,003,211 and 4,003,963 of 4,000. The fix stays, since a refusal is better than
+a shortened hold. `threeReplicasExecuteCommandsBesideOneSlowClock` is expected to fail.
+
 **Rejected.** Refusing everything while time is provisional stops three replicas with one fast clock. Counting a hold from its request ID
 changes the results of old logs. Without the wait for samples, the three cases with a freeze failed. With new samples of only a majority,
 `replicaFrozenAmongFiveUsesNoPastTimestamp` failed: those of two peers that had crashed during the freeze still confirmed the time.

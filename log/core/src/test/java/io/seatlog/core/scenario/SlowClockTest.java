@@ -164,6 +164,24 @@ class SlowClockTest extends ClockScenario {
         assertNoExecutionBefore(submittedAt, R3, "new");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a command with an earlier timestamp than its ID is refused",
+            withExceptions = AssertionError.class)
+    void threeReplicasExecuteCommandsBesideOneSlowClock() {
+        startThreeReplicas();
+        crashReplicas(R2);
+        runFor(10 * SECOND);
+        setClockOffsets(-3 * SECOND, R2);
+        startProcesses(R2);
+        runFor(5 * SECOND);
+
+        Attempt attempt = submitRequest(R0, createRequest("new", KEY));
+        runFor(2 * SECOND);
+
+        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+    }
+
     private void assertNoExecutionBefore(long submittedAt, int replica, String name) {
         assertThat(getReplica(replica).stateMachine.getHistories().getOrDefault(KEY, List.of()))
                 .filteredOn(execution -> execution.name().equals(name))
