@@ -69,7 +69,7 @@ machine back. The time that a majority has reached now outranks an earlier media
 | A start while any peer is down | The clock is set 400 ms later. Most of that overlaps the wait for probe replies. |
 | A replica has heard no majority for 1.8 s | Its limit is renewed one message delay later. |
 | Three are up after a start, and one or two of their clocks are ahead, or behind by more than the downtime plus the retry window | None. |
-| The same, with a clock that is behind by less | It cannot be told from two clocks that are ahead. Time is behind by its error, and [no new request](slow-clock-shortens-holds.md) from a correct clock executes, until it is corrected or a fourth replica starts. |
+| The same, with a clock that is behind by less | It cannot be told from two clocks that are ahead. Time is behind by its error, and beyond 10 s no request from a correct clock executes, until it is corrected or a fourth replica starts. |
 | All running machines are frozen and no clock counts it, or all start with a slow majority | It looks like a step of all clocks. Beyond 10 s no request executes, until all replicas are stopped and started. |
 | All start with a fast majority | Holds expire early. Beyond the retry window no request executes, until the lead is waited out or a rewound backup is restored. |
 

@@ -8,10 +8,16 @@ import java.util.List;
  *
  * <p>Each command is: request ID (16 bytes), key count (varint), each key as a zigzag varint difference from the
  * previous key, payload length (varint), payload. Commands are self-contained, so batches concatenate bytewise.
+ *
+ * @param ignoresRequestTimes whether a release before 0.4.0 proposed it; see {@link Command#getRequestMillis}
  */
-public record Batch(byte[] data, int commandCount) {
+public record Batch(byte[] data, int commandCount, boolean ignoresRequestTimes) {
     /** The largest encoded command, in bytes. */
     public static final int MAX_COMMAND_BYTES = 64 * 1024;
+
+    public Batch(byte[] data, int commandCount) {
+        this(data, commandCount, false);
+    }
 
     public static Batch concatenate(List<Batch> batches) {
         if (batches.size() == 1) {
@@ -34,7 +40,10 @@ public record Batch(byte[] data, int commandCount) {
 
     @Override
     public boolean equals(Object other) {
-        return other instanceof Batch batch && commandCount == batch.commandCount && Arrays.equals(data, batch.data);
+        return other instanceof Batch batch
+                && commandCount == batch.commandCount
+                && ignoresRequestTimes == batch.ignoresRequestTimes
+                && Arrays.equals(data, batch.data);
     }
 
     @Override

@@ -103,6 +103,11 @@ public final class BatchReader implements Command {
     }
 
     @Override
+    public long getRequestMillis() {
+        return batch.ignoresRequestTimes() ? 0 : Command.super.getRequestMillis();
+    }
+
+    @Override
     public int getKeyCount() {
         return keyOffsets[commandIndex + 1] - keyOffsets[commandIndex];
     }

@@ -12,6 +12,14 @@ public interface Command {
 
     long getRequestIdLow();
 
+    /**
+     * Returns the creation time in the request ID. It is up to 10 s after the command's timestamp while cluster time is
+     * behind the client's clock. Returns 0 for a command that a release before 0.4.0 logged, so that it keeps its result.
+     */
+    default long getRequestMillis() {
+        return decodeRequestMillis(getRequestIdHigh());
+    }
+
     int getKeyCount();
 
     long getKey(int index);

@@ -11,6 +11,7 @@ import io.seatlog.cluster.Fault;
 import io.seatlog.cluster.Fault.Action;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
+import io.seatlog.command.Command;
 import io.seatlog.config.Setting;
 import io.seatlog.replica.Backup;
 import io.seatlog.seats.SeatInventory;
@@ -81,6 +82,27 @@ class ClockFaultTest {
     }
 
     @Test
+    void holdAndExtensionLastFromRequestTimeWhileClusterTimeIsBehind() {
+        for (String operation : List.of("hold", "extend")) {
+            UUID requestId = createFutureRequestId(Duration.ofSeconds(9));
+            CliResult result = runClient(
+                    cluster.getConfigFile(),
+                    operation,
+                    2,
+                    "--owner",
+                    7,
+                    "--ttl",
+                    "10m",
+                    "--request-id",
+                    requestId,
+                    "--json");
+
+            assertThat(result.parseJson().path("expiresAtMs").asLong())
+                    .isGreaterThanOrEqualTo(Command.decodeRequestMillis(requestId.getMostSignificantBits()) + 600_000);
+        }
+    }
+
+    @Test
     void rewoundBackupRestoresClusterWhoseTimeIsAhead() throws Exception {
         Path backup = directory.resolve("ahead.backup");
         String expiredId = "--request-id=" + RequestIds.createRequestId();
@@ -139,10 +161,12 @@ class ClockFaultTest {
 
     /** Submits a command as a client whose clock is a day ahead. */
     private static void submitFromFuture(Path config, Object... arguments) {
+        requireSuccess(runClient(config, ObjectArrays.concat(arguments, "--request-id=" + createFutureRequestId(DAY))));
+    }
+
+    private static UUID createFutureRequestId(Duration lead) {
         UUID current = RequestIds.createRequestId();
-        var requestId =
-                new UUID(current.getMostSignificantBits() + (DAY.toMillis() << 16), current.getLeastSignificantBits());
-        requireSuccess(runClient(config, ObjectArrays.concat(arguments, "--request-id=" + requestId)));
+        return new UUID(current.getMostSignificantBits() + (lead.toMillis() << 16), current.getLeastSignificantBits());
     }
 
     /** Without {@code names}, it applies to all replicas. */

@@ -7,6 +7,9 @@ import static io.seatlog.seats.SeatOperation.READ;
 import static io.seatlog.seats.SeatOperation.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import java.util.HexFormat;
@@ -14,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +48,22 @@ class SeatInventoryTest {
         assertThat(runCommand(99, PURCHASE, 1, 1)).isEqualTo(SeatStatus.OK);
         assertThat(runCommand(100, PURCHASE, 1, 2)).isEqualTo(SeatStatus.NOT_HELD);
         assertThat(runCommand(99, PURCHASE, 1, 3)).isEqualTo(SeatStatus.NOT_HELD);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4000, false, 5100", "8000, false, 8100", "8000, true, 5100"})
+    void holdLastsFromLaterRequestTimeUnlessEarlierReleaseLoggedIt(
+            long requestMillis, boolean ignoresRequestTimes, long expectedExpiry) {
+        var payload = new ByteWriter(8);
+        SeatCommands.writePayload(payload, HOLD, 1, 100);
+        Batch batch = new BatchBuilder()
+                .addCommand(requestMillis << 16, 0, new long[] {1}, 1, payload)
+                .build();
+
+        inventory.execute(
+                new BatchReader().load(new Batch(batch.data(), 1, ignoresRequestTimes)), 5_000_000, new ByteWriter(8));
+
+        assertThat(inventory.getStoredSeat(1)).isEqualTo(new StoredSeat(SeatState.HELD, 1, expectedExpiry));
     }
 
     @Test

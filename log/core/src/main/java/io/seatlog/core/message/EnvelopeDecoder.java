@@ -63,6 +63,7 @@ public final class EnvelopeDecoder {
     private final int replicaCount;
     private final ByteReader input = new ByteReader();
     private final BatchReader batchReader = new BatchReader();
+    private long version;
 
     public EnvelopeDecoder(int replicaCount) {
         this.replicaCount = replicaCount;
@@ -71,10 +72,10 @@ public final class EnvelopeDecoder {
     /** @throws IllegalArgumentException if {@code data} is malformed */
     public Envelope decode(byte[] data) {
         input.reset(data, 0, data.length);
-        long version = input.readVarint();
+        version = input.readVarint();
         checkArgument(
-                version == EnvelopeEncoder.FORMAT_VERSION,
-                "envelope has format version %s; this release reads version %s",
+                version >= 1 && version <= EnvelopeEncoder.FORMAT_VERSION,
+                "envelope has format version %s; this release reads versions 1 to %s",
                 version,
                 EnvelopeEncoder.FORMAT_VERSION);
         var envelope = new Envelope(readValue(), readValue(), readList(this::readMessage));
@@ -243,7 +244,7 @@ public final class EnvelopeDecoder {
         TimestampVector initialDeps = readVector(id.timestamp());
         long previousTimestamp = checkValue(id.timestamp() - readValue(), id.timestamp() - 1);
         int commandCount = input.readCount();
-        var batch = new Batch(input.readBytes(input.readCount()), commandCount);
+        var batch = new Batch(input.readBytes(input.readCount()), commandCount, version == 1 || readFlag());
         // A malformed batch in the log would stop the executor after every restart.
         batchReader.load(batch);
         return new Proposal(id, previousTimestamp, initialDeps, batch);

@@ -48,7 +48,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes envelopes for the wire and the log. {@link EnvelopeDecoder} mirrors it. Reusable, and not thread-safe. */
 public final class EnvelopeEncoder {
-    static final int FORMAT_VERSION = 1;
+    /** In version 1, every batch ignores request times, and has no flag for that. */
+    static final int FORMAT_VERSION = 2;
 
     private final ByteWriter output = new ByteWriter(256);
 
@@ -215,7 +216,8 @@ public final class EnvelopeEncoder {
                 .writeValues(
                         proposal.id().timestamp() - proposal.previousTimestamp(),
                         proposal.batch().commandCount())
-                .writeBytes(proposal.batch().data());
+                .writeBytes(proposal.batch().data())
+                .writeFlag(proposal.batch().ignoresRequestTimes());
     }
 
     private EnvelopeEncoder writeId(InstanceId id) {

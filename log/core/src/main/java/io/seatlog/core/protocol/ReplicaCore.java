@@ -79,9 +79,6 @@ public final class ReplicaCore {
     /** With a small batch limit, a failover could otherwise occupy one turn for longer than the suspicion timeout. */
     private static final int MAX_PROPOSALS_PER_TURN = 250;
 
-    /** With one round trip, how far a request ID may be after its timestamp without a check of cluster time. */
-    private static final long REQUEST_LEAD_MARGIN = 100_000;
-
     private final int self;
     private final HeapBudget heap;
     private final Counters counters = new Counters();
@@ -547,10 +544,6 @@ public final class ReplicaCore {
     private void proposeBatches() {
         long now = clock.getMonotonicMicros();
         boolean isDue = now >= nextProposalAt;
-        if (isDue ? submissions.hasQueuedCommands() : submissions.hasFullBatch()) {
-            submissions.withholdRequestsAfter(
-                    allocator.getNextTimestamp() + detector.getRoundTripMicros() + REQUEST_LEAD_MARGIN);
-        }
         for (int count = 0;
                 count < MAX_PROPOSALS_PER_TURN
                         && (isDue ? submissions.hasQueuedCommands() : submissions.hasFullBatch());

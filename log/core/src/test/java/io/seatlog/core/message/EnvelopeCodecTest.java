@@ -198,14 +198,34 @@ class EnvelopeCodecTest {
 
     /** A change to these bytes needs a new wire version, or a new format version if the log holds the type. */
     @Test
-    void keepsBytesOfVersionOne() throws IOException {
+    void keepsBytesOfCurrentVersion() throws IOException {
         List<String> expected =
-                Resources.readLines(Resources.getResource(getClass(), "envelope-v1.txt"), StandardCharsets.UTF_8);
+                Resources.readLines(Resources.getResource(getClass(), "envelope-v2.txt"), StandardCharsets.UTF_8);
 
         assertThat(MESSAGES.stream()
                         .map(message -> message.getClass().getSimpleName() + " "
                                 + HexFormat.of().formatHex(encodeMessage(message))))
                 .containsExactlyElementsOf(expected);
+    }
+
+    @Test
+    void batchOfVersionOneIgnoresRequestTimesAlsoOnceEncodedAgain() throws IOException {
+        var proposal =
+                new Proposal(ID, TIME - 1_000, DEPS, new Batch(PROPOSAL.batch().data(), 1, true));
+        List<Message> expected =
+                List.of(new PreAccept(proposal), new Accept(ID, 7, OTHER_DEPS, proposal), new Payload(proposal));
+
+        List<Message> decoded =
+                Resources.readLines(Resources.getResource(getClass(), "envelope-v1.txt"), StandardCharsets.UTF_8)
+                        .stream()
+                        .map(line -> HexFormat.of().parseHex(line.substring(line.indexOf(' ') + 1)))
+                        .flatMap(data -> decoder.decode(data).messages().stream())
+                        .toList();
+
+        assertThat(decoded).usingRecursiveComparison().isEqualTo(expected);
+        assertThat(decoder.decode(encoder.encode(new Envelope(3, 4, decoded))).messages())
+                .usingRecursiveComparison()
+                .isEqualTo(expected);
     }
 
     @Test
@@ -230,8 +250,8 @@ class EnvelopeCodecTest {
     @Test
     void rejectsUnknownVersion() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> decoder.decode(new byte[] {2, 0, 0, 0}))
-                .withMessage("envelope has format version 2; this release reads version 1");
+                .isThrownBy(() -> decoder.decode(new byte[] {3, 0, 0, 0}))
+                .withMessage("envelope has format version 3; this release reads versions 1 to 2");
     }
 
     @Test

@@ -10,14 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three replicas are up, and the clocks of R2 set cluster time back. */
 class SlowClockTest extends ClockScenario {
     private static final int[] LIVE = {R0, R1, R2};
-
-    /** One round trip, and the age of a heartbeat. */
-    private static final long MAX_TIMESTAMP_LAG = 2 * MAX_ERROR + 100 * MILLISECOND;
 
     @ParameterizedTest(name = "frozen for {0} ms, a fourth replica starts: {1}")
     @CsvSource({"1000, false", "1000, true", "5000, false", "5000, true", "20000, false", "20000, true"})
@@ -52,10 +48,10 @@ class SlowClockTest extends ClockScenario {
         requireProgressAtTrueTime(LIVE);
     }
 
-    /** A hold lasts from its timestamp, so an earlier one shortens it when cluster time steps forward. */
+    /** An earlier start would shorten the hold when cluster time steps forward. */
     @ParameterizedTest(name = "slow by {0} ms, frozen: {1}")
     @CsvSource({"1000, false", "3000, false", "9000, false", "1000, true", "3000, true", "9000, true"})
-    void noCommandExecutesWithTimestampBeforeItsSubmission(long errorMillis, boolean isFrozen) {
+    void noHoldStartsBeforeItsRequest(long errorMillis, boolean isFrozen) {
         startThreeReplicas();
         if (isFrozen) {
             freezeReplica(errorMillis * MILLISECOND);
@@ -65,14 +61,11 @@ class SlowClockTest extends ClockScenario {
             setClockOffsets(-errorMillis * MILLISECOND, R2);
             startProcesses(R2);
         }
-        assertNoTimestampLags();
+        assertNoEarlyStarts();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a request ID that leads shows that time is behind",
-            withExceptions = AssertionError.class)
-    void oldRequestIdGetsNoTimestampBeforeItsSubmission() {
+    void retryStartsNoHoldBeforeItsFirstAttempt() {
         startThreeReplicas();
         crashReplicas(R2);
         runFor(10 * SECOND);
@@ -80,26 +73,23 @@ class SlowClockTest extends ClockScenario {
         startProcesses(R2);
         runFor(5 * SECOND);
 
-        long submittedAt = cluster.getTime();
-        submitRequest(R0, new Request("old", submittedAt - 20 * SECOND, 0, KEY));
-        runFor(2 * SECOND);
-
-        assertNoExecutionBefore(submittedAt, R0, "old");
+        assertExecutionFromRequestTime(R0, new Request("retry", cluster.getTime() - 4 * SECOND, 0, KEY));
+        assertExecutionFromRequestTime(R0, new Request("late retry", cluster.getTime() - 20 * SECOND, 0, KEY));
     }
 
     @ParameterizedTest(name = "frozen for {0} ms, the others crash: {1}")
     @CsvSource({"500, false", "3000, false", "500, true", "3000, true"})
-    void replicaFrozenAmongFiveUsesNoPastTimestamp(long frozenMillis, boolean crashesOthers) {
+    void replicaFrozenAmongFiveStartsNoHoldBeforeItsRequest(long frozenMillis, boolean crashesOthers) {
         startWideAreaCluster();
         if (crashesOthers) {
             crashReplicas(R3, R4);
         }
         freezeReplica(frozenMillis * MILLISECOND);
-        assertNoTimestampLags();
+        assertNoEarlyStarts();
     }
 
     @Test
-    void refusesOnlyRequestsThatAreAheadOfUnconfirmedTime() {
+    void servesFastClientBesideFastClock() {
         startThreeReplicas();
         setClockOffsets(HOUR, R2);
         runFor(SECOND);
@@ -113,10 +103,7 @@ class SlowClockTest extends ClockScenario {
         runFor(2 * SECOND);
         assertThat(attempts)
                 .extracting(attempt -> attempt.outcome)
-                .containsExactly(Outcome.EXECUTED, Outcome.NO_QUORUM, Outcome.REQUEST_ID_IN_FUTURE, Outcome.EXECUTED);
-
-        Attempt retry = submitRequest(R0, attempts.get(1).request);
-        runUntil(retry::isAcknowledged);
+                .containsExactly(Outcome.EXECUTED, Outcome.EXECUTED, Outcome.REQUEST_ID_IN_FUTURE, Outcome.EXECUTED);
     }
 
     @ParameterizedTest(name = "all clocks have stepped by {0} s")
@@ -146,10 +133,7 @@ class SlowClockTest extends ClockScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the later time of a replica without contact is unknown",
-            withExceptions = AssertionError.class)
-    void replicasThatStartBesideFrozenOneUseNoPastTimestamp() {
+    void replicasThatStartBesideFrozenOneStartNoHoldBeforeItsRequest() {
         startThreeReplicas();
         partitionReplicas(R0, R1);
         freezeReplica(8 * SECOND);
@@ -157,17 +141,10 @@ class SlowClockTest extends ClockScenario {
         startProcesses(R3, R4);
         runFor(6 * SECOND);
 
-        long submittedAt = cluster.getTime();
-        submitRequest(R3, createRequest("new", KEY));
-        runFor(2 * SECOND);
-
-        assertNoExecutionBefore(submittedAt, R3, "new");
+        assertExecutionFromRequestTime(R3, createRequest("new", KEY));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a command with an earlier timestamp than its ID is refused",
-            withExceptions = AssertionError.class)
     void threeReplicasExecuteCommandsBesideOneSlowClock() {
         startThreeReplicas();
         crashReplicas(R2);
@@ -176,20 +153,25 @@ class SlowClockTest extends ClockScenario {
         startProcesses(R2);
         runFor(5 * SECOND);
 
-        Attempt attempt = submitRequest(R0, createRequest("new", KEY));
+        assertExecutionFromRequestTime(R0, createRequest("new", KEY));
+    }
+
+    private void assertExecutionFromRequestTime(int replica, Request request) {
+        Attempt attempt = submitRequest(replica, request);
         runFor(2 * SECOND);
 
         assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+        assertNoStartBeforeRequest(replica, request);
     }
 
-    private void assertNoExecutionBefore(long submittedAt, int replica, String name) {
-        assertThat(getReplica(replica).stateMachine.getHistories().getOrDefault(KEY, List.of()))
-                .filteredOn(execution -> execution.name().equals(name))
-                .allMatch(execution -> submittedAt - execution.timestamp() <= MAX_TIMESTAMP_LAG);
+    private void assertNoStartBeforeRequest(int replica, Request request) {
+        assertThat(getReplica(replica).stateMachine.getStartMicros(request.name()))
+                .as("start of %s", request.name())
+                .isGreaterThan(request.createdMicros() - MILLISECOND);
     }
 
     /** Submits requests before and after the wall clock of R2 is corrected. */
-    private void assertNoTimestampLags() {
+    private void assertNoEarlyStarts() {
         List<Request> requests = new ArrayList<>(submitRequestsFor(5 * SECOND));
         setClockOffsets(0, R2);
         requests.addAll(submitRequestsFor(2 * SECOND));
@@ -197,10 +179,7 @@ class SlowClockTest extends ClockScenario {
 
         for (Request request : requests) {
             if (hasExecuted(R0, request)) {
-                var executions = getReplica(R0).stateMachine.getHistories().get(request.keys()[0]);
-                assertThat(request.createdMicros() - executions.getFirst().timestamp())
-                        .as("lag of the timestamp of %s", request.name())
-                        .isLessThanOrEqualTo(MAX_TIMESTAMP_LAG);
+                assertNoStartBeforeRequest(R0, request);
             }
         }
         requireProgressAtTrueTime(LIVE);

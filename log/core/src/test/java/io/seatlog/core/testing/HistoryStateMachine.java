@@ -6,6 +6,7 @@ import io.seatlog.command.Command;
 import io.seatlog.command.StateMachine;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,6 +16,12 @@ public final class HistoryStateMachine implements StateMachine {
     public record Execution(String name, long timestamp) {}
 
     private final Map<Long, List<Execution>> histories = new TreeMap<>();
+    private final Map<String, Long> startMicrosByName = new HashMap<>();
+
+    /** Returns the time from which a hold would last, or null if this process has not executed {@code name}. */
+    public Long getStartMicros(String name) {
+        return startMicrosByName.get(name);
+    }
 
     public Map<Long, List<Execution>> getHistories() {
         return histories;
@@ -29,6 +36,7 @@ public final class HistoryStateMachine implements StateMachine {
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
         var execution = new Execution(Request.readName(command.readPayload()), timestampMicros);
+        startMicrosByName.put(execution.name, Math.max(timestampMicros, command.getRequestMillis() * 1000));
         int historyIndex = 0;
         for (int index = 0; index < command.getKeyCount(); index++) {
             List<Execution> history = histories.computeIfAbsent(command.getKey(index), _ -> new ArrayList<>());

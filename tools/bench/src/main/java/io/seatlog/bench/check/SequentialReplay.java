@@ -154,7 +154,10 @@ final class SequentialReplay {
             ledger.recordExecution(index, position, siteHash, instance.getResultCode(entry));
             return;
         }
-        Status status = model.executeCommand(executedRequest, instance.getTimestampMicros());
+        Status status = model.executeCommand(
+                executedRequest,
+                instance.getTimestampMicros(),
+                instance.getCommand(entry).getRequestMillis());
         int resultCode = RequestLedger.encodeResult(status, model.getDetail());
         if (index >= RequestLedger.FIRST_FOREIGN_INDEX) {
             foreignCount++;

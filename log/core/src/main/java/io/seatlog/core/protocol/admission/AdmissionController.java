@@ -164,8 +164,6 @@ public final class AdmissionController {
         // A refusal now is a better answer than an unknown outcome at the deadline.
         submissions.refuseFailed(now + Timeouts.COMMIT, getRefusal());
         submissions.refuseOverdue(now + Timeouts.COMMIT, getRefusal());
-        submissions.refuseWithheld(now + Timeouts.COMMIT);
-        submissions.requeueWithheld();
         while (submissions.hasFailedCommands() && retries.getTokenCount() > 0 && hasRoom()) {
             retries.takeTokens(submissions.requeueFailed(retries.getTokenCount()));
         }
@@ -179,7 +177,6 @@ public final class AdmissionController {
         retries.expireEntries(Long.MAX_VALUE, this::refuseEntry);
         newCommands.expireEntries(Long.MAX_VALUE, this::refuseEntry);
         submissions.refuseFailed(Long.MAX_VALUE, Outcome.NO_QUORUM);
-        submissions.refuseWithheld(Long.MAX_VALUE);
         submissions.refuseQueued(Outcome.NO_QUORUM);
     }
 

@@ -2,8 +2,6 @@ package io.seatlog.core.protocol.admission;
 
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
-import io.seatlog.command.Command;
-import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
@@ -28,7 +26,7 @@ import java.util.stream.IntStream;
 /** Packs admitted commands into batches, and reports each command to its submitter exactly once. */
 public final class Submissions {
     /** Consecutive commands of one submission, starting at its {@code firstIndex}. */
-    private record Part(Batch commands, int firstIndex, JoinableListener listener, long admittedAt, long deadline) {}
+    private record Part(Batch commands, int firstIndex, JoinableListener listener, long deadline) {}
 
     /** The parts in one proposed batch, and the indexes in that batch that have been reported. */
     private record Flight(List<Part> parts, int commandCount, long deadline, BitSet reported) {}
@@ -42,7 +40,6 @@ public final class Submissions {
     private final BatchReader reader = new BatchReader();
     private final Deque<Part> queue = new ArrayDeque<>();
     private final Queue<Part> failedParts = new PriorityQueue<>(Comparator.comparingLong(Part::deadline));
-    private final Queue<Part> partsAwaitingSamples = new PriorityQueue<>(Comparator.comparingLong(Part::deadline));
     private final Map<Long, Flight> flightsByTimestamp = new LinkedHashMap<>();
 
     private int maxBatchBytes = MessageSizes.MAX_BATCH_BYTES;
@@ -106,7 +103,7 @@ public final class Submissions {
     public void admit(Batch commands, Consumer<Results> submitter) {
         var listener = submitter instanceof JoinableListener joinable ? joinable : new JoinableListener(submitter);
         long deadline = clock.getMonotonicMicros() + deadlineMicros;
-        for (Part part : omitJoinedCommands(new Part(commands, 0, listener, clock.getMonotonicMicros(), deadline))) {
+        for (Part part : omitJoinedCommands(new Part(commands, 0, listener, deadline))) {
             int count = part.commands.commandCount();
             queuedCommandCount += count;
             queuedByteCount += part.commands.getByteCount();
@@ -126,61 +123,6 @@ public final class Submissions {
         }
         queuedCommandCount = 0;
         queuedByteCount = 0;
-    }
-
-    /**
-     * Keeps commands whose request IDs are after {@code maxRequestMicros} from a timestamp that may be in the past, since a
-     * step of cluster time would shorten their holds. They are refused while such a step is possible. Otherwise they wait
-     * for clock samples, because this machine may have been frozen with its clocks.
-     */
-    public void withholdRequestsAfter(long maxRequestMicros) {
-        boolean mayStepForward = clock.getMaxStepTargetMicros() > maxRequestMicros;
-        List<Part> withheldParts = new ArrayList<>();
-        for (int remainingCount = queue.size(); remainingCount > 0; remainingCount--) {
-            Part part = queue.remove();
-            if (!mayStepForward && clock.hasSampledAfter(part.admittedAt)) {
-                queue.add(part);
-                continue;
-            }
-            reader.load(part.commands);
-            int count = part.commands.commandCount();
-            int start = 0;
-            for (int end = 1; end <= count; end++) {
-                boolean isWithheld = isRequestAfter(start, maxRequestMicros);
-                if (end == count || isRequestAfter(end, maxRequestMicros) != isWithheld) {
-                    (isWithheld ? withheldParts : queue).add(end - start == count ? part : copyPart(part, start, end));
-                    start = end;
-                }
-            }
-        }
-        for (Part part : withheldParts) {
-            queuedCommandCount -= part.commands.commandCount();
-            queuedByteCount -= part.commands.getByteCount();
-            if (mayStepForward) {
-                refusePart(part, Outcome.NO_QUORUM);
-            } else {
-                partsAwaitingSamples.add(part);
-            }
-        }
-    }
-
-    /** Queues the commands of {@link #withholdRequestsAfter} again whose clock samples have arrived. */
-    void requeueWithheld() {
-        while (!partsAwaitingSamples.isEmpty() && clock.hasSampledAfter(partsAwaitingSamples.element().admittedAt)) {
-            enqueuePart(partsAwaitingSamples.remove());
-        }
-    }
-
-    private void enqueuePart(Part part) {
-        queue.add(part);
-        queuedCommandCount += part.commands.commandCount();
-        queuedByteCount += part.commands.getByteCount();
-    }
-
-    /** Whether the ID of command {@code index} in {@link #reader} is after {@code micros}, by a lead that can execute. */
-    private boolean isRequestAfter(int index, long micros) {
-        long leadMicros = Command.decodeRequestMillis(reader.getRequestIdHigh(index)) * 1000 - micros;
-        return leadMicros > 0 && leadMicros <= FutureRequestId.MAX_LEAD_MICROS;
     }
 
     /** Removes the next batch from the queue, which must not be empty, for the instance at {@code timestamp}. */
@@ -260,7 +202,9 @@ public final class Submissions {
             failedParts.add(copyPart(part, maxCount, part.commands.commandCount()));
             part = copyPart(part, 0, maxCount);
         }
-        enqueuePart(part);
+        queue.add(part);
+        queuedCommandCount += part.commands.commandCount();
+        queuedByteCount += part.commands.getByteCount();
         return part.commands.commandCount();
     }
 
@@ -268,13 +212,6 @@ public final class Submissions {
     void refuseFailed(long monotonicMicros, Outcome outcome) {
         while (!failedParts.isEmpty() && failedParts.element().deadline <= monotonicMicros) {
             refusePart(failedParts.remove(), outcome);
-        }
-    }
-
-    /** Refuses the commands of {@link #withholdRequestsAfter} whose deadline is at most {@code monotonicMicros}. */
-    void refuseWithheld(long monotonicMicros) {
-        while (!partsAwaitingSamples.isEmpty() && partsAwaitingSamples.element().deadline <= monotonicMicros) {
-            refusePart(partsAwaitingSamples.remove(), Outcome.NO_QUORUM);
         }
     }
 
@@ -363,12 +300,7 @@ public final class Submissions {
 
     /** {@link #reader} must have loaded the commands of {@code part}. */
     private Part copyPart(Part part, int start, int end) {
-        return new Part(
-                reader.copyCommands(start, end),
-                part.firstIndex + start,
-                part.listener,
-                part.admittedAt,
-                part.deadline);
+        return new Part(reader.copyCommands(start, end), part.firstIndex + start, part.listener, part.deadline);
     }
 
     private boolean fitsInBatch(int commandCount, int byteCount) {

@@ -47,7 +47,7 @@ public final class ClusterClock {
         ESTABLISHED
     }
 
-    private record Sample(long takenAt, Reading reading, long provenOffset, long echoedAt) {}
+    private record Sample(long takenAt, Reading reading, long provenOffset) {}
 
     private final int replicaCount;
     private final int majoritySize;
@@ -75,12 +75,6 @@ public final class ClusterClock {
 
     /** An established offset that this replica has stepped back from, and that the wall clocks may still confirm. */
     private long abandonedOffset = NO_OFFSET;
-
-    /** The latest offset that further wall clocks could prove, as of {@link #maxProvableOffsetSetAt}. */
-    private long maxProvableOffset = NO_OFFSET;
-
-    private long maxProvableOffsetSetAt;
-    private long oldestEchoedAt;
 
     public ClusterClock(CoreConfig config) {
         replicaCount = config.getReplicaCount();
@@ -122,18 +116,6 @@ public final class ClusterClock {
         Arrays.setAll(arrivalTimes, peer -> reportedMicrosByPeer[peer] + minRoundTripByPeer[peer] / 2);
         long majorityMicros = Math.max(storedTime.clusterMicros(), findMajorityMicros(arrivalTimes));
         return Math.min(getClusterMicros(), majorityMicros + MAX_EXECUTION_LEAD);
-    }
-
-    /** Returns the latest time that cluster time may still step to, once a clock is corrected or another one is sampled. */
-    public long getMaxStepTargetMicros() {
-        // An established time closes a smaller difference by slewing.
-        long maxSlewedOffset = offset + (phase == Phase.ESTABLISHED ? ClockReadings.STEP_THRESHOLD : 0);
-        return monotonicMicros + (maxProvableOffset > maxSlewedOffset ? maxProvableOffset : offset);
-    }
-
-    /** Whether all samples in use answer heartbeats sent after the monotonic time {@code micros}, and so show an earlier freeze. */
-    public boolean hasSampledAfter(long micros) {
-        return majoritySize == 1 || oldestEchoedAt > micros;
     }
 
     /** Returns the local wall clock minus cluster time. */
@@ -221,9 +203,7 @@ public final class ClusterClock {
                 sample.wallStepMicros(),
                 new OffsetBounds(cluster, cluster + roundTripMicros),
                 sample.isEstablished());
-        samplesByPeer.put(
-                peer,
-                new Sample(monotonicMicros, reading, sample.provenMicros() - monotonicMicros, sample.echoedMicros()));
+        samplesByPeer.put(peer, new Sample(monotonicMicros, reading, sample.provenMicros() - monotonicMicros));
     }
 
     /** Applies the recent samples, if they cover a majority of all replicas. */
@@ -266,9 +246,6 @@ public final class ClusterClock {
         boolean hadAgreed = Math.abs(leadOverMajority) <= ALERT_THRESHOLD;
         leadOverMajority = offset - readings.clampToMajority(offset);
         disagreementCount += hadAgreed && Math.abs(leadOverMajority) > ALERT_THRESHOLD ? 1 : 0;
-        updateMaxProvableOffset(readings);
-        oldestEchoedAt =
-                samplesByPeer.values().stream().mapToLong(Sample::echoedAt).reduce(monotonicMicros, Math::min);
     }
 
     /**
@@ -291,19 +268,6 @@ public final class ClusterClock {
         }
         if (Math.min(abandonedOffset, readings.getMajorityUpperBound()) <= offset + OffsetBounds.TOLERANCE) {
             abandonedOffset = NO_OFFSET;
-        }
-    }
-
-    /**
-     * An established time does not follow a majority that is ahead. But the correction that completes such a majority
-     * makes a peer restore its abandoned time, so the previous bound stays until that time has arrived.
-     */
-    private void updateMaxProvableOffset(ClockReadings readings) {
-        if (phase != Phase.ESTABLISHED || leadOverMajority >= -ClockReadings.STEP_THRESHOLD) {
-            maxProvableOffset = readings.getMajorityUpperBound();
-            maxProvableOffsetSetAt = monotonicMicros;
-        } else if (monotonicMicros - maxProvableOffsetSetAt > MAX_UNCONFIRMED_LEAD) {
-            maxProvableOffset = abandonedOffset;
         }
     }
 
