@@ -131,8 +131,8 @@ public final class FrontEnd implements AutoCloseable {
 
     private void startGrpcServer(FrontEndOptions options) throws IOException {
         NettyServerBuilder builder = NettyServerBuilder.forAddress(options.grpcAddress())
-                .channelFactory(() -> grpcConnections.createServerChannel(
-                        connection -> GrpcConnectionUsage.installHandler(connection, this::recordRefusal)))
+                .channelFactory(() -> grpcConnections.createServerChannel(connection ->
+                        GrpcConnectionUsage.installHandler(connection, options.security(), this::recordRefusal)))
                 .addStreamTracerFactory(GrpcConnectionUsage.createTracerFactory(options.security()))
                 .bossEventLoopGroup(eventLoops)
                 .workerEventLoopGroup(eventLoops)

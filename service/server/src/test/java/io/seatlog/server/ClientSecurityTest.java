@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.Closer;
 import com.google.common.net.InetAddresses;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
-import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
@@ -17,12 +17,19 @@ import io.grpc.TlsChannelCredentials;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.grpc.health.v1.HealthGrpc;
+import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.seatlog.api.Command;
 import io.seatlog.api.FaultInjectionGrpc;
 import io.seatlog.api.Faults;
+import io.seatlog.api.GetSeatRequest;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.Operation;
 import io.seatlog.api.SeatLogGrpc;
@@ -43,9 +50,12 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
@@ -58,6 +68,9 @@ import org.junit.jupiter.api.io.TempDir;
 class ClientSecurityTest {
     private static final String SECOND_TOKEN = "b".repeat(32);
     private static final ReplicaConfig REPLICA = new ReplicaConfig("sydney", "127.0.0.1", 1, 2, 3);
+
+    private static final EventLoopGroup CLIENT_LOOP = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private static final InProcessLog LOG = new InProcessLog();
 
     @TempDir
     static Path directory;
@@ -75,7 +88,7 @@ class ClientSecurityTest {
         token = files.readTokens().getFirst();
         Files.writeString(files.getTokenFile(), "\uFEFF" + token + "\r\n\r\n" + SECOND_TOKEN + " \r\n");
         frontEnd = FrontEnd.start(
-                new InProcessLog(),
+                LOG,
                 new FrontEndOptions(
                         "sydney",
                         List.of("sydney", "tokyo"),
@@ -95,12 +108,14 @@ class ClientSecurityTest {
     }
 
     private static ManagedChannel openChannel() throws IOException {
-        return Grpc.newChannelBuilderForAddress(
+        return NettyChannelBuilder.forAddress(
                         "127.0.0.1",
                         frontEnd.getGrpcPort(),
                         TlsChannelCredentials.newBuilder()
                                 .trustManager(files.getAuthorityFile().toFile())
                                 .build())
+                .eventLoopGroup(CLIENT_LOOP)
+                .channelType(NioSocketChannel.class)
                 .build();
     }
 
@@ -109,6 +124,7 @@ class ClientSecurityTest {
         httpClient.shutdownNow();
         channel.shutdownNow();
         frontEnd.close();
+        var _ = CLIENT_LOOP.shutdownGracefully();
     }
 
     private static SeatLogGrpc.SeatLogBlockingStub createStub(ManagedChannel stubChannel, String authorization) {
@@ -142,6 +158,48 @@ class ClientSecurityTest {
                 "Bearer " + token.substring(0, 42),
                 "Basic !",
                 formatBasic(""));
+    }
+
+    @Test
+    void saturatedEventLoopChecksTheTokenOfEachCall() throws Exception {
+        var authorizedChannel = createStub(channel, "Bearer " + token).getChannel();
+        var authorizedStub = SeatLogGrpc.newFutureStub(authorizedChannel);
+        var isBlocked = new CountDownLatch(1);
+        var allStarted = new CountDownLatch(1);
+        LOG.onGetStatus = () -> {
+            if (!Thread.currentThread().getName().contains("maintenance")) {
+                isBlocked.countDown();
+                Uninterruptibles.awaitUninterruptibly(allStarted);
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(600));
+            }
+        };
+        try {
+            var _ = authorizedStub.getStatus(GetStatusRequest.getDefaultInstance());
+            isBlocked.await();
+            // The blocked server then finds all calls in its socket. The first prolongs the turn that reads them.
+            List<Future<?>> calls = CLIENT_LOOP
+                    .submit(() -> {
+                        var _ = authorizedStub.getStatus(GetStatusRequest.getDefaultInstance());
+                        CLIENT_LOOP.execute(allStarted::countDown);
+                        for (int index = 0; index < 256; index++) {
+                            var _ = authorizedStub.submit(Command.getDefaultInstance());
+                        }
+                        return List.<Future<?>>of(
+                                authorizedStub.getSeat(GetSeatRequest.getDefaultInstance()),
+                                SeatLogGrpc.newFutureStub(channel).submit(Command.getDefaultInstance()),
+                                SeatLogGrpc.newFutureStub(createStub(channel, "Bearer wrong")
+                                                .getChannel())
+                                        .getSeat(GetSeatRequest.getDefaultInstance()));
+                    })
+                    .get();
+
+            assertThatThrownBy(calls.get(0)::get).hasMessageContaining("RESOURCE_EXHAUSTED");
+            assertThatThrownBy(calls.get(1)::get).hasMessageContaining("UNAUTHENTICATED");
+            assertThatThrownBy(calls.get(2)::get).hasMessageContaining("UNAUTHENTICATED");
+        } finally {
+            LOG.onGetStatus = () -> {};
+            allStarted.countDown();
+        }
     }
 
     @Test

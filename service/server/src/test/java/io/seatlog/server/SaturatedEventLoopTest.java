@@ -68,9 +68,6 @@ class SaturatedEventLoopTest extends FrontEndFixture {
 
     /** Only an admitted command has a cost here. */
     @Test
-    @ExpectedToFail(
-            value = "a saturated event loop admits every batch of a stream",
-            withExceptions = AssertionError.class)
     void answersStreamBatchesThatArriveFasterThanTheyAreAdmitted() throws Exception {
         var call = SeatLogGrpc.newBlockingV2Stub(channel).submitStream();
         log.onSubmit = SaturatedEventLoopTest::chargeCommands;
@@ -88,7 +85,6 @@ class SaturatedEventLoopTest extends FrontEndFixture {
 
     /** The HTTP equivalent of {@link UnaryOverloadTest}. */
     @Test
-    @ExpectedToFail(value = "a saturated event loop admits every HTTP request", withExceptions = AssertionError.class)
     void refusesHttpCommandsBehindALongTurn() throws Exception {
         int commandCount = 300;
         var requests = new StringBuilder(formatGet("/health/ready"));

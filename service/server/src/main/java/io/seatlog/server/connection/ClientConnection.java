@@ -133,6 +133,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (isEvicted) {
             ReferenceCountUtil.release(bytes);
         } else {
+            ReadTurn.getCurrentTurn().recordRead(context.executor());
             context.fireChannelRead(bytes);
             countOutboundBuffer();
         }

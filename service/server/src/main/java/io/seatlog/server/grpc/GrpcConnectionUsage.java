@@ -54,13 +54,15 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
 
     private final ClientConnection connection;
     private final Channel channel;
+    private final @Nullable ClientSecurity security;
     private final Runnable onRefusal;
     private final Queue<Object> pendingReads = new ArrayDeque<>(1);
     private @Nullable DataFrameListener frameListener;
     // Responses that gRPC passes to the pipeline only after the pending reads.
     private long queuedResponseBytes;
 
-    private GrpcConnectionUsage(ClientConnection connection, Runnable onRefusal) {
+    private GrpcConnectionUsage(ClientConnection connection, @Nullable ClientSecurity security, Runnable onRefusal) {
+        this.security = security;
         this.onRefusal = onRefusal;
         this.connection = connection;
         channel = connection.channel;
@@ -71,8 +73,9 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
      *
      * @param onRefusal runs for each call that is refused before it reaches gRPC
      */
-    public static void installHandler(ClientConnection connection, Runnable onRefusal) {
-        connection.channel.pipeline().addLast(new GrpcConnectionUsage(connection, onRefusal));
+    public static void installHandler(
+            ClientConnection connection, @Nullable ClientSecurity security, Runnable onRefusal) {
+        connection.channel.pipeline().addLast(new GrpcConnectionUsage(connection, security, onRefusal));
     }
 
     public static ServerStreamTracer.Factory createTracerFactory(@Nullable ClientSecurity security) {
@@ -96,7 +99,6 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-        ReadTurn.getCurrentTurn().recordRead(context.executor());
         pendingReads.add(bytes);
         if (pendingReads.size() == 1) {
             decodePendingReads(context);
@@ -152,7 +154,7 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
         }
         frameListener = new DataFrameListener(handler);
         handler.decoder().frameListener(frameListener);
-        handler.decoder().frameListener(new UnaryShedder(handler, connection, onRefusal));
+        handler.decoder().frameListener(new UnaryShedder(handler, connection, security, onRefusal));
         channel.pipeline().addLast(new WriteCounter());
         // A stream with invalid headers has no call, and stays open until the client reads the error.
         handler.connection().addListener(new Http2ConnectionAdapter() {

@@ -5,6 +5,7 @@ import io.grpc.Status.Code;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
@@ -15,11 +16,13 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
 import io.seatlog.api.Command;
-import io.seatlog.api.Result;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.Status;
 import io.seatlog.server.connection.ClientConnection;
+import io.seatlog.server.connection.ClientSecurity;
+import io.seatlog.server.connection.ReadTurn;
 import io.seatlog.server.submission.ResultDecoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,14 +52,20 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
     private static final int MAX_ECHOED_COMMAND_BYTES = 1 << 10;
 
     private final ClientConnection connection;
+    private final @Nullable ClientSecurity security;
     private final Http2Connection streams;
     private final Http2ConnectionEncoder encoder;
     private final Http2Connection.PropertyKey stateKey;
     private final Runnable onRefusal;
 
-    UnaryShedder(Http2ConnectionHandler handler, ClientConnection connection, Runnable onRefusal) {
+    UnaryShedder(
+            Http2ConnectionHandler handler,
+            ClientConnection connection,
+            @Nullable ClientSecurity security,
+            Runnable onRefusal) {
         super(handler.decoder().frameListener());
         this.connection = connection;
+        this.security = security;
         this.onRefusal = onRefusal;
         streams = handler.connection();
         encoder = handler.encoder();
@@ -83,13 +92,14 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
             return;
         }
         boolean isRead = AsciiString.contentEquals(GET_SEAT_PATH, headers.path());
-        // After a stream's first headers, gRPC may have a call that executes. It also checks the first token.
+        // After a stream's first headers, gRPC may have a call that executes. It also rejects a wrong token.
         if (stream == null
                 || stream.isTrailersReceived()
                 || endOfStream
                 || !connection.isAuthenticated()
                 || !(isRead || AsciiString.contentEquals(SUBMIT_PATH, headers.path()))
-                || ReadTurn.getCurrentTurn().admitCall()) {
+                || ReadTurn.getCurrentTurn().admitCall()
+                || !isAuthorized(headers)) {
             super.onHeadersRead(context, streamId, headers, streamDependency, weight, exclusive, padding, endOfStream);
             return;
         }
@@ -114,6 +124,15 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
         return data.readableBytes() + padding;
     }
 
+    /** Like gRPC, it uses the last of several values. */
+    private boolean isAuthorized(Http2Headers headers) {
+        if (security == null) {
+            return true;
+        }
+        List<CharSequence> values = headers.getAll(HttpHeaderNames.AUTHORIZATION);
+        return !values.isEmpty() && security.hasBearerToken(values.getLast().toString());
+    }
+
     private @Nullable State findState(@Nullable Http2Stream stream) {
         return stream == null ? null : stream.getProperty(stateKey);
     }
@@ -121,12 +140,7 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
     /** The HTTP/2 handler flushes the frames at the end of the read. */
     private void refuseCommand(ChannelHandlerContext context, Http2Stream stream, String requestId) {
         stream.setProperty(stateKey, State.ANSWERED);
-        byte[] result = Result.newBuilder()
-                .setRequestId(requestId)
-                .setStatus(Status.OVERLOADED)
-                .setRetryAfterMs(ResultDecoder.OVERLOADED_RETRY_MILLIS)
-                .build()
-                .toByteArray();
+        byte[] result = ResultDecoder.createOverloadedResult(requestId).toByteArray();
         ByteBuf message = Unpooled.buffer(PREFIX_BYTES + result.length)
                 .writeByte(0)
                 .writeInt(result.length)

@@ -25,6 +25,7 @@ import io.seatlog.server.map.SeatMapResource;
 import io.seatlog.server.metrics.MetricsExporter;
 import io.seatlog.server.submission.Dispatcher;
 import io.seatlog.server.submission.InvalidInputException;
+import io.seatlog.server.submission.ResultDecoder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
@@ -73,7 +74,7 @@ public final class HttpApi {
                     submitCommand(request, body, responder);
                 }
             } else if (path.startsWith(SEATS_PATH)) {
-                if (checkMethod(request, HttpMethod.GET, responder)) {
+                if (checkMethod(request, HttpMethod.GET, responder) && checkCapacity("", responder)) {
                     readSeat(path.substring(SEATS_PATH.length()), responder);
                 }
             } else if (path.equals(ClientSecurity.READY_PATH)) {
@@ -111,6 +112,15 @@ public final class HttpApi {
         return false;
     }
 
+    /** Returns true unless the event loop is saturated, and otherwise responds with OVERLOADED. */
+    private boolean checkCapacity(String requestId, Consumer<FullHttpResponse> responder) {
+        if (!dispatcher.refuseIfSaturated(1)) {
+            return true;
+        }
+        responder.accept(convertResult(ResultDecoder.createOverloadedResult(requestId)));
+        return false;
+    }
+
     private void submitCommand(HttpRequest request, byte[] body, Consumer<FullHttpResponse> responder)
             throws InvalidInputException {
         Command command;
@@ -118,6 +128,9 @@ public final class HttpApi {
             command = JsonCodec.parseCommand(body);
         } catch (InvalidInputException exception) {
             responder.accept(convertInvalidBody(request, exception));
+            return;
+        }
+        if (!checkCapacity(command.getRequestId(), responder)) {
             return;
         }
         dispatcher.submitCommand(

@@ -9,6 +9,7 @@ import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
+import io.seatlog.server.connection.ReadTurn;
 import io.seatlog.server.metrics.LatencyHistogram;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -130,8 +131,21 @@ public final class Dispatcher implements BatchSubmitter {
                 });
     }
 
+    /** Returns true, and records the refusals, if the {@link ReadTurn} admits no further request. */
+    public boolean refuseIfSaturated(int commandCount) {
+        if (ReadTurn.getCurrentTurn().admitCall()) {
+            return false;
+        }
+        log.recordRefusals(commandCount);
+        latencies.recordImmediateRefusals(commandCount);
+        return true;
+    }
+
     @Override
     public boolean refuseIfOverloaded(int commandCount, long requestMillis) {
+        if (refuseIfSaturated(commandCount)) {
+            return true;
+        }
         boolean isRefused = log.refuseIfOverloaded(commandCount, requestMillis);
         if (isRefused) {
             latencies.recordImmediateRefusals(commandCount);

@@ -104,4 +104,13 @@ public final class ResultDecoder {
         }
         return seat.build();
     }
+
+    /** Returns the result of a command that the front end refuses without submitting it. */
+    public static Result createOverloadedResult(String requestId) {
+        return Result.newBuilder()
+                .setRequestId(requestId)
+                .setStatus(Status.OVERLOADED)
+                .setRetryAfterMs(OVERLOADED_RETRY_MILLIS)
+                .build();
+    }
 }

@@ -1,4 +1,4 @@
-package io.seatlog.server.grpc;
+package io.seatlog.server.connection;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * Measures for how long an event loop has been reading. It reads all ready sockets before it runs the tasks that submit
  * commands and send results, so nothing is answered meanwhile. Confined to that loop.
  */
-final class ReadTurn {
+public final class ReadTurn {
     private static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Once calls are refused anyway, longer turns would only add latency. */
@@ -31,7 +31,9 @@ final class ReadTurn {
     private int callCount;
     private long sheddingEndNanos = System.nanoTime();
 
-    static ReadTurn getCurrentTurn() {
+    private ReadTurn() {}
+
+    public static ReadTurn getCurrentTurn() {
         return CURRENT.get();
     }
 
@@ -44,8 +46,8 @@ final class ReadTurn {
         }
     }
 
-    /** Counts a call, and returns false if it has to be refused. */
-    boolean admitCall() {
+    /** Counts a unary call, an HTTP request or a batch of a stream, and returns false if it has to be refused. */
+    public boolean admitCall() {
         long nowNanos = System.nanoTime();
         long maxNanos = nowNanos - sheddingEndNanos < 0 ? MAX_SHEDDING_NANOS : MAX_NANOS;
         if (!isRunning || ++callCount <= MIN_CALL_COUNT || nowNanos - startNanos <= maxNanos) {
