@@ -11,7 +11,9 @@ which then ignores the seat. Chunks of the earlier format stay as they are until
 **Cost.** 4 more bytes per command in the retry window, in memory, snapshots and backups: 96 MB at 400,000 commands/s.
 
 **Limits.** The hash is not cryptographic: a client that searches for a collision under its own ID can still deceive itself. Storing whole
-commands instead would add about 10 more bytes per entry. If commands collide in 32 bits in the retry window around the upgrade, replicas
-with the old entry and with a replayed one give different results, and report it.
+commands instead would add about 10 more bytes per entry.
+
+**A regression,** shown by another independent tester (a model). After the upgrade, one replica had an entry from its snapshot, and the others from a replay.
+They answered a colliding command differently, which stopped a replica. The entry of a command that an earlier release logged now has 32 bits everywhere.
 
 **Tests.** `CommandApplierTest.detectsConflictWhoseFingerprintCollidesIn32Bits` and `answersRetriesFromSnapshotOfVersionOneAndAddsEntriesToItsBucket`.

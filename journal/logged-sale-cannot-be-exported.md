@@ -13,6 +13,6 @@ The five disks still do not vote: they are behind their markers, and nothing sho
 
 **Cost.** The commands read and execute the log, in memory. `export-snapshot` now rejects the configuration of another cluster.
 
-**Limit.** A command after the printed time that none of the given replicas executed may lack a predecessor, and so have another result.
+**A regression.** Skipping undecided instances [invented sales](offline-backup-invents-sales.md), and was replaced.
 
 **Tests.** `OfflineBackupTest`, and `OfflineExecutionTest`, which compares the files with the running replicas after every step.

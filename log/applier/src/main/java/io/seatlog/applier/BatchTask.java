@@ -166,7 +166,7 @@ final class BatchTask {
         long address = segment.arena.appendEntry(
                 commands.getRequestIdHigh(commandIndex),
                 commands.getRequestIdLow(commandIndex),
-                Hashes.computeFingerprint(commands, commandIndex),
+                Hashes.computeStoredFingerprint(commands, commandIndex),
                 newResults.getArray(),
                 resultOffsets[entry],
                 resultOffsets[entry + 1] - resultOffsets[entry]);

@@ -171,9 +171,10 @@ final class EntryArena {
     boolean matchesCommand(long address, BatchReader commands, int commandIndex) {
         byte[] chunk = getChunk(address);
         int offset = getOffset(address) + FINGERPRINT_OFFSET;
-        return chunk[0] == CHUNK_VERSION
-                ? (long) LONG_VIEW.get(chunk, offset) == Hashes.computeFingerprint(commands, commandIndex)
-                : (int) INT_VIEW.get(chunk, offset) == Hashes.computeShortFingerprint(commands, commandIndex);
+        long fingerprint =
+                chunk[0] == CHUNK_VERSION ? (long) LONG_VIEW.get(chunk, offset) : (int) INT_VIEW.get(chunk, offset);
+        return fingerprint == Hashes.computeFingerprint(commands, commandIndex)
+                || fingerprint == Hashes.computeShortFingerprint(commands, commandIndex);
     }
 
     void copyResult(long address, ByteWriter results) {

@@ -26,6 +26,13 @@ final class Hashes {
         return hashCommand(commands, commandIndex, salt);
     }
 
+    /** Another replica may have the entry of an earlier release's command from a snapshot, and all must compare alike. */
+    static long computeStoredFingerprint(BatchReader commands, int commandIndex) {
+        return commands.getBatch().isFromEarlierRelease()
+                ? computeShortFingerprint(commands, commandIndex)
+                : computeFingerprint(commands, commandIndex);
+    }
+
     /** Returns the fingerprint that snapshots of format 1 store. */
     static int computeShortFingerprint(BatchReader commands, int commandIndex) {
         return Long.hashCode(hashCommand(commands, commandIndex, 0));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.StateMachine;
@@ -72,8 +73,10 @@ class CommandApplierTest {
         }
     }
 
-    @Test
-    void detectsConflictWhoseFingerprintCollidesIn32Bits() {
+    /** An earlier release saw no conflict, and neither does a replica that has the entry in its snapshot. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void detectsConflictWhoseFingerprintCollidesIn32Bits(boolean isFromEarlierRelease) {
         Map<Integer, Request> requestsByFingerprint = new HashMap<>();
         var reader = new BatchReader();
         Request first = null;
@@ -84,12 +87,15 @@ class CommandApplierTest {
             first = requestsByFingerprint.put(Hashes.computeShortFingerprint(reader, 0), second);
         }
 
-        assertThat(applyRequest(NOW_MICROS, first)).isEqualTo(EXECUTED);
-        assertThat(applyRequest(NOW_MICROS, second)).isEqualTo(REQUEST_ID_CONFLICT);
+        var batch = new Batch(Request.createBatch(List.of(first)).data(), 1, isFromEarlierRelease);
+        assertThat(applier.applyBatch(batch, NOW_MICROS, null).getOutcome(0)).isEqualTo(EXECUTED);
+        assertThat(applyRequest(NOW_MICROS, second)).isEqualTo(isFromEarlierRelease ? DUPLICATE : REQUEST_ID_CONFLICT);
+        assertThat(applyRequest(NOW_MICROS, REQUEST)).isEqualTo(REQUEST_ID_CONFLICT);
         restartFromSnapshot();
         var retries = new OrderedBatch(Request.createBatch(List.of(second, first)), NOW_MICROS, null);
         assertThat(Reply.listReplies(applier.findDuplicates(retries).results()))
-                .containsExactly(new Reply(1, DUPLICATE, "01000000"));
+                .hasSize(isFromEarlierRelease ? 2 : 1)
+                .endsWith(new Reply(1, DUPLICATE, "01000000"));
     }
 
     @Test

@@ -9,9 +9,9 @@ import java.util.List;
  * <p>Each command is: request ID (16 bytes), key count (varint), each key as a zigzag varint difference from the
  * previous key, payload length (varint), payload. Commands are self-contained, so batches concatenate bytewise.
  *
- * @param ignoresRequestTimes whether a release before 0.4.0 proposed it; see {@link Command#getRequestMillis}
+ * @param isFromEarlierRelease whether a release before 0.4.0 proposed it, whose results it must keep
  */
-public record Batch(byte[] data, int commandCount, boolean ignoresRequestTimes) {
+public record Batch(byte[] data, int commandCount, boolean isFromEarlierRelease) {
     /** The largest encoded command, in bytes. */
     public static final int MAX_COMMAND_BYTES = 64 * 1024;
 
@@ -42,7 +42,7 @@ public record Batch(byte[] data, int commandCount, boolean ignoresRequestTimes) 
     public boolean equals(Object other) {
         return other instanceof Batch batch
                 && commandCount == batch.commandCount
-                && ignoresRequestTimes == batch.ignoresRequestTimes
+                && isFromEarlierRelease == batch.isFromEarlierRelease
                 && Arrays.equals(data, batch.data);
     }
 

@@ -104,7 +104,7 @@ public final class BatchReader implements Command {
 
     @Override
     public long getRequestMillis() {
-        return batch.ignoresRequestTimes() ? 0 : Command.super.getRequestMillis();
+        return batch.isFromEarlierRelease() ? 0 : Command.super.getRequestMillis();
     }
 
     @Override

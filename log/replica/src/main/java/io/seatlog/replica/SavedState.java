@@ -43,8 +43,7 @@ public final class SavedState {
 
     /**
      * Executes the committed commands in the directories on an empty {@code stateMachine}, and returns its state. That has
-     * every command that these replicas acknowledged. One above the watermark that none of them executed may lack a
-     * predecessor.
+     * every command that these replicas acknowledged, and each command with its predecessors.
      *
      * @param options those of any replica of the cluster; its directory is read only if it is in {@code dataDirectories}
      * @throws IllegalArgumentException if a directory belongs to another cluster, or may have another history

@@ -53,7 +53,7 @@ class SeatInventoryTest {
     @ParameterizedTest
     @CsvSource({"4000, false, 5100", "8000, false, 8100", "8000, true, 5100"})
     void holdLastsFromLaterRequestTimeUnlessEarlierReleaseLoggedIt(
-            long requestMillis, boolean ignoresRequestTimes, long expectedExpiry) {
+            long requestMillis, boolean isFromEarlierRelease, long expectedExpiry) {
         var payload = new ByteWriter(8);
         SeatCommands.writePayload(payload, HOLD, 1, 100);
         Batch batch = new BatchBuilder()
@@ -61,7 +61,7 @@ class SeatInventoryTest {
                 .build();
 
         inventory.execute(
-                new BatchReader().load(new Batch(batch.data(), 1, ignoresRequestTimes)), 5_000_000, new ByteWriter(8));
+                new BatchReader().load(new Batch(batch.data(), 1, isFromEarlierRelease)), 5_000_000, new ByteWriter(8));
 
         assertThat(inventory.getStoredSeat(1)).isEqualTo(new StoredSeat(SeatState.HELD, 1, expectedExpiry));
     }

@@ -133,6 +133,26 @@ final class DependencyGraph {
         return watermark;
     }
 
+    /** Whether every instance that can precede the committed {@code node} is known: the earlier and the covered ones. */
+    boolean hasAllPredecessors(Node node) {
+        TimestampVector deps = Objects.requireNonNull(node.deps);
+        for (int coordinator = 0; coordinator < timelines.size(); coordinator++) {
+            if (knownThrough.get(coordinator) < Math.max(node.timestamp, deps.get(coordinator))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the latest timestamp of {@code coordinator} that can precede the committed {@code node}. */
+    long findPredecessorBound(Node node, int coordinator) {
+        return coordinator == node.id.coordinator()
+                ? node.timestamp - 1
+                : Math.max(
+                        node.timestamp,
+                        node.findEdgeBound(coordinator, getTimeline(coordinator), Objects.requireNonNull(node.deps)));
+    }
+
     TimestampVector getKnownThrough() {
         return knownThrough;
     }

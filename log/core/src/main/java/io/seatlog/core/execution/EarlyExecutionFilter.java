@@ -2,10 +2,8 @@ package io.seatlog.core.execution;
 
 import io.seatlog.command.BatchReader;
 import io.seatlog.core.model.ConflictKeys;
-import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Objects;
 import java.util.Queue;
 
 /**
@@ -31,17 +29,6 @@ final class EarlyExecutionFilter {
         this.bitCount = bitCount;
         sequenceBySlot = new int[1 << bitCount];
         markedThrough = new long[graph.getKnownThrough().getSize()];
-    }
-
-    /** Whether every instance that can precede {@code node} is in the graph: the earlier ones and the covered ones. */
-    boolean hasAllPredecessors(Node node) {
-        TimestampVector deps = Objects.requireNonNull(node.deps);
-        for (int coordinator = 0; coordinator < markedThrough.length; coordinator++) {
-            if (graph.getKnownThrough().get(coordinator) < Math.max(node.timestamp, deps.get(coordinator))) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Returns the indexes of the independent commands, which the caller must execute at once. */
@@ -79,12 +66,9 @@ final class EarlyExecutionFilter {
     }
 
     private void markPredecessors(Node node) {
-        TimestampVector deps = Objects.requireNonNull(node.deps);
         for (int coordinator = 0; coordinator < markedThrough.length; coordinator++) {
             var timeline = graph.getTimeline(coordinator);
-            long bound = coordinator == node.id.coordinator()
-                    ? node.timestamp - 1
-                    : Math.max(node.timestamp, node.findEdgeBound(coordinator, timeline, deps));
+            long bound = graph.findPredecessorBound(node, coordinator);
             for (Node predecessor : timeline.listEntries(markedThrough[coordinator], bound)) {
                 startSequence(predecessor);
                 for (long key : ConflictKeys.listKeys(reader.load(predecessor.proposal.batch()))) {

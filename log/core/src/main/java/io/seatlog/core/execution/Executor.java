@@ -131,7 +131,7 @@ public final class Executor {
         graph.executeReadyNodes(this::executeInstance);
         filter.releaseExecutedNodes();
         while (!earlyCandidates.isEmpty()
-                && (earlyCandidates.element().isRemoved || filter.hasAllPredecessors(earlyCandidates.element()))) {
+                && (earlyCandidates.element().isRemoved || graph.hasAllPredecessors(earlyCandidates.element()))) {
             Node node = earlyCandidates.remove();
             if (!node.isRemoved) {
                 orderCommands(node, filter.selectIndependentCommands(node));

@@ -1,34 +1,34 @@
 package io.seatlog.core.execution;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import com.google.common.primitives.Longs;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes every instance that the logs of stopped replicas show as committed, without waiting for the others.
+ * Executes each command whose predecessors the logs of stopped replicas determine, and so with the cluster's result.
  *
- * <p>A replica executes a command only once it has logged the commits of that command and of its predecessors, so what it
- * has acknowledged gets the same result here. Any further command may lack a predecessor.
+ * <p>A replica executes a command only once its log does that, so this includes all that those replicas acknowledged.
  */
 public final class OfflineExecutor {
     private final List<IntervalSet> decidedByCoordinator;
-    private final Map<InstanceId, Proposal> proposals = new HashMap<>();
+    private final NavigableMap<InstanceId, Proposal> proposals = new TreeMap<>();
     private final NavigableMap<InstanceId, TimestampVector> committedDeps = new TreeMap<>();
     private final @Nullable Snapshot latestSnapshot;
 
@@ -55,32 +55,72 @@ public final class OfflineExecutor {
         }
     }
 
+    /** Earlier releases executed on announcements that they did not log. Only a successor shows that a gap has an instance. */
+    private TimestampVector findKnownThrough() {
+        long end = 0;
+        Set<InstanceId> previousIds = new HashSet<>();
+        for (Proposal proposal : proposals.values()) {
+            previousIds.add(new InstanceId(proposal.id().coordinator(), proposal.previousTimestamp()));
+            TimestampVector deps = committedDeps.get(proposal.id());
+            if (deps != null && proposal.batch().isFromEarlierRelease()) {
+                end = Longs.max(end, proposal.id().timestamp(), deps.getMaximum());
+            }
+        }
+        long assumedThrough = end;
+        return TimestampVector.create(decidedByCoordinator.size(), coordinator -> {
+            var known = new IntervalSet();
+            decidedByCoordinator.get(coordinator).listIntervals().forEach(known::add);
+            proposals.keySet().stream()
+                    .filter(id -> id.coordinator() == coordinator)
+                    .forEach(id -> known.add(Interval.createSingleton(id.timestamp())));
+            known.listGaps(new Interval(0, Long.MAX_VALUE)).stream()
+                    .filter(gap -> !previousIds.contains(new InstanceId(coordinator, gap.through())))
+                    .forEach(gap -> known.add(gap.intersect(0, assumedThrough)));
+            return known.getPrefixEnd();
+        });
+    }
+
     /** Returns the timestamp through which the new {@code applier} then has every command. */
     public long executeInstances(CommandApplier applier) {
         long snapshotWatermark = latestSnapshot == null ? 0 : latestSnapshot.watermark();
-        Map<InstanceId, BitSet> executedCommands =
-                latestSnapshot == null ? Map.of() : latestSnapshot.executedCommands();
         if (latestSnapshot != null) {
             applier.restoreSnapshot(latestSnapshot.applierParts());
         }
         var graph = new DependencyGraph(decidedByCoordinator.size(), snapshotWatermark);
-        committedDeps.tailMap(new InstanceId(0, snapshotWatermark + 1)).forEach((id, deps) -> {
-            graph.addProposal(Objects.requireNonNull(proposals.get(id), "a commit lacks its proposal"));
-            graph.commitInstance(id, deps);
+        TimestampVector knownThrough = findKnownThrough();
+        List<Node> nodes = new ArrayList<>();
+        proposals.tailMap(new InstanceId(0, snapshotWatermark + 1)).forEach((id, proposal) -> {
+            TimestampVector deps = committedDeps.get(id);
+            boolean isNop =
+                    deps == null && decidedByCoordinator.get(id.coordinator()).contains(id.timestamp());
+            if (knownThrough.covers(id) && !isNop) {
+                nodes.add(graph.addProposal(proposal));
+                if (deps != null) {
+                    graph.commitInstance(id, deps);
+                }
+            }
         });
-        graph.advanceKnown(TimestampVector.create(decidedByCoordinator.size(), _ -> Long.MAX_VALUE));
-        graph.executeReadyNodes(node -> {
-            var selection = new BitSet();
-            selection.set(0, node.proposal.batch().commandCount());
-            selection.andNot(executedCommands.getOrDefault(node.id, new BitSet()));
-            applier.applyBatch(node.proposal.batch(), node.timestamp, selection);
-        });
-        checkState(graph.getNodeCount() == 0, "%s committed instances have not executed", graph.getNodeCount());
+        graph.advanceKnown(knownThrough);
+        graph.executeReadyNodes(node -> applyCommands(applier, node, _ -> true));
+        nodes.removeIf(node -> node.isRemoved);
+        var blockedKeys = new BlockedKeys(graph, nodes);
+        nodes.forEach(node -> applyCommands(applier, node, blockedKeys.selectIndependentCommands(node)::get));
         long watermark = decidedByCoordinator.stream()
                 .mapToLong(IntervalSet::getPrefixEnd)
                 .min()
                 .orElseThrow();
         applier.expireResults(watermark);
         return watermark;
+    }
+
+    private void applyCommands(CommandApplier applier, Node node, IntPredicate isSelected) {
+        var selection = new BitSet();
+        IntStream.range(0, node.proposal.batch().commandCount())
+                .filter(isSelected)
+                .forEach(selection::set);
+        if (latestSnapshot != null) {
+            selection.andNot(latestSnapshot.executedCommands().getOrDefault(node.id, new BitSet()));
+        }
+        applier.applyBatch(node.proposal.batch(), node.timestamp, selection);
     }
 }

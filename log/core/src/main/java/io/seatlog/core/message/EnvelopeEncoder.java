@@ -217,7 +217,7 @@ public final class EnvelopeEncoder {
                         proposal.id().timestamp() - proposal.previousTimestamp(),
                         proposal.batch().commandCount())
                 .writeBytes(proposal.batch().data())
-                .writeFlag(proposal.batch().ignoresRequestTimes());
+                .writeFlag(proposal.batch().isFromEarlierRelease());
     }
 
     private EnvelopeEncoder writeId(InstanceId id) {

@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.Batch;
 import io.seatlog.core.execution.OfflineExecutor;
 import io.seatlog.core.execution.StoredHistory;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.model.Proposal;
 import io.seatlog.core.testing.HistoryStateMachine;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -20,14 +25,15 @@ class OfflineExecutionTest extends Scenario {
     private static final int KEY_COUNT = 4;
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
-    void filesAtAnyMomentYieldEveryExecutedCommandInItsOrder(long seed) {
+    @CsvSource({"1, OFF", "2, OFF", "3, OFF", "4, ON", "5, ON", "6, AUTO"})
+    void filesAtAnyMomentYieldEveryExecutedCommandInItsOrder(long seed, Lookahead lookahead) {
         var random = new SplittableRandom(seed);
-        startCluster(new Settings().setSnapshotIntervalMicros(700 * MILLISECOND));
+        startCluster(new Settings().setLookahead(lookahead).setSnapshotIntervalMicros(700 * MILLISECOND));
         cluster.enableLatency();
         cluster.addDropRule(_ -> random.nextInt(20) == 0);
         long firstTime = cluster.getTime();
         long watermark = 0;
+        List<HistoryStateMachine> offlineStates = new ArrayList<>();
 
         for (int step = 0; step < 150; step++) {
             if (step == 90) {
@@ -39,6 +45,7 @@ class OfflineExecutionTest extends Scenario {
             runFor(random.nextInt(5, 60) * MILLISECOND);
 
             var merged = new HistoryStateMachine();
+            offlineStates.add(merged);
             try {
                 watermark = executeFiles(cluster.replicas, merged);
             } catch (IllegalArgumentException exception) {
@@ -49,6 +56,7 @@ class OfflineExecutionTest extends Scenario {
             for (ScriptedReplica replica : cluster.replicas) {
                 var single = new HistoryStateMachine();
                 executeFiles(List.of(replica), single);
+                offlineStates.add(single);
                 for (long key = 0; key < KEY_COUNT; key++) {
                     List<String> executed = replica.stateMachine.listNames(key);
                     assertThat(single.listNames(key).stream().limit(executed.size()))
@@ -63,6 +71,74 @@ class OfflineExecutionTest extends Scenario {
         assertThat(getReplica(R0).stateMachine.listNames(0)).hasSizeGreaterThan(10);
         assertThat(getReplica(R0).savedSnapshot).isNotNull();
         assertThat(watermark).isBetween(firstTime, cluster.getTime() + SECOND);
+        runFor(5 * SECOND);
+        offlineStates.forEach(this::assertNoPredecessorIsMissing);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void omitsCommitThatFollowsMissingInstance(boolean isFromEarlierRelease) {
+        startCluster();
+        runFor(2 * SECOND);
+        partitionReplicas(R4);
+        submitRequest(R0, createRequest("missed", 0));
+        runFor(50 * MILLISECOND);
+        cluster.clearDropRules();
+        cluster.addDropRule(packet -> packet.message() instanceof Message.Pull);
+        submitRequest(R0, createRequest("logged", 0));
+        runFor(SECOND);
+        assertThat(listRecords(getReplica(R4))).hasAtLeastOneElementOfType(Message.Commit.class);
+
+        HistoryStateMachine offlineState = executeRecords(getReplica(R4), isFromEarlierRelease);
+
+        assertThat(getReplica(R0).stateMachine.listNames(0)).containsExactly("missed", "logged");
+        assertThat(offlineState.listNames(0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void includesCommandThatWaitedForIdlePeers(boolean isFromEarlierRelease) {
+        startCluster(new Settings().setLookahead(Lookahead.ON));
+        runFor(2500 * MILLISECOND);
+        runUntil(submitRequest(R0, createRequest("last", 0))::isAcknowledged);
+
+        assertThat(executeRecords(getReplica(R0), isFromEarlierRelease).listNames(0))
+                .containsExactly("last");
+    }
+
+    /** Release 0.3.0 logged no announcements, and these runs have no other Nops. */
+    private HistoryStateMachine executeRecords(ScriptedReplica replica, boolean isFromEarlierRelease) {
+        List<Message> records = listRecords(replica).stream()
+                .filter(record -> !(isFromEarlierRelease && record instanceof Message.CommitNop))
+                .map(record -> record instanceof Message.Payload(Proposal proposal)
+                        ? new Message.Payload(new Proposal(
+                                proposal.id(),
+                                proposal.previousTimestamp(),
+                                proposal.initialDeps(),
+                                new Batch(
+                                        proposal.batch().data(),
+                                        proposal.batch().commandCount(),
+                                        isFromEarlierRelease)))
+                        : record)
+                .toList();
+        var stateMachine = new HistoryStateMachine();
+        new OfflineExecutor(List.of(new StoredHistory("replica", cluster.replicas.size(), null, records)))
+                .executeInstances(new CommandApplier(stateMachine, replica.config.retryWindowMicros()));
+        return stateMachine;
+    }
+
+    private void assertNoPredecessorIsMissing(HistoryStateMachine offlineState) {
+        offlineState
+                .getHistories()
+                .forEach((key, executions) -> assertThat(getReplica(R0).stateMachine.getHistories().get(key).stream()
+                                .limit(executions.size()))
+                        .isEqualTo(executions));
+    }
+
+    private static List<Message> listRecords(ScriptedReplica replica) {
+        return replica.log.stream()
+                .flatMap(record -> record.envelope().messages().stream())
+                .toList();
     }
 
     @Test
@@ -115,9 +191,7 @@ class OfflineExecutionTest extends Scenario {
                 "replica " + cluster.replicas.indexOf(replica),
                 cluster.replicas.size(),
                 replica.savedSnapshot,
-                replica.log.stream()
-                        .flatMap(record -> record.envelope().messages().stream())
-                        .toList());
+                listRecords(replica));
     }
 
     private long executeFiles(List<ScriptedReplica> replicas, HistoryStateMachine stateMachine) {

@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.results;
 
+import com.google.common.primitives.Longs;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.ExecutorOutput.Progress;
 import io.seatlog.core.execution.Snapshot;
@@ -18,6 +19,7 @@ public final class ExecutorFeed {
     private final Outbox outbox;
     private final long[] fedThrough;
     private long highestProposalTimestamp;
+    private long highestPredecessorTimestamp;
     private boolean hasRestoredSnapshot;
     private Progress progress = new Progress(0, 0, 0, 0, 0, ResultSums.createEmpty(0));
 
@@ -66,6 +68,10 @@ public final class ExecutorFeed {
     /** An instance stamped ahead waits for the clock. Otherwise its commands would see holds expire early. */
     public void feedProposals() {
         feedProposals(clock.getExecutableMicros());
+        if (!isDrained()) {
+            // Without them, the log would not tell a command that has executed from one that lacks a predecessor.
+            store.logAnnouncementsThrough(highestPredecessorTimestamp);
+        }
     }
 
     void feedProposals(long limit) {
@@ -102,6 +108,8 @@ public final class ExecutorFeed {
 
     private void feedDecision(Instance instance) {
         if (instance.committedDeps != null) {
+            highestPredecessorTimestamp =
+                    Longs.max(highestPredecessorTimestamp, instance.timestamp, instance.committedDeps.getMaximum());
             outbox.sendToExecutor(new ExecutorInput.Committed(instance.id, instance.committedDeps));
         } else if (instance.isNop) {
             outbox.sendToExecutor(new ExecutorInput.Discarded(instance.id));

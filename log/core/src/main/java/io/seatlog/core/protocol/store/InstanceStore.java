@@ -126,8 +126,9 @@ public final class InstanceStore {
             log.unusedLoggedThrough = interval.through();
             logNops(coordinator, List.of(interval));
         } else if (!log.decided.encloses(interval)) {
+            List<Interval> newIntervals = log.decided.listGaps(interval);
             applyNop(log, interval);
-            log.unlogged.add(interval);
+            newIntervals.forEach(log.unlogged::add);
         }
     }
 
@@ -135,6 +136,16 @@ public final class InstanceStore {
     public void logAnnouncements() {
         for (int coordinator = 0; coordinator < logs.size(); coordinator++) {
             logAnnouncements(coordinator);
+        }
+    }
+
+    /** Logs the announcements of each coordinator that has an unlogged one at or before {@code timestamp}. */
+    public void logAnnouncementsThrough(long timestamp) {
+        var bounds = new Interval(0, timestamp);
+        for (int coordinator = 0; coordinator < logs.size(); coordinator++) {
+            if (!getLog(coordinator).unlogged.listIntervals(bounds).isEmpty()) {
+                logAnnouncements(coordinator);
+            }
         }
     }
 
@@ -182,7 +193,7 @@ public final class InstanceStore {
                 yield getEnd(ok.intervals());
             }
             case CommitNop commit -> {
-                commit.intervals().forEach(interval -> applyNop(getLog(commit.coordinator()), interval));
+                commit.intervals().forEach(interval -> applyLoggedNop(getLog(commit.coordinator()), interval));
                 yield getEnd(commit.intervals());
             }
             case Promise promise -> applyPromise(promise);
@@ -256,7 +267,7 @@ public final class InstanceStore {
             }
 
             log.known.add(Interval.createSingleton(timestamp));
-            applyNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));
+            applyLoggedNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));
             retainedBytes += getByteCount(proposal);
         }
         return timestamp;
@@ -280,6 +291,11 @@ public final class InstanceStore {
         newlyDecided.add(instance);
     }
 
+    private void applyLoggedNop(CoordinatorLog log, Interval interval) {
+        applyNop(log, interval);
+        log.unlogged.remove(interval);
+    }
+
     private void applyNop(CoordinatorLog log, Interval interval) {
         if (interval.isEmpty()) {
             return;
@@ -295,7 +311,6 @@ public final class InstanceStore {
         }
         log.decided.add(interval);
         log.known.add(interval);
-        log.unlogged.remove(interval);
     }
 
     private long applyPromise(Promise promise) {
