@@ -18,26 +18,20 @@ final class LinkCost {
     private long baselineMicros;
 
     private long queueMicros;
-
-    /** The probes that were overtaken in this tick and the previous one. They are not yet counted as lost. */
-    private int newMissingCount;
-
-    private int oldMissingCount;
     private long penaltyMicros;
     private boolean isDegraded;
 
     /**
-     * A probe that is overtaken by over a tick counts as lost, so a carrier's retransmissions do not hide loss.
+     * An overtaken probe counts as lost, so a carrier's retransmissions do not hide loss.
      *
-     * @param isCurrent whether a lower number than the last one shows a restart of the sender, and not a late probe
+     * @param isCurrent whether a much lower number than the last one shows a restart of the sender, and not a late probe
      */
     void recordProbe(Probe probe, long receivedMicros, boolean isCurrent) {
         long delayMicros = receivedMicros - probe.sentMicros();
         int increment = hasBaseline ? probe.number() - lastNumber : 1;
-        if (increment <= 0 && !isCurrent) {
-            if (increment < 0 && delayMicros - baselineMicros - queueMicros < RelayTimeouts.TICK_MICROS) {
-                recordReorderedProbe();
-            }
+        // A report between two ticks repeats a number, and is current even if the next tick's probe has overtaken it.
+        boolean isOvertaken = increment < 0 && increment >= -RelayTimeouts.SILENCE_TICKS;
+        if (isOvertaken || (increment <= 0 && !isCurrent)) {
             return;
         }
         lastNumber = probe.number();
@@ -45,16 +39,8 @@ final class LinkCost {
                 hasBaseline ? Math.clamp(baselineMicros, delayMicros - MAX_PENALTY_MICROS, delayMicros) : delayMicros;
         hasBaseline = true;
         queueMicros = delayMicros - baselineMicros;
-        newMissingCount += Math.clamp(increment - 1L, 0, RelayTimeouts.SILENCE_TICKS);
-        penaltyMicros = Math.max(penaltyMicros, queueMicros);
-    }
-
-    private void recordReorderedProbe() {
-        if (oldMissingCount > 0) {
-            oldMissingCount--;
-        } else if (newMissingCount > 0) {
-            newMissingCount--;
-        }
+        int lostCount = Math.clamp(increment - 1L, 0, RelayTimeouts.SILENCE_TICKS);
+        penaltyMicros = Math.clamp(penaltyMicros + lostCount * LOST_PROBE_MICROS, queueMicros, MAX_PENALTY_MICROS);
     }
 
     /** Keeps the next probe from being compared with earlier ones: a cut, a pause or a restart is no loss or queue. */
@@ -64,9 +50,6 @@ final class LinkCost {
     }
 
     void countTick() {
-        penaltyMicros = Math.min(penaltyMicros + oldMissingCount * LOST_PROBE_MICROS, MAX_PENALTY_MICROS);
-        oldMissingCount = newMissingCount;
-        newMissingCount = 0;
         // A lasting delay becomes part of the baseline.
         long driftMicros = queueMicros / (2 * DECAY_TICKS);
         baselineMicros += driftMicros;
