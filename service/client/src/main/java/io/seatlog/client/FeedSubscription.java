@@ -28,6 +28,8 @@ public final class FeedSubscription implements AutoCloseable {
     /** A wait that lasts over twice this long means that the process was paused. */
     private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private static final String LAG_DESCRIPTION = "the feed falls behind";
+
     private final ClientOptions options;
     private final EventLoopGroup loopGroup = ChannelFactory.createEventLoopGroup();
     private final FeedLagDetector lag;
@@ -161,14 +163,12 @@ public final class FeedSubscription implements AutoCloseable {
 
     /** Returns null if no batch with a cursor has arrived. It may do so before {@code timeoutNanos}. */
     private @Nullable Changes readChanges(FeedCall currentCall, long timeoutNanos)
-            throws StatusException, InterruptedException {
+            throws StatusException, CursorExpiredException, InterruptedException {
         // The clock is read before the queue, so a batch that arrived before a deadline is never dropped.
         long nowNanos = currentCall.readClockNanos();
         long silenceDeadlineNanos =
                 currentCall.getLastByteNanos() + options.attemptTimeout().toNanos();
-        long deadlineNanos = options.endpoints().size() == 1
-                ? silenceDeadlineNanos
-                : Math.min(silenceDeadlineNanos, lag.getDeadlineNanos());
+        long deadlineNanos = Math.min(silenceDeadlineNanos, getLagDeadlineNanos());
         // One batch per poll would leave a consumer with a fixed cost per poll ever further behind.
         long remainingCursorCount = cursor.isEmpty() ? 1 : currentCall.countQueuedCursors();
         for (FeedCall.ReceivedBatch received = currentCall.pollBatch(Math.min(timeoutNanos, deadlineNanos - nowNanos));
@@ -178,20 +178,31 @@ public final class FeedSubscription implements AutoCloseable {
             if (!received.batch().getCursor().isEmpty()) {
                 lag.recordCursor(received.batch(), received.arrivalNanos());
                 if (--remainingCursorCount <= 0) {
-                    return advanceCursor(received.batch().getCursor());
+                    Changes changes = advanceCursor(received.batch().getCursor());
+                    // A consumer that works between polls may never find the queue empty.
+                    if (received.arrivalNanos() >= getLagDeadlineNanos()) {
+                        abandonCall(currentCall, LAG_DESCRIPTION);
+                    }
+                    return changes;
                 }
             }
         }
-        if (nowNanos < deadlineNanos) {
-            return null;
+        if (nowNanos >= deadlineNanos) {
+            abandonCall(currentCall, nowNanos < silenceDeadlineNanos ? LAG_DESCRIPTION : "the feed does not advance");
         }
+        return null;
+    }
+
+    private long getLagDeadlineNanos() {
+        return options.endpoints().size() == 1 ? Long.MAX_VALUE : lag.getDeadlineNanos();
+    }
+
+    private void abandonCall(FeedCall currentCall, String description) throws CursorExpiredException {
         if (currentCall.hasIncompleteChanges()) {
             lag.doubleLimit();
         }
-        throw Status.DEADLINE_EXCEEDED
-                .withDescription(
-                        nowNanos < silenceDeadlineNanos ? "the feed falls behind" : "the feed does not advance")
-                .asException();
+        closeCall();
+        handleFailure(currentCall.endpointIndex, Status.DEADLINE_EXCEEDED.withDescription(description));
     }
 
     private Changes advanceCursor(String newCursor) {

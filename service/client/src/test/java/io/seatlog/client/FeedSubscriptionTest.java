@@ -28,6 +28,8 @@ import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class FeedSubscriptionTest {
@@ -229,16 +231,18 @@ class FeedSubscriptionTest {
         }
     }
 
-    @Test
-    void failsOverFromReplicaWhoseCursorAdvancesSlowerThanRealTime() throws Exception {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300})
+    void failsOverFromReplicaWhoseCursorAdvancesSlowerThanRealTime(long workMillis) throws Exception {
         startStreamingReplica(BATCH_INTERVAL_MICROS / 2, 0);
-        assertFailsOverToNextReplica();
+        assertFailsOverToNextReplica(workMillis);
     }
 
-    @Test
-    void failsOverFromReplicaWithConstantLag() throws Exception {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300})
+    void failsOverFromReplicaWithConstantLag(long workMillis) throws Exception {
         startStreamingReplica(2 * BATCH_INTERVAL_MICROS, 20_000);
-        assertFailsOverToNextReplica();
+        assertFailsOverToNextReplica(workMillis);
     }
 
     private void startStreamingReplica(long microsPerBatch, long stalenessMillis) throws IOException {
@@ -256,12 +260,14 @@ class FeedSubscriptionTest {
         });
     }
 
-    private void assertFailsOverToNextReplica() throws Exception {
+    /** @param workMillis the time between polls */
+    private void assertFailsOverToNextReplica(long workMillis) throws Exception {
         startReplica((cursor, responses) -> responses.onNext(createBatch(1, "after " + cursor)));
         try (FeedSubscription subscription = openSubscription()) {
             long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos() / 2;
             while (!subscription.getCursor().startsWith("after") && System.nanoTime() - deadlineNanos < 0) {
                 assertThat(subscription.pollChanges(TIMEOUT)).isPresent();
+                Thread.sleep(workMillis);
             }
             assertThat(subscription.getCursor()).startsWith("after");
         }
