@@ -27,11 +27,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A wide instance, which covers all earlier ones, probably conflicts with one of them. Its edges are searched
  * only once it is the earliest node or another node needs it. By then it usually has none, and no key is ever indexed.
- * The same goes for every instance while many large batches are pending, since one search would index all their keys.
+ * The same goes for every instance while many large batches or a backlog are pending, since one search would index all their keys.
  */
 final class DependencyGraph {
     private static final int MANY_COMMANDS = 10_000;
     private static final int LARGE_BATCH_COMMANDS = 16;
+
+    /** The index takes about 40 bytes per key, which the instance store counts as 1 to 3. */
+    private static final int MAX_SPECULATIVE_KEYS = 400_000;
 
     private final List<Timeline<Node>> timelines = new ArrayList<>();
     private final List<ConflictIndex<Node>> indexes = new ArrayList<>();
@@ -52,6 +55,7 @@ final class DependencyGraph {
     private int largestComponentSize;
     private int nodeCount;
     private long commandCount;
+    private long keyCount;
 
     DependencyGraph(int replicaCount, long watermark) {
         knownThrough = TimestampVector.create(replicaCount, _ -> watermark);
@@ -65,7 +69,11 @@ final class DependencyGraph {
     }
 
     Node addProposal(Proposal proposal) {
-        var node = new Node(proposal);
+        var node = new Node(
+                proposal,
+                reader.load(proposal.batch()).getTotalKeyCount()
+                        + proposal.batch().commandCount());
+        keyCount += node.keyCount;
         nodeCount++;
         commandCount += proposal.batch().commandCount();
         getTimeline(node.id.coordinator()).add(node);
@@ -85,6 +93,7 @@ final class DependencyGraph {
                 narrowNodes.get(id.coordinator()).remove(node);
             } else if (commandCount < Math.max(MANY_COMMANDS, (long) LARGE_BATCH_COMMANDS * nodeCount)) {
                 activateNode(node);
+                node.isSpeculative = true;
             }
         }
         return node;
@@ -165,6 +174,10 @@ final class DependencyGraph {
         return nodeCount;
     }
 
+    long countIndexedKeys() {
+        return indexes.stream().mapToLong(ConflictIndex::getKeyCount).sum();
+    }
+
     int getLargestComponentSize() {
         return largestComponentSize;
     }
@@ -202,6 +215,7 @@ final class DependencyGraph {
     }
 
     private void activateNode(Node node) {
+        node.isSpeculative = false;
         if (!node.isActive) {
             node.isActive = true;
             nodesToSearch.add(node);
@@ -236,8 +250,12 @@ final class DependencyGraph {
         componentsToResume.add(node.component);
     }
 
-    /** Returns null if the node has to wait for a proposal that it covers. */
+    /** Returns null if the node has to wait for a proposal that it covers, or until it is needed. */
     private @Nullable EdgeSearch startEdgeSearch(Node node) {
+        if (node.isSpeculative && keyCount > MAX_SPECULATIVE_KEYS) {
+            node.isActive = false;
+            return null;
+        }
         TimestampVector deps = Objects.requireNonNull(node.deps);
         for (int coordinator = 0; coordinator < timelines.size(); coordinator++) {
             if (knownThrough.get(coordinator) < deps.get(coordinator)) {
@@ -291,6 +309,7 @@ final class DependencyGraph {
     private void removeNode(Node node) {
         node.isRemoved = true;
         nodeCount--;
+        keyCount -= node.keyCount;
         commandCount -= node.proposal.batch().commandCount();
         getTimeline(node.id.coordinator()).remove(node);
         indexes.get(node.id.coordinator()).remove(node);

@@ -19,13 +19,20 @@ final class Node extends Timeline.Entry {
     /** Whether its edges are needed now. See {@link DependencyGraph}. */
     boolean isActive;
 
+    /** Whether it is active although nothing waits for it yet. */
+    boolean isSpeculative;
+
     /** The keys of the decided prefixes that contain this node, or wait for its decision. */
     final List<Long> prefixKeys = new ArrayList<>(0);
 
     final Component<Node> component = new Component<>(this);
 
-    Node(Proposal proposal) {
+    /** Includes the request IDs. */
+    final int keyCount;
+
+    Node(Proposal proposal, int keyCount) {
         super(proposal);
+        this.keyCount = keyCount;
     }
 
     /** Whether this instance is committed and covers every earlier one. */

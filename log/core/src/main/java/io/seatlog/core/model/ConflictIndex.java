@@ -24,6 +24,10 @@ public final class ConflictIndex<T extends Timeline.Entry> {
         unindexedEntries.add(entry);
     }
 
+    public int getKeyCount() {
+        return entriesByKey.size();
+    }
+
     public void remove(T entry) {
         long[] keys = keysByTimestamp.get(entry.timestamp);
         if (keys == null) {

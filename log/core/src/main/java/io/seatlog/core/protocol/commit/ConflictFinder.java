@@ -3,16 +3,19 @@ package io.seatlog.core.protocol.commit;
 import io.seatlog.command.BatchReader;
 import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.ConflictKeys;
+import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.Timeline;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.CoordinatorLog;
 import io.seatlog.core.protocol.store.Instance;
 import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import org.agrona.collections.LongHashSet;
 
@@ -28,6 +31,7 @@ public final class ConflictFinder {
 
     private final InstanceStore store;
     private final BatchReader reader = new BatchReader();
+    private final Queue<Instance> instancesWithKeys = new ArrayDeque<>();
 
     ConflictFinder(InstanceStore store) {
         this.store = store;
@@ -115,6 +119,14 @@ public final class ConflictFinder {
 
     private long[] getKeys(Instance instance) {
         if (instance.cachedKeys == null) {
+            // Decoded keys take up to eight times the bytes that the store counts, and only concurrent instances need
+            // them.
+            while (!instancesWithKeys.isEmpty()
+                    && Math.abs(instance.timestamp - instancesWithKeys.element().timestamp)
+                            > 2 * Proposal.STALENESS_BOUND_MICROS) {
+                instancesWithKeys.remove().cachedKeys = null;
+            }
+            instancesWithKeys.add(instance);
             instance.cachedKeys = ConflictKeys.listKeys(reader.load(instance.proposal.batch()));
         }
         return instance.cachedKeys;
