@@ -14,5 +14,5 @@ survivors got 503 for 12 to 22 s, until the laggard had its snapshot, although t
 **Test.** `BoundedStateTest.onlyRequestsFromBeforeTheQuorumLossUseTheReserveWithoutAMark`. In three runs on processes, all 18 HTTP clients
 had their results within 4.3 s.
 
-**Unexplained.** In one of four reruns of the tester's script, the laggard, with a heap of 450 MiB on busy cores, exited with 1 before its backlog was
-full. Its log was not kept.
+**An exit.** In one of four reruns of the tester's script, the laggard, with a heap of 450 MiB on busy cores, exited with 1 before its backlog was
+full. Its log was not kept. The [probable cause](emulated-tcp-exhausts-direct-memory.md) is in the network emulation.

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.internal.PlatformDependent;
 import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -18,8 +19,11 @@ final class EmulatedConnection extends ChannelDuplexHandler {
     private static final int SEGMENT_BYTES = 1448;
     private static final long RETRY_MILLIS = 20;
 
-    /** Reading stops at this many undelivered bytes, as with a full TCP window. */
-    static final int WINDOW_BYTES = 32 << 20;
+    /**
+     * Reading stops once the undelivered buffers have this capacity, as with a full TCP window. They are direct memory,
+     * which the windows of all peers and lanes must not exhaust.
+     */
+    static final int WINDOW_BYTES = (int) Math.min(32 << 20, PlatformDependent.maxDirectMemory() / 64);
 
     enum Role {
         /** Adds the delay of both directions, because the peer cannot identify its link before the hello. */
@@ -77,7 +81,7 @@ final class EmulatedConnection extends ChannelDuplexHandler {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         var bytes = (ByteBuf) message;
-        addUndeliveredBytes(context, bytes.readableBytes());
+        addUndeliveredBytes(context, bytes.capacity());
         untransmitted.add(bytes);
         if (untransmitted.size() == 1) {
             transmitBytes(context);
@@ -89,12 +93,14 @@ final class EmulatedConnection extends ChannelDuplexHandler {
             ByteBuf bytes = untransmitted.element();
             int byteCount = transmitSegments(bytes.readableBytes());
             if (byteCount > 0) {
+                addUndeliveredBytes(context, byteCount);
                 arrivals.addPacket(lastArrivalNanos, bytes.readBytes(byteCount));
             }
             if (bytes.isReadable()) {
                 var _ = context.executor().schedule(() -> transmitBytes(context), RETRY_MILLIS, TimeUnit.MILLISECONDS);
                 break;
             }
+            addUndeliveredBytes(context, -bytes.capacity());
             untransmitted.remove().release();
         }
         arrivals.deliverPackets(context);
@@ -124,10 +130,13 @@ final class EmulatedConnection extends ChannelDuplexHandler {
         context.channel().config().setAutoRead(undeliveredBytes < WINDOW_BYTES);
     }
 
-    /** Netty closes a channel that is asked to read after the end of its input. */
+    /**
+     * Netty closes a channel that is asked to read after the end of its input. TLS asks to read after each part of a record,
+     * although the rest may be in the full window.
+     */
     @Override
     public void read(ChannelHandlerContext context) {
-        if (!isClosedByPeer) {
+        if (!isClosedByPeer && undeliveredBytes < WINDOW_BYTES) {
             context.read();
         }
     }

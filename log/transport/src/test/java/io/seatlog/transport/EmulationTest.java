@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.DatagramPacket;
 import io.seatlog.transport.TestCluster.Node;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +177,46 @@ class EmulationTest {
         assertThat(connection.config().isAutoRead()).isTrue();
         connection.writeInbound(Unpooled.wrappedBuffer(new byte[1]));
         assertThat(connection.config().isAutoRead()).isFalse();
+        connection.finishAndReleaseAll();
+    }
+
+    @Test
+    void countsTheCapacityOfPartlyFilledReadBuffers() {
+        NetworkEmulation emulation = createEmulation(0);
+        emulation.setBlockedSenders(Set.of(1));
+        var link = new EmulatedLink(emulation, 1, 0, new Bottleneck(0), new SplittableRandom(1));
+        var connection = new EmbeddedChannel(new EmulatedConnection(link, EmulatedConnection.Role.RECEIVER));
+
+        for (int index = 0; index < 5; index++) {
+            connection.writeInbound(
+                    Unpooled.buffer(EmulatedConnection.WINDOW_BYTES / 4).writeByte(index));
+        }
+        assertThat(connection.config().isAutoRead()).isFalse();
+
+        emulation.setBlockedSenders(Set.of());
+        connection.advanceTimeBy(1, TimeUnit.SECONDS);
+        connection.runPendingTasks();
+        assertThat(connection.config().isAutoRead()).isTrue();
+        connection.finishAndReleaseAll();
+    }
+
+    @Test
+    void ignoresReadRequestsOfTlsAtFullWindow() {
+        var link = new EmulatedLink(createEmulation(7_200_000), 1, 0, new Bottleneck(0), new SplittableRandom(1));
+        var readCount = new AtomicInteger();
+        var socket = new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void read(ChannelHandlerContext context) {
+                readCount.incrementAndGet();
+            }
+        };
+        var connection = new EmbeddedChannel(socket, new EmulatedConnection(link, EmulatedConnection.Role.RECEIVER));
+        connection.writeInbound(Unpooled.wrappedBuffer(new byte[EmulatedConnection.WINDOW_BYTES]));
+        readCount.set(0);
+
+        connection.read();
+
+        assertThat(readCount).hasValue(0);
         connection.finishAndReleaseAll();
     }
 
