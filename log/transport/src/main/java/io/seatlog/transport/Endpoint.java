@@ -12,4 +12,5 @@ record Endpoint(
         EventLoops loops,
         FailureLog failureLog,
         PeerAddresses peerAddresses,
-        LongAdder sentDatagramBytes) {}
+        LongAdder sentDatagramBytes,
+        SendQueueBudget budget) {}

@@ -104,6 +104,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
                 hello.getLinkKey().getStreamPolicy(),
                 channel,
                 Transport.MAX_MESSAGE_BYTES,
+                endpoint.budget(),
                 message -> deliverMessage(channel, hello.sender(), message));
         // The peer sends nothing until the first keepalive, so no frame is read while the channel changes threads.
         acceptor.finishHandshake(channel, hello, streamFactory, () -> {

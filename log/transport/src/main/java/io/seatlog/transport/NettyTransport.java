@@ -39,7 +39,15 @@ final class NettyTransport implements Transport {
         }
         loops = new EventLoops(options);
         Endpoint endpoint = new Endpoint(
-                options, carrier, network, tls, loops, new FailureLog(), new PeerAddresses(options), sentDatagramBytes);
+                options,
+                carrier,
+                network,
+                tls,
+                loops,
+                new FailureLog(),
+                new PeerAddresses(options),
+                sentDatagramBytes,
+                sendQueueBudget);
         // The receiver may send as soon as the listener is bound, so the links must exist before that.
         for (int peer = 0; peer < options.addresses().size(); peer++) {
             for (Lane lane : Lane.values()) {

@@ -155,7 +155,8 @@ final class OutboundConnection extends SimpleChannelInboundHandler<ByteBuf> {
                     key.getStreamPolicy(),
                     channel,
                     owner,
-                    endpoint.sentDatagramBytes());
+                    endpoint.sentDatagramBytes(),
+                    endpoint.budget());
             stream.openSocket(endpoint.loops().createUdpSocket(channel.eventLoop(), endpoint.network()));
         }
         owner.onEstablished(this);

@@ -27,7 +27,7 @@ public interface Transport extends AutoCloseable {
      */
     void send(int peer, Lane lane, byte[] message);
 
-    /** Limits the queues of all peers and lanes together. Each can exceed that by one message. */
+    /** Limits the queues and datagram windows of all peers and lanes together. A queue can exceed that by 256 KiB and one message, and a window by 2 MiB. */
     default void setMaxQueuedBytes(long byteCount) {}
 
     /** Returns how long the oldest unsent consensus message for {@code peer} has waited for bandwidth, or 0. Thread-safe. */

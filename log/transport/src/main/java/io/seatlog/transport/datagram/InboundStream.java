@@ -25,13 +25,22 @@ public final class InboundStream {
     private final PacketCipher acknowledgmentCipher;
     private final Promise<InetSocketAddress> senderAddress;
     private final AtomicInteger queuedCount = new AtomicInteger();
+    private final WindowLimit queueLimit;
 
     /** The stream ends with {@code connection}, and reports its errors to that channel's pipeline. */
     public InboundStream(
-            StreamKey key, StreamPolicy policy, Channel connection, int maxMessageBytes, Consumer<byte[]> output) {
+            StreamKey key,
+            StreamPolicy policy,
+            Channel connection,
+            int maxMessageBytes,
+            BufferBudget budget,
+            Consumer<byte[]> output) {
         this.connection = connection;
         streamId = key.streamId();
-        receiver = new StreamReceiver(new MessageAssembler(maxMessageBytes, output), policy, System.nanoTime());
+        var limit = new WindowLimit(budget);
+        connection.closeFuture().addListener(_ -> limit.releaseBytes());
+        queueLimit = new WindowLimit(budget);
+        receiver = new StreamReceiver(new MessageAssembler(maxMessageBytes, output), policy, limit, System.nanoTime());
         datagramCipher = new PacketCipher(key, PacketCipher.Kind.DATAGRAM);
         acknowledgmentCipher = new PacketCipher(key, PacketCipher.Kind.ACKNOWLEDGMENT);
         senderAddress = connection.eventLoop().newPromise();
@@ -55,10 +64,14 @@ public final class InboundStream {
         if (connection.eventLoop().inEventLoop()) {
             decodeDatagrams(batch, socket);
         } else if (queuedCount.get() < MAX_QUEUED_DATAGRAMS
+                && queueLimit.hasRoom()
                 && !connection.eventLoop().isShuttingDown()) {
+            long byteCount = (long) Datagram.MAX_BYTES * batch.size();
             queuedCount.addAndGet(batch.size());
+            queueLimit.addBytes(byteCount);
             connection.eventLoop().execute(() -> {
                 queuedCount.addAndGet(-batch.size());
+                queueLimit.addBytes(-byteCount);
                 decodeDatagrams(batch, socket);
             });
         }

@@ -38,10 +38,17 @@ public final class OutboundStream extends SimpleChannelInboundHandler<DatagramPa
 
     /** The stream ends with {@code connection}, and reports its errors to that channel's pipeline. */
     public OutboundStream(
-            StreamKey key, StreamPolicy policy, Channel connection, MessageSource source, LongAdder sentBytes) {
+            StreamKey key,
+            StreamPolicy policy,
+            Channel connection,
+            MessageSource source,
+            LongAdder sentBytes,
+            BufferBudget budget) {
         this.sentBytes = sentBytes;
         this.connection = connection;
-        sender = new StreamSender(source, this::writeDatagram, policy, System.nanoTime());
+        var limit = new WindowLimit(budget);
+        connection.closeFuture().addListener(_ -> limit.releaseBytes());
+        sender = new StreamSender(source, this::writeDatagram, policy, limit, System.nanoTime());
         datagramCipher = new PacketCipher(key, PacketCipher.Kind.DATAGRAM);
         acknowledgmentCipher = new PacketCipher(key, PacketCipher.Kind.ACKNOWLEDGMENT);
     }

@@ -22,6 +22,7 @@ final class ReceiveWindow {
     private final Queue<Gap> gaps = new ArrayDeque<>();
     private final MessageAssembler assembler;
     private final long gapTimeoutNanos;
+    private final WindowLimit limit;
 
     /** The first symbol that has neither arrived nor been abandoned. */
     private long nextSequence;
@@ -31,7 +32,8 @@ final class ReceiveWindow {
 
     private long endSequence;
 
-    ReceiveWindow(MessageAssembler assembler, long gapTimeoutNanos) {
+    ReceiveWindow(MessageAssembler assembler, long gapTimeoutNanos, WindowLimit limit) {
+        this.limit = limit;
         this.assembler = assembler;
         this.gapTimeoutNanos = gapTimeoutNanos;
     }
@@ -46,6 +48,11 @@ final class ReceiveWindow {
 
     boolean isMissing(long sequence) {
         return sequence >= nextSequence && findSymbol(sequence) == null;
+    }
+
+    /** The oldest symbols always fit, since they free the window. The sender retransmits the others. */
+    boolean hasRoom(long sequence) {
+        return sequence - nextSequence < WindowLimit.MIN_BYTES / Datagram.MAX_BYTES || limit.hasRoom();
     }
 
     boolean hasMissingSymbol(long firstSequence, int count) {
@@ -69,6 +76,7 @@ final class ReceiveWindow {
     /** {@code sequence} must be missing. */
     void addSymbol(long sequence, byte[] symbol, long nowNanos) throws ProtocolException {
         ring[Math.floorMod(sequence, RING_SYMBOLS)] = symbol;
+        limit.addBytes(symbol.length);
         if (sequence < deliverySequence) {
             assembler.addSymbol(sequence, symbol);
         } else if (sequence > endSequence) {
@@ -114,6 +122,10 @@ final class ReceiveWindow {
     }
 
     private void slideWindow() {
+        byte[] symbol = findSymbol(nextSequence - Datagram.MAX_COVERED_COUNT);
+        if (symbol != null) {
+            limit.addBytes(-symbol.length);
+        }
         ring[Math.floorMod(nextSequence++ - Datagram.MAX_COVERED_COUNT, RING_SYMBOLS)] = null;
     }
 }

@@ -29,7 +29,11 @@ final class StreamReceiver {
     private boolean hasHeavyLoss;
 
     StreamReceiver(MessageAssembler assembler, StreamPolicy policy, long nowNanos) {
-        window = new ReceiveWindow(assembler, policy.gapTimeoutNanos());
+        this(assembler, policy, new WindowLimit(BufferBudget.UNLIMITED), nowNanos);
+    }
+
+    StreamReceiver(MessageAssembler assembler, StreamPolicy policy, WindowLimit limit, long nowNanos) {
+        window = new ReceiveWindow(assembler, policy.gapTimeoutNanos(), limit);
         sampleStartNanos = nowNanos;
         acknowledgedNanos = nowNanos - Acknowledgment.INTERVAL_NANOS;
     }
@@ -52,7 +56,7 @@ final class StreamReceiver {
         updateLossSample(nowNanos);
         if (datagram.coveredCount() > 0) {
             receiveRepair(datagram, nowNanos);
-        } else if (datagram.symbol().length > 0 && window.isMissing(sequence)) {
+        } else if (datagram.symbol().length > 0 && window.isMissing(sequence) && window.hasRoom(sequence)) {
             window.addSymbol(sequence, datagram.symbol(), nowNanos);
             if (decoder.hasUnknown(sequence)) {
                 addEquation(Map.of(sequence, 1), datagram.symbol(), nowNanos);
@@ -114,7 +118,7 @@ final class StreamReceiver {
 
     private void addEquation(Map<Long, Integer> terms, byte[] sum, long nowNanos) throws ProtocolException {
         for (Map.Entry<Long, byte[]> solved : decoder.addEquation(terms, sum).entrySet()) {
-            if (window.isMissing(solved.getKey())) {
+            if (window.isMissing(solved.getKey()) && window.hasRoom(solved.getKey())) {
                 window.addSymbol(solved.getKey(), solved.getValue(), nowNanos);
             }
         }

@@ -28,6 +28,7 @@ final class StreamSender {
     private final Consumer<Datagram> output;
     private final RateController rate;
     private final StreamPolicy policy;
+    private final WindowLimit limit;
     private final byte[][] symbols = new byte[WINDOW_SYMBOLS][];
     private final long[] firstSendNanos = new long[WINDOW_SYMBOLS];
     private final long[] lastSendNanos = new long[WINDOW_SYMBOLS];
@@ -58,6 +59,12 @@ final class StreamSender {
     private boolean isRetransmissionNext;
 
     StreamSender(MessageSource source, Consumer<Datagram> output, StreamPolicy policy, long nowNanos) {
+        this(source, output, policy, new WindowLimit(BufferBudget.UNLIMITED), nowNanos);
+    }
+
+    StreamSender(
+            MessageSource source, Consumer<Datagram> output, StreamPolicy policy, WindowLimit limit, long nowNanos) {
+        this.limit = limit;
         this.policy = policy;
         this.output = output;
         this.nowNanos = nowNanos;
@@ -123,10 +130,14 @@ final class StreamSender {
     private void abandonStaleSymbols() {
         if (silentNanos > policy.silenceTimeoutNanos()) {
             releaseSymbolsBefore(coveredSequence);
-        } else if (nextSequence - firstSequence == WINDOW_SYMBOLS) {
+        } else if (isWindowFull()) {
             // On a flapping path, every retransmission can meet the next cut.
             releaseSymbolsBefore(skipOlderSymbols(firstSequence, policy.fullWindowTimeoutNanos()));
         }
+    }
+
+    private boolean isWindowFull() {
+        return nextSequence - firstSequence == WINDOW_SYMBOLS || !limit.hasRoom();
     }
 
     private long skipOlderSymbols(long startSequence, long ageNanos) {
@@ -139,12 +150,13 @@ final class StreamSender {
 
     private void releaseSymbolsBefore(long sequence) {
         while (firstSequence < sequence) {
+            limit.addBytes(-symbols[getSlot(firstSequence)].length);
             symbols[getSlot(firstSequence++)] = NO_SYMBOL;
         }
     }
 
     private boolean sendNextDatagram() {
-        boolean hasNewSource = nextSequence - firstSequence < WINDOW_SYMBOLS && input.hasSymbol();
+        boolean hasNewSource = !isWindowFull() && input.hasSymbol();
         drainedNanos = hasNewSource ? drainedNanos : nowNanos;
         if (!retransmissions.isEmpty() && (isRetransmissionNext || !hasNewSource)) {
             // Where nothing overtakes a gap, new symbols would only delay its repair.
@@ -179,6 +191,7 @@ final class StreamSender {
             rate.restartProbing(nowNanos);
         }
         symbols[getSlot(nextSequence)] = input.takeSymbol();
+        limit.addBytes(symbols[getSlot(nextSequence)].length);
         firstSendNanos[getSlot(nextSequence)] = nowNanos;
         sendSource(nextSequence++);
         coveredSequence = Math.max(coveredSequence, nextSequence - policy.maxCoveredCount());

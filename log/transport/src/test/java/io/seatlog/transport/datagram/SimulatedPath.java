@@ -119,9 +119,15 @@ final class SimulatedPath {
         private long timerNanos;
 
         Stream(StreamPolicy policy) {
-            sender = new StreamSender(this::pollMessage, this::sendDatagram, policy, nowNanos);
+            this(policy, BufferBudget.UNLIMITED, BufferBudget.UNLIMITED);
+        }
+
+        Stream(StreamPolicy policy, BufferBudget senderBudget, BufferBudget receiverBudget) {
+            sender = new StreamSender(
+                    this::pollMessage, this::sendDatagram, policy, new WindowLimit(senderBudget), nowNanos);
             var assembler = new MessageAssembler(MAX_MESSAGE_BYTES, this::deliverMessage);
-            receiver = new StreamReceiver(assembler, policy, nowNanos + RECEIVER_CLOCK_OFFSET);
+            receiver = new StreamReceiver(
+                    assembler, policy, new WindowLimit(receiverBudget), nowNanos + RECEIVER_CLOCK_OFFSET);
         }
 
         /** {@code length} is at least 4. Above 100,000 it is split into several messages. */
