@@ -11,3 +11,15 @@ but cannot grow, return or move to another replica. A process's first sample is 
 **Test.** `StateBoundsCheckerTest` reports those three kinds of excess to the checker. Seeds 1 to 500 passed on top of 4e67570, with 1,391 samples of a full store.
 
 The check was loosened for exempt instances that arrive late or are pulled from a stuck peer. Those causes are not fixed, so a larger sweep can fail.
+
+## The stricter check rejected a necessary vote
+
+**Found by** a developer (a model): in seed 4001041 at 46b72ee, R3 retained 135,392 bytes against a bound of 134,528.
+
+**Cause.** All seven replicas had stalled for 3 s, which let their stores exceed the limit. R1 advanced first, and that ended the exemption
+for all. Within 0.2 s, R3 stored one new proposal each of R0 and R2, which had truncated nothing that it lacked. It must vote on those: it ignored
+only three peers, so the other four replicas could have been the only quorum. The check allowed no growth of an earlier excess at all.
+
+**Fix.** The check lets a stuck replica's excess grow by exactly such proposals (`TrailingPeers`). The protocol is unchanged.
+
+**Test.** `TrailingPeersTest` has the times of that seed, and three cases that the check still rejects.

@@ -5,6 +5,7 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.command.Metric;
 import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.simulator.Violation.Property;
 import io.seatlog.storage.WriteAheadLog;
@@ -13,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +45,16 @@ final class StateBoundsChecker {
     }
 
     static void startSampling(Cluster cluster, ToLongFunction<Host> getStoreBytes) {
-        cluster.hosts.forEach(host -> sampleStore(cluster, host, new Sample(null, 0, 0, 0), getStoreBytes));
+        cluster.hosts.forEach(host -> sampleStore(
+                cluster,
+                host,
+                new TrailingPeers(cluster.hosts.size(), ARRIVAL_MICROS),
+                new Sample(null, 0, 0, 0),
+                getStoreBytes));
     }
 
-    private static void sampleStore(Cluster cluster, Host host, Sample previous, ToLongFunction<Host> getStoreBytes) {
+    private static void sampleStore(
+            Cluster cluster, Host host, TrailingPeers peers, Sample previous, ToLongFunction<Host> getStoreBytes) {
         long maxBytes = cluster.context.scenario().getMaxStoreBytes();
         ReplicaProcess process = host.getProcess();
         long retainedBytes = process == null ? 0 : getStoreBytes.applyAsLong(host);
@@ -57,16 +65,23 @@ final class StateBoundsChecker {
             requireAtMost(
                     host,
                     retainedBytes,
-                    Math.max(previous.retainedBytes, maxBytes + countExemptBytes(cluster, process, previous)));
+                    Math.max(
+                            previous.retainedBytes + countRequiredBytes(cluster, process, peers),
+                            maxBytes + countExemptBytes(cluster, process, previous)));
         }
         long highestWatermark = cluster.hosts.stream()
                 .mapToLong(StateBoundsChecker::getWatermark)
                 .max()
                 .orElseThrow();
+        peers.recordSample(
+                cluster.getClusterMicros(),
+                cluster.hosts.stream()
+                        .mapToLong(StateBoundsChecker::getWatermark)
+                        .toArray());
         var sample = new Sample(process, retainedBytes, getWatermark(host), highestWatermark);
         cluster.context
                 .scheduler()
-                .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleStore(cluster, host, sample, getStoreBytes));
+                .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleStore(cluster, host, peers, sample, getStoreBytes));
     }
 
     /**
@@ -84,6 +99,11 @@ final class StateBoundsChecker {
                         cluster,
                         timestamp -> timestamp > previous.highestWatermark - margin
                                 || (timestamp > previous.watermark - margin && timestamp <= decided));
+    }
+
+    private static long countRequiredBytes(Cluster cluster, ReplicaProcess process, TrailingPeers peers) {
+        long decided = process.getMetric(Metric.DECIDED_WATERMARK_MICROS);
+        return countInstanceBytes(cluster, id -> peers.isStorageRequired(id, decided));
     }
 
     private static long getWatermark(Host host) {
@@ -134,8 +154,12 @@ final class StateBoundsChecker {
     }
 
     private static long countBytes(Cluster cluster, LongPredicate isTimestampCounted) {
+        return countInstanceBytes(cluster, id -> isTimestampCounted.test(id.timestamp()));
+    }
+
+    private static long countInstanceBytes(Cluster cluster, Predicate<InstanceId> isCounted) {
         return cluster.checkers.consensus.getProposals().stream()
-                .filter(proposal -> isTimestampCounted.test(proposal.id().timestamp()))
+                .filter(proposal -> isCounted.test(proposal.id()))
                 .mapToLong(proposal ->
                         MAX_INSTANCE_OVERHEAD_BYTES + proposal.batch().getByteCount())
                 .sum();
