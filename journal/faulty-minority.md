@@ -67,5 +67,15 @@ quorum during one transfer can use it up. Open commands then stay unknown as bef
 `fullLaggardVotesOnOpenCommandsAndRetriesAfterTwoCrashes`, `everyCommandHasAnOutcomeIfTheLaggardBecomesFullInTheOnlyQuorum` and
 `retriesCannotExceedTheReserveOfAFullLaggard`.
 
-**Still open.** `BoundedStateTest.fullLaggardVotesOnOpenCommandsAfterRepeatedQuorumLosses` is expected to fail. Each of its five quorum losses brings 6 MB
-of retries. The third exhausts the reserve, and the open commands of the fourth and fifth end as unknown.
+## Retries used up the reserve
+
+**Found by** a developer (a model). Five quorum losses each brought 6 MB of retries. The third exhausted the reserve, and the open commands of
+the fourth and fifth ended as unknown.
+
+**Fix.** The reserve is larger by half, and that part takes no proposal that its coordinator stamped after requesting it.
+
+**Test.** `BoundedStateTest.fullLaggardVotesOnOpenCommandsAfterRepeatedQuorumLosses`.
+
+**Still open.** The open commands alone can fill it (`BoundedStateTest.fullLaggardVotesAfterOpenCommandsHaveFilledTheReserve`, expected to fail).
+No finite reserve avoids that, since each loss adds commands that cannot be refused. Two ways remain, and neither was built: refusing all
+commands until the laggard has a snapshot lets one slow replica stop the sale, and forgetting votes needs a new safety argument.

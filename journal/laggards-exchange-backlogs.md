@@ -6,9 +6,10 @@
 for pulls, and delivered its whole backlog. In a script, a store with a limit of 3.1 MB reached 6.4 MB.
 
 **Fix.** A full laggard that ignores more than f peers drops pulled proposals (`BacklogLimit`). One of those peers is in any healthy quorum, and can
-send a snapshot. With at most f of them, all may be faulty and a pull may be the only way forward, so the excess is still possible there.
+send a snapshot. With at most f of them, all may be faulty and a pull may be the only way forward. It then takes only the
+proposals up to S above its decided watermark, which execute and are dropped if the pulls do lead forward.
 
-**Test.** `BoundedStateTest.fullLaggardTakesNoBacklogFromAnotherLaggard` fails without the fix.
+**Cost.** In that state, it pulls 1 s of history per round trip.
 
-**Still open.** `BoundedStateTest.fullLaggardTakesNoBacklogFromAnotherLaggardIfItIgnoresOnlyTwoPeers` is expected to fail. It cuts one link to the
-laggard, which then knows of only two peers that have truncated. Its store again reaches 6.4 MB.
+**Tests.** `BoundedStateTest.fullLaggardTakesNoBacklogFromAnotherLaggard` and `fullLaggardTakesNoBacklogFromAnotherLaggardIfItIgnoresOnlyTwoPeers`
+each fail without their part of the fix.

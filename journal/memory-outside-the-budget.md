@@ -10,10 +10,14 @@
 | Clients' open requests | A quarter of the heap, and an open call retains 2.5 times what it counts | Their limit follows the spare heap | `SpareHeapMonitorTest` |
 | Sending one snapshot while receiving another | A second snapshot | The outgoing transfers end | `BoundedStateTest.laggardReleasesTheSnapshotThatItSendsIfTheIncomingOneDoesNotFitBesideIt` |
 | The table of a peer with a larger heap | Any size | Heartbeats carry the table's size, and the replica waits with a notice | `TableLimitTest.replicaFetchesNoTableFarAboveItsLimit` |
+| A full laggard's reserve | 105 MiB on 4 GiB | It is a part of the instances' share | `HeapBudgetTest` |
+| The index of queued retries | 8 MiB | A share of its own | `HeapBudgetTest` |
+| Datagram windows | About 20 MB per stream and direction | They count towards the send queues' limit, and can always hold 1 MiB | `WindowLimitTest` |
+| The keys that a laggard indexes to vote on small batches | About 48 bytes per key | They count towards its backlog | `BoundedStateTest.indexedKeysCountTowardsTheLimitOfALaggard` |
 
 Fixed shares for a backup and for the clients were not built: either would take the table's limit on 4 GiB below the reference load.
 
-**Cost.** The table's limit falls from 999 to 971 MiB on 4 GiB, and from 58 to 35 MiB on 512 MiB. During a transfer, a backup may have to
+**Cost.** The table's limit falls from 999 to 967 MiB on 4 GiB, and from 58 to 31 MiB on 512 MiB. The instance store's falls from 841 to 701 MiB on 4 GiB. During a transfer, a backup may have to
 come from another replica, and an overload closes client connections sooner. A replica that waits for a smaller table while a quorum needs
 its vote can stop the cluster until it gets a larger heap.
 
@@ -21,6 +25,7 @@ its vote can stop the cluster until it gets a larger heap.
 711 MiB for about 70 s. It aborted the download, and had at most 2.5 GiB in use after a major collection. The laggard caught up.
 No replica ran out of heap in the scripts of the [first fix](admitted-load-exhausts-heap.md).
 
-**Still open.** A replica whose heap was lowered can still exceed its limit by pulling commands
-(`TableLimitTest.replicaPullsNoCommandsFarAboveItsLimit`), or by loading its own files. The holders without a share are listed in
+A [lowered heap](lowered-heap.md) has its own entry.
+
+**Still open.** The holders without a share are listed in
 [sizing](../docs/sizing.md#heap). By the code, a snapshot write that takes a whole retry window keeps a second copy of the table; no test shows that.

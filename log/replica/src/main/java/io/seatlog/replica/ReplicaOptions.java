@@ -56,8 +56,8 @@ public record ReplicaOptions(
 
     /** Returns the settings for work on the files of a stopped replica, which admits no command. */
     CoreConfig createCoreConfig() {
-        long maxStoreBytes = Runtime.getRuntime().maxMemory() / 8;
-        return createCoreConfig(new HeapBudget(0, maxStoreBytes, 0, 0, 0, StateMachine.MAX_RESULT_BYTES));
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        return createCoreConfig(new HeapBudget(0, heapBytes / 8, 0, 0, heapBytes / 2, StateMachine.MAX_RESULT_BYTES));
     }
 
     /** @throws IllegalArgumentException if the heap is too small */

@@ -168,7 +168,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
             long maxStoreBytes) {
         DiskInitializer.checkNotInterrupted(disk);
         var snapshotStore = new SnapshotStore(disk, config.identity());
-        List<byte[]> parts = snapshotStore.read();
+        List<byte[]> parts = snapshotStore.read(config.heap()::checkStoredSnapshot);
         Snapshot snapshot = parts == null ? null : Snapshot.decodeParts(parts);
         var core = new ReplicaCore(config, snapshot, seed);
         var replay = new LogReplay(

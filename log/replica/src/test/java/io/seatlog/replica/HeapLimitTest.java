@@ -8,6 +8,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.message.Message;
@@ -24,7 +25,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,7 +58,7 @@ class HeapLimitTest {
 
     private final StoredReplica stored = new StoredReplica(1, 0, 1).initializeDisk();
     private final CoreConfig config = new ReplicaOptions(new UUID(0, 1), 3, 0, Path.of("unused"))
-            .createCoreConfig(new HeapBudget(0, MAX_STORE_BYTES, 0, 0, 0, 0));
+            .createCoreConfig(new HeapBudget(0, MAX_STORE_BYTES, 0, 1 << 20, 1 << 20, 0));
     private long timestamp;
 
     @Test
@@ -81,6 +84,53 @@ class HeapLimitTest {
             output.executorInputs().forEach(executor::addInput);
             executor.executeReadyInstances();
             assertThat(counter.commandCount).isEqualTo(500L * round);
+        }
+    }
+
+    @Test
+    void refusesSnapshotThatDoesNotFitAndOpensItWithALargerHeap() {
+        stored.startProcess();
+        logCommands(500);
+        ReplicaStorage.open(stored.disk, stored.marker, config, StoredReplica.SEGMENT_BYTES, 1, new CommandCounter())
+                .log()
+                .close();
+
+        assertOnlyLargerHeapOpens("the snapshot in the data directory");
+    }
+
+    @Test
+    void refusesLongLogWhoseTableDoesNotFitAndOpensItWithALargerHeap() {
+        stored.startProcess();
+        logCommands(500);
+
+        assertOnlyLargerHeapOpens("the deduplication table in the data directory");
+    }
+
+    @Test
+    void stopsReplayOfShortLogWhoseTableDoesNotFit(@TempDir Path directory) {
+        var options = new ReplicaOptions(UUID.randomUUID(), 1, 0, directory);
+        List<Request> requests = IntStream.range(0, 1000)
+                .mapToObj(key -> Request.create(new byte[0], key))
+                .toList();
+        Replica.initializeDataDirectory(options);
+        try (Replica replica = startReplica(options, 1 << 30)) {
+            requests.stream()
+                    .map(request -> replica.execute(request, Duration.ofSeconds(25)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+
+        try (Replica replica = startReplica(options, 1000)) {
+            assertThatThrownBy(replica::awaitTermination)
+                    .cause()
+                    .hasMessageContainingAll("deduplication table", "-Xmx");
+        }
+
+        try (Replica replica = startReplica(options, 1 << 30)) {
+            assertThat(replica.execute(requests.getLast(), Duration.ofSeconds(25))
+                            .join()
+                            .outcome())
+                    .isEqualTo(Outcome.DUPLICATE);
         }
     }
 
@@ -111,6 +161,31 @@ class HeapLimitTest {
                     .isInstanceOf(ExecutionException.class)
                     .hasCauseInstanceOf(IllegalStateException.class);
         }
+    }
+
+    private void assertOnlyLargerHeapOpens(String expectedMessage) {
+        CoreConfig smallConfig = new ReplicaOptions(new UUID(0, 1), 3, 0, Path.of("unused"))
+                .createCoreConfig(new HeapBudget(0, MAX_STORE_BYTES, 0, 1000, 1000, 0));
+        assertThatThrownBy(() -> ReplicaStorage.open(
+                        stored.disk, stored.marker, smallConfig, StoredReplica.SEGMENT_BYTES, 1, new CommandCounter()))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContainingAll(expectedMessage, "-Xmx");
+
+        var core = ReplicaStorage.open(
+                        stored.disk, stored.marker, config, StoredReplica.SEGMENT_BYTES, 1, new CommandCounter())
+                .core();
+        assertThat(core.getStatus().metrics())
+                .containsEntry(Metric.DECIDED_WATERMARK_MICROS, timestamp)
+                .containsEntry(Metric.DISK_LOST, 0L);
+    }
+
+    private static Replica startReplica(ReplicaOptions options, long maxTableBytes) {
+        return Replica.start(
+                options,
+                options.createCoreConfig(new HeapBudget(0, 1 << 30, 1 << 30, maxTableBytes, 1 << 30, 0)),
+                new CommandCounter(),
+                HungReplicaTest.createUnusedTransport(),
+                new ExecutionListener() {});
     }
 
     private void logCommands(int commandCount) {

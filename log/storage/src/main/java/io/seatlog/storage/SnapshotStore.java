@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,9 +57,15 @@ public final class SnapshotStore {
      * @throws IllegalStateException if a file has another owner
      */
     public @Nullable List<byte[]> read() {
+        return read(_ -> {});
+    }
+
+    /** Like {@link #read()}. {@code sizeCheck} gets the bytes of all parts before any is in memory, and may throw. */
+    public @Nullable List<byte[]> read(LongConsumer sizeCheck) {
         if (!readManifest()) {
             return null;
         }
+        sizeCheck.accept(storedParts.stream().mapToLong(StoredPart::getLength).sum());
         List<byte[]> parts = PartReader.readParts(disk, storedParts);
         for (int index = 0; index < parts.size(); index++) {
             if (StoredPart.computeChecksum(parts.get(index))

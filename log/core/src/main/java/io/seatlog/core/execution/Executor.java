@@ -55,6 +55,7 @@ public final class Executor {
     private RetryJoiner queueJoiner;
     private long firstQueuedSequence;
     private long watermark;
+    private long storedThrough;
     private long deduplicationBytes;
     private long measuredCommandCount;
     private long executedCommandCount;
@@ -84,6 +85,11 @@ public final class Executor {
         filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
         joiner = new RetryJoiner(applier, ExecutorOutput.Joined::new, output);
         queueJoiner = new RetryJoiner(applier, ExecutorOutput.RetryJoined::new, output);
+    }
+
+    /** Up to {@code timestamp}, the inputs come from the data directory, and a table that cannot fit causes an exception. */
+    public void setStoredThrough(long timestamp) {
+        storedThrough = timestamp;
     }
 
     /** Records {@code input}. Call {@link #executeReadyInstances} after one or more inputs. */
@@ -187,6 +193,9 @@ public final class Executor {
     private void measureTable() {
         deduplicationBytes = applier.getTableBytes();
         measuredCommandCount = executedCommandCount;
+        if (watermark < storedThrough) {
+            config.heap().checkStoredTable(deduplicationBytes);
+        }
     }
 
     private void sampleRate(long newWatermark) {

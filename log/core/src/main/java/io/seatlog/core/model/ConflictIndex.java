@@ -13,12 +13,21 @@ import org.jspecify.annotations.Nullable;
  * cover each other are never queried, and cost nothing per command.
  */
 public final class ConflictIndex<T extends Timeline.Entry> {
+    /** The key in its entry's array, and its slots in a hash table that is a third to two thirds full. */
+    private static final int BYTES_PER_KEY = 48;
+
     private final BatchReader reader = new BatchReader();
     private final Timeline<T> unindexedEntries = new Timeline<>();
     private final SortedLongMap<long[]> keysByTimestamp = new SortedLongMap<>();
 
     /** The only entry that touches a key, or a timeline of several. Most keys thus cost no object. */
     private final Long2ObjectHashMap<Object> entriesByKey = new Long2ObjectHashMap<>();
+
+    private long indexedKeyCount;
+
+    public long estimateBytes() {
+        return BYTES_PER_KEY * indexedKeyCount;
+    }
 
     public void add(T entry) {
         unindexedEntries.add(entry);
@@ -34,6 +43,7 @@ public final class ConflictIndex<T extends Timeline.Entry> {
             unindexedEntries.remove(entry);
             return;
         }
+        indexedKeyCount -= keys.length;
         keysByTimestamp.removeRange(entry.timestamp - 1, entry.timestamp);
         for (long key : keys) {
             Object value = entriesByKey.get(key);
@@ -56,6 +66,7 @@ public final class ConflictIndex<T extends Timeline.Entry> {
         unindexedEntries.removeEntries(after, through);
         for (T entry : entries) {
             long[] keys = ConflictKeys.listKeys(reader.load(entry.proposal.batch()));
+            indexedKeyCount += keys.length;
             keysByTimestamp.put(entry.timestamp, keys);
             for (long key : keys) {
                 indexKey(key, entry);

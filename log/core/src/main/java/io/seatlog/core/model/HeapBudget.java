@@ -10,6 +10,7 @@ import io.seatlog.applier.CommandApplier;
  *
  * @param retentionBytes executed instances, from which a lagging peer catches up without a snapshot
  * @param maxStoreBytes all instances, while this replica or a peer catches up from a snapshot, or the log is replayed
+ * @param reserveBytes what a full laggard may store beyond that, while a quorum needs its votes
  * @param maxQueuedBytes what waits between the stages
  * @param maxDeduplicationBytes all replicas refuse commands while the deduplication table is larger
  * @param maxSnapshotBytes the snapshots that are being sent to peers or received
@@ -18,6 +19,7 @@ import io.seatlog.applier.CommandApplier;
 public record HeapBudget(
         long retentionBytes,
         long maxStoreBytes,
+        long reserveBytes,
         long maxQueuedBytes,
         long maxDeduplicationBytes,
         long maxSnapshotBytes,
@@ -34,7 +36,16 @@ public record HeapBudget(
     private static final int COLLECTOR_DIVISOR = 8;
 
     private static final long MAX_RETENTION_BYTES = 256L << 20;
-    private static final long MAX_STORE_BYTES = 3L << 30;
+
+    /** Leaves 3 GiB beside the reserves. */
+    private static final long MAX_INSTANCE_BYTES = (3L << 30) * 6 / 5;
+
+    /** Holds the open instances and retries of the reference load. A heap far too small for that load gets less. */
+    private static final long MIN_RESERVE_BYTES = 16L << 20;
+
+    /** The executor's index of the retries that wait for admission. */
+    private static final long RETRY_INDEX_BYTES = 8L << 20;
+
     private static final long MIN_QUEUED_BYTES = 16L << 20;
     private static final long MAX_QUEUED_BYTES = 256L << 20;
     private static final long MAX_DEFERRED_BYTES = 64L << 20;
@@ -47,6 +58,30 @@ public record HeapBudget(
 
     /** The commands in flight in the whole cluster may add the table's limit divided by this. */
     private static final int IN_FLIGHT_DIVISOR = 16;
+
+    /** Commands in flight and the granularity of the index take a table beyond its limit by up to the limit divided by this. */
+    private static final int TABLE_EXCESS_DIVISOR = 8;
+
+    /** A table from the data directory may exceed its limit by the limit divided by this, which is about the collector's share. */
+    private static final int STORED_TABLE_EXCESS_DIVISOR = 2;
+
+    /** Creates a budget with the reserve for the reference load. */
+    public HeapBudget(
+            long retentionBytes,
+            long maxStoreBytes,
+            long maxQueuedBytes,
+            long maxDeduplicationBytes,
+            long maxSnapshotBytes,
+            int maxResultBytes) {
+        this(
+                retentionBytes,
+                maxStoreBytes,
+                MIN_RESERVE_BYTES,
+                maxQueuedBytes,
+                maxDeduplicationBytes,
+                maxSnapshotBytes,
+                maxResultBytes);
+    }
 
     /**
      * @param listenerBytes see {@link io.seatlog.command.ExecutionListener#getMaxRetainedBytes}
@@ -70,23 +105,61 @@ public record HeapBudget(
                 // A listener may take a share of the larger heap.
                 ((reservedBytes + MIN_SHARED_BYTES) * 5 / 4) >> 20);
 
-        long storeBytes = Math.min(MAX_STORE_BYTES, sharedBytes / 4);
+        long instanceBytes = Math.min(MAX_INSTANCE_BYTES, sharedBytes / 4);
+        long reserveBytes = Math.clamp(MIN_RESERVE_BYTES, instanceBytes / 9, instanceBytes / 4);
+        long storeBytes = instanceBytes - reserveBytes - computeOpenReserveBytes(reserveBytes);
         long queuedBytes = Math.clamp(sharedBytes / 32, MIN_QUEUED_BYTES, MAX_QUEUED_BYTES);
         long networkBytes = computeSendQueueBytes(queuedBytes) + computeDeferredBytes(queuedBytes);
         long collectorBytes = sharedBytes / COLLECTOR_DIVISOR;
-        long remainingBytes = sharedBytes - storeBytes - queuedBytes - networkBytes - collectorBytes;
+        long remainingBytes =
+                sharedBytes - instanceBytes - RETRY_INDEX_BYTES - queuedBytes - networkBytes - collectorBytes;
 
         // A snapshot has the table's entries without their index. A result in flight is also on its way to the client.
         double snapshotRatio =
                 1 - (double) CommandApplier.INDEX_BYTES_PER_ENTRY / CommandApplier.estimateEntryBytes(maxResultBytes);
         long tableBytes = (long) (remainingBytes / (1 + snapshotRatio + 2.0 / IN_FLIGHT_DIVISOR));
         return new HeapBudget(
-                Math.min(MAX_RETENTION_BYTES, storeBytes / 2),
+                Math.min(MAX_RETENTION_BYTES, instanceBytes / 2),
                 storeBytes,
+                reserveBytes,
                 queuedBytes,
                 tableBytes,
                 stateBytes + (long) (snapshotRatio * tableBytes),
                 maxResultBytes);
+    }
+
+    /** Returns a further reserve, only for the instances that were open when a quorum was lost. */
+    public long getOpenReserveBytes() {
+        return computeOpenReserveBytes(reserveBytes);
+    }
+
+    private static long computeOpenReserveBytes(long reserveBytes) {
+        return reserveBytes / 2;
+    }
+
+    /** Whether only a replica with a higher limit can have admitted a table of {@code tableBytes}. */
+    public boolean isTableOversized(long tableBytes) {
+        return tableBytes - maxDeduplicationBytes > maxDeduplicationBytes / TABLE_EXCESS_DIVISOR;
+    }
+
+    /** @throws IllegalArgumentException if the heap is too small to start with a table of {@code tableBytes} */
+    public void checkStoredTable(long tableBytes) {
+        checkStoredBytes("deduplication table", tableBytes, maxDeduplicationBytes);
+    }
+
+    /** @throws IllegalArgumentException if the heap is too small to start from a snapshot of {@code snapshotBytes} */
+    public void checkStoredSnapshot(long snapshotBytes) {
+        checkStoredBytes("snapshot", snapshotBytes, maxSnapshotBytes);
+    }
+
+    private void checkStoredBytes(String subject, long byteCount, long shareBytes) {
+        long maxBytes = LongMath.saturatedAdd(shareBytes, maxDeduplicationBytes / STORED_TABLE_EXCESS_DIVISOR);
+        checkArgument(
+                byteCount <= maxBytes,
+                "the %s in the data directory needs at least %s MiB, but the maximum heap allows %s MiB: start with a larger -Xmx, such as the previous one",
+                subject,
+                Math.ceilDiv(byteCount, 1 << 20),
+                maxBytes >> 20);
     }
 
     /** Returns the limit of all queues to peers together. */
@@ -101,7 +174,8 @@ public record HeapBudget(
 
     /** Returns the unused part of the three largest shares, which clients and a backup may use meanwhile. */
     public long computeSpareBytes(long storeBytes, long tableBytes, long snapshotBytes) {
-        long totalBytes = LongMath.saturatedAdd(maxStoreBytes + maxDeduplicationBytes, maxSnapshotBytes);
+        long instanceBytes = maxStoreBytes + reserveBytes + getOpenReserveBytes();
+        long totalBytes = LongMath.saturatedAdd(instanceBytes + maxDeduplicationBytes, maxSnapshotBytes);
         return Math.max(0, totalBytes - storeBytes - tableBytes - snapshotBytes);
     }
 

@@ -156,7 +156,6 @@ public final class ReplicaCore {
         snapshotSender = new SnapshotSender(config, store, detector, clock, outbox, random);
         backlogLimit = new BacklogLimit(config, store, detector, clock, outbox);
         reserveRequest = new ReserveRequest(config, detector, clock);
-        catchUp = new CatchUp(store, detector, snapshotFetcher, backlogLimit, clock, outbox);
         catchUpMonitor = new CatchUpMonitor(config, store, detector, backlogLimit, snapshotFetcher, clock);
         feed = new ExecutorFeed(store, clock, outbox);
         compaction = new Compaction(config, store, feed, snapshotSender, detector, clock, outbox);
@@ -164,6 +163,7 @@ public final class ReplicaCore {
                 Math.min(config.maxBatchCommands(), config.heap().getMaxBatchCommands()), clock, counters);
         load = new ClusterLoad(config, detector, clock);
         tableLimit = new TableLimit(config, detector, feed, clock);
+        catchUp = new CatchUp(store, detector, snapshotFetcher, backlogLimit, tableLimit, clock, outbox);
         comparison = new ResultComparison(config, feed, rejoin, clock, outbox, this::onComparisonChanged);
         readiness = new Readiness(
                 rejoin,

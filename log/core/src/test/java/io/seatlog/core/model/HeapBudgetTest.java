@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class HeapBudgetTest {
     @ParameterizedTest
     @CsvSource({
+        "450, 46, 84, 17",
         "512, 46, 96, 17",
         "4096, 46, 512, 17",
         "8192, 1526, 512, 17",
@@ -21,12 +22,18 @@ class HeapBudgetTest {
 
         long totalBytes = ((2 * stateMib + listenerMib) << 20)
                 + budget.maxStoreBytes()
+                + budget.reserveBytes()
+                + budget.getOpenReserveBytes()
                 + budget.maxQueuedBytes()
                 + budget.getMaxDeferredBytes()
                 + budget.getMaxSendQueueBytes()
                 + budget.maxDeduplicationBytes()
                 + budget.maxSnapshotBytes();
         assertThat(totalBytes >> 20).isLessThan(heapMib * 11 / 12);
+        long fixedMib = 64;
+        long retryIndexMib = 8;
+        long collectorMib = (heapMib - fixedMib - listenerMib) / 9;
+        assertThat((totalBytes >> 20) + fixedMib + retryIndexMib + collectorMib).isLessThanOrEqualTo(heapMib);
     }
 
     @Test

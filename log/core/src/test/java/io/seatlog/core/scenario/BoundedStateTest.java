@@ -184,7 +184,6 @@ class BoundedStateTest extends Scenario {
 
     /** The retries of each quorum loss take 36% of the reserve, so the third loss exhausts it. */
     @Test
-    @ExpectedToFail(value = "Only a snapshot frees the reserve", withExceptions = AssertionFailedError.class)
     void fullLaggardVotesOnOpenCommandsAfterRepeatedQuorumLosses() {
         startLaggard(createSettings());
         List<@Nullable Outcome> outcomes = new ArrayList<>();
@@ -205,6 +204,57 @@ class BoundedStateTest extends Scenario {
 
         assertThat(outcomes).startsWith(Outcome.EXECUTED, Outcome.EXECUTED);
         assertThat(outcomes.getLast()).isEqualTo(Outcome.EXECUTED);
+    }
+
+    /** The open commands of each quorum loss take 38% of both parts of the reserve. */
+    @Test
+    @ExpectedToFail(value = "Only a snapshot frees the reserve", withExceptions = AssertionFailedError.class)
+    void fullLaggardVotesAfterOpenCommandsHaveFilledTheReserve() {
+        startLaggard(createSettings());
+        List<Attempt> attempts = new ArrayList<>();
+        for (int loss = 0; loss < 5; loss++) {
+            cluster.clearDropRules();
+            cluster.addDropRule(packet -> packet.receiver() == R4 && isPack(packet));
+            runLoad(loss == 0 ? 8 * SECOND : 3 * SECOND, _ -> false);
+
+            partitionReplicas(R2, R3);
+            for (int index = 0; index < 160; index++) {
+                attempts.add(submitRequest(
+                        index % 2, new Request("open" + commandCount++, cluster.getTime(), COMMAND_BYTES, KEY)));
+            }
+            runFor(5 * SECOND);
+        }
+
+        assertThat(attempts.stream()
+                        .filter(attempt -> attempt.outcome == Outcome.OUTCOME_UNKNOWN)
+                        .count())
+                .isEqualTo(0);
+    }
+
+    /** Without lookahead, votes on many small batches index their keys, which then take far more than the batches. */
+    @Test
+    void indexedKeysCountTowardsTheLimitOfALaggard() {
+        startLaggard(createSettings().setMaxBatchCommands(1));
+        cluster.addDropRule(BoundedStateTest::isPack);
+        cluster.enableLatency();
+        int keyCount = 500;
+
+        for (int step = 0; step < 12; step++) {
+            for (int replica : new int[] {R0, R1}) {
+                List<Request> requests = new ArrayList<>();
+                while (requests.size() < 20) {
+                    long firstKey = 1000L * ++commandCount;
+                    requests.add(createRequest(
+                            "w" + commandCount,
+                            LongStream.range(firstKey, firstKey + keyCount).toArray()));
+                }
+                cluster.submitRequests(replica, requests);
+            }
+            runFor(COMMAND_INTERVAL);
+        }
+
+        assertThat(getReplica(R4).getMetric(Metric.RETAINED_BYTES)).isLessThan(MAX_STORE_BYTES / 4);
+        assertThat(getReplica(R4).getNotices()).anyMatch(notice -> notice.contains("backlog is full"));
     }
 
     @Test
@@ -294,9 +344,6 @@ class BoundedStateTest extends Scenario {
 
     /** R4 receives nothing from R2, so it knows of only f = 2 peers that have truncated what it lacks. */
     @Test
-    @ExpectedToFail(
-            value = "A full laggard drops pulled proposals only if it ignores more than f peers",
-            withExceptions = AssertionFailedError.class)
     void fullLaggardTakesNoBacklogFromAnotherLaggardIfItIgnoresOnlyTwoPeers() {
         connectTwoFullLaggards(packet -> packet.sender() == R2 && packet.receiver() == R4);
 

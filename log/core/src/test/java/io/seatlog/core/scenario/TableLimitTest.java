@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every replica stores the result of each command that any replica admits. */
 class TableLimitTest extends Scenario {
@@ -78,9 +77,9 @@ class TableLimitTest extends Scenario {
         requireProgress(R0, R1, R2);
     }
 
-    @Test
-    @ExpectedToFail(value = "only snapshots wait for the table to shrink", withExceptions = AssertionError.class)
-    void replicaPullsNoCommandsFarAboveItsLimit() {
+    @ParameterizedTest(name = "quorum needs it: {0}")
+    @ValueSource(booleans = {false, true})
+    void replicaPullsNoCommandsFarAboveItsLimit(boolean isNeededForQuorum) {
         startCluster(new Settings().setReplicaCount(3));
         crashReplicas(R2);
         offerLoad(R0);
@@ -91,6 +90,17 @@ class TableLimitTest extends Scenario {
         runFor(5 * SECOND);
 
         assertThat(getTableBytes(R2)).isLessThan(2 * MAX_TABLE_BYTES);
+        assertThat(getReplica(R2).getNotices()).singleElement().asString().contains("deduplication table", "-Xmx");
+
+        if (isNeededForQuorum) {
+            crashReplicas(R1);
+        }
+        for (int second = 0; second < 60; second++) {
+            runFor(SECOND);
+            assertThat(getTableBytes(R2)).isLessThan(2 * MAX_TABLE_BYTES);
+        }
+        assertThat(getReplica(R2).getNotices()).isEmpty();
+        requireProgress(R0, R2);
     }
 
     @Test

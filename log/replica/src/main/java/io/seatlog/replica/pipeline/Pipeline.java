@@ -57,16 +57,10 @@ public final class Pipeline implements CommandLog {
                 this::onOutput);
         log = new LogStage(environment, store, snapshotPacer, backlogBytes, this::onOutputDurable);
         backupCapture = new BackupCapture(this::getStatus);
-        executor = new ExecutorStage(
-                environment,
-                new Executor(
-                        config,
-                        stateMachine,
-                        listener,
-                        this::onExecutorOutput,
-                        environment.createDeduplicationExecutor()),
-                backupCapture,
-                backlogBytes);
+        var coreExecutor = new Executor(
+                config, stateMachine, listener, this::onExecutorOutput, environment.createDeduplicationExecutor());
+        coreExecutor.setStoredThrough(protocol.getStatus().metrics().getOrDefault(Metric.DECIDED_WATERMARK_MICROS, 0L));
+        executor = new ExecutorStage(environment, coreExecutor, backupCapture, backlogBytes);
         // Only a peer's or a final snapshot is urgent. A congested disk also ends SERVING, and large steps would
         // prolong that.
         snapshots = environment.scheduleStage(new SnapshotStage(

@@ -28,6 +28,15 @@ public record TableLimit(CoreConfig config, FailureDetector detector, ExecutorFe
         return maxBytes;
     }
 
+    /** Whether this replica has executed far more than its limit, which peers with a larger heap had admitted. */
+    public boolean isOwnTableOversized() {
+        long maxBytes = config.heap().maxDeduplicationBytes();
+        return config.heap().isTableOversized(feed.getProgress().deduplicationBytes())
+                && detector.getPeerMask(peer ->
+                                peer.heartbeat != null && peer.heartbeat.table().maxBytes() > maxBytes)
+                        != 0;
+    }
+
     /** The same entries take more bytes on some replicas than on others, so the peers' reports count too. */
     boolean isReached() {
         long now = clock.getMonotonicMicros();

@@ -8,6 +8,7 @@ import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.message.Message.Truncated;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
@@ -32,16 +33,15 @@ public final class BacklogLimit {
     /** An interval in both {@link CoordinatorLog#decided} and {@link CoordinatorLog#known}. */
     private static final long INTERVAL_BYTES = 100;
 
-    /** The reserve is this fraction of the limit. The minimum holds the open instances and retries of the reference load. */
-    private static final int RESERVE_DIVISOR = 8;
-
-    private static final long MIN_RESERVE_BYTES = 16 << 20;
-
     private final CoreConfig config;
     private final InstanceStore store;
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
+
+    /** By peer, its latest timestamp when it requested the reserve, or Long.MAX_VALUE without a request. */
+    private final long[] openThrough;
+
     private long decidedWatermark = -1;
 
     /** The log position when {@link #decidedWatermark} last advanced. */
@@ -54,12 +54,21 @@ public final class BacklogLimit {
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
+        openThrough = new long[config.getReplicaCount()];
     }
 
     public void recordProgress() {
         if (store.getDecidedWatermark() > decidedWatermark) {
             decidedWatermark = store.getDecidedWatermark();
             advancedPosition = outbox.getPosition();
+        }
+        for (Peer peer : detector.getPeers()) {
+            openThrough[peer.index] =
+                    peer.heartbeat != null && peer.heartbeat.backlog().requestsReserve()
+                            ? Math.min(
+                                    openThrough[peer.index],
+                                    peer.heartbeat.knownThrough().get(peer.index))
+                            : Long.MAX_VALUE;
         }
     }
 
@@ -72,18 +81,50 @@ public final class BacklogLimit {
     }
 
     private boolean canUseReserve(Peer peer) {
-        long maxBytes = config.heap().maxStoreBytes();
         return peer.heartbeat != null
                 && peer.heartbeat.backlog().requestsReserve()
-                && countBacklogBytes() <= maxBytes + Math.max(MIN_RESERVE_BYTES, maxBytes / RESERVE_DIVISOR);
+                && countBytesAboveReserve() <= config.heap().getOpenReserveBytes();
+    }
+
+    private long countBytesAboveReserve() {
+        return countBacklogBytes()
+                - config.heap().maxStoreBytes()
+                - config.heap().reserveBytes();
+    }
+
+    /** Retries leave the last part of the reserve to the commands that are open at later losses of the quorum. */
+    private boolean isRetryAboveReserve(int sender, Message message) {
+        Proposal proposal = switch (message) {
+            case Message.PreAccept preAccept -> preAccept.proposal();
+            case Message.Accept accept -> accept.proposal();
+            default -> null;
+        };
+        return proposal != null
+                && proposal.id().coordinator() == sender
+                && proposal.id().timestamp() > openThrough[sender]
+                && isOverLimit(detector.getPeer(sender))
+                && countBytesAboveReserve() > 0;
+    }
+
+    /**
+     * Returns the highest timestamp at which a pulled proposal's predecessor may be. Another laggard could otherwise double
+     * the backlog. Among more than f ignored peers, one can send a snapshot. With fewer, pulls may be the only way forward,
+     * so they continue near the watermark, where instances execute and are dropped.
+     */
+    long getPullLimit() {
+        int ignoredCount = Integer.bitCount(getIgnoredMask());
+        if (ignoredCount == 0) {
+            return Long.MAX_VALUE;
+        }
+        return ignoredCount > config.thresholds().maxFailures()
+                ? Long.MIN_VALUE
+                : store.getDecidedWatermark() + Proposal.STALENESS_BOUND_MICROS;
     }
 
     /** Of an ignored peer, only the messages that add no state are handled. Its heartbeat may only show contact. */
     public boolean canHandle(int sender, Message message) {
-        // A pull from another laggard could double the backlog. Among more than f ignored peers, one can send a
-        // snapshot.
-        if (message instanceof Message.Payload
-                && Integer.bitCount(getIgnoredMask()) > config.thresholds().maxFailures()) {
+        if ((message instanceof Message.Payload(Proposal proposal) && proposal.previousTimestamp() > getPullLimit())
+                || isRetryAboveReserve(sender, message)) {
             return false;
         }
         return !(isIgnored(sender) || mayHaveTruncated(sender))
@@ -130,6 +171,7 @@ public final class BacklogLimit {
         long byteCount = store.getRetainedBytes();
         for (int coordinator = 0; coordinator < store.getReplicaCount(); coordinator++) {
             byteCount += INTERVAL_BYTES * store.getLog(coordinator).decided.getIntervalCount();
+            byteCount += store.getLog(coordinator).conflicts.estimateBytes();
         }
         long recordCount = outbox.getPosition() - advancedPosition;
         return Math.max(byteCount, recordCount * STORE_BYTES_PER_RECORD);

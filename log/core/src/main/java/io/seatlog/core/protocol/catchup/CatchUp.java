@@ -11,6 +11,7 @@ import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.protocol.admission.TableLimit;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
@@ -100,6 +101,7 @@ public final class CatchUp {
     private final FailureDetector detector;
     private final SnapshotFetcher snapshotFetcher;
     private final BacklogLimit backlogLimit;
+    private final TableLimit tableLimit;
     private final ClusterClock clock;
     private final Outbox outbox;
     private final List<Cursor> cursors = new ArrayList<>();
@@ -113,12 +115,14 @@ public final class CatchUp {
             FailureDetector detector,
             SnapshotFetcher snapshotFetcher,
             BacklogLimit backlogLimit,
+            TableLimit tableLimit,
             ClusterClock clock,
             Outbox outbox) {
         this.store = store;
         this.detector = detector;
         this.snapshotFetcher = snapshotFetcher;
         this.backlogLimit = backlogLimit;
+        this.tableLimit = tableLimit;
         this.clock = clock;
         this.outbox = outbox;
         slicesPausedUntil = new long[store.getReplicaCount()];
@@ -223,7 +227,10 @@ public final class CatchUp {
                         ? getDecided.applyAsLong(peer) > decidedThrough
                         : getKnown.applyAsLong(peer) > knownThrough));
         int usableMask = aheadMask & ~backlogLimit.getIgnoredMask();
-        int retainingMask = usableMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
+        // Executing the history would build a table that does not fit, so this replica waits for a snapshot that does.
+        int oversizedMask = tableLimit.isOwnTableOversized() ? aheadMask : snapshotFetcher.getOversizedMask();
+        int retainingMask =
+                usableMask & ~oversizedMask & detector.getPeerMask(peer -> peer.truncatedThrough <= decidedThrough);
         snapshotFetcher.replaceOverdueSource(aheadMask & ~retainingMask);
         if (!cursor.pulls.stream().allMatch(pull -> pull.isSlice)) {
             return;
@@ -303,6 +310,9 @@ public final class CatchUp {
     }
 
     private void sendPull(int coordinator, OpenPull pull) {
+        if (pull.bounds.after() > backlogLimit.getPullLimit()) {
+            return;
+        }
         CoordinatorLog log = store.getLog(coordinator);
         List<Interval> undecided = limitIntervals(log.decided.listGaps(pull.bounds));
         List<Interval> unknown =

@@ -4,6 +4,7 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.List;
 
@@ -85,10 +86,17 @@ public final class CatchUpMonitor {
     }
 
     private boolean isWaitingForSmallerTable() {
+        int oversizedMask = fetcher.getOversizedMask();
+        if (oversizedMask == 0 || fetcher.isActive()) {
+            return false;
+        }
         long now = clock.getMonotonicMicros();
-        int sourceMask =
-                detector.getPeerMask(peer -> peer.isHeard(now) && peer.truncatedThrough > store.getDecidedWatermark());
-        return !fetcher.isActive() && sourceMask != 0 && (sourceMask & ~fetcher.getOversizedMask()) == 0;
+        long watermark = store.getDecidedWatermark();
+        int aheadMask =
+                detector.getPeerMask(peer -> peer.getDecidedWatermark() > watermark + Timeouts.REQUEST_DEADLINE);
+        int sourceMask = detector.getPeerMask(peer -> peer.isHeard(now))
+                & (detector.getPeerMask(peer -> peer.truncatedThrough > watermark) | (aheadMask & oversizedMask));
+        return sourceMask != 0 && (sourceMask & ~oversizedMask) == 0;
     }
 
     /** Returns the timestamp through which all instances above {@code after} are decided here. */

@@ -51,9 +51,6 @@ public final class SnapshotFetcher {
      */
     private static final long DURATION_PER_TIMEOUT = 4;
 
-    /** Commands in flight and the granularity of the index take a table beyond its limit by up to the limit divided by this. */
-    private static final long TABLE_EXCESS_DIVISOR = 8;
-
     /** Allows 19 s for the first pack. A link that needs longer has hardly the bandwidth for heartbeats. */
     private static final long MAX_TIMEOUT_FACTOR = 16;
 
@@ -125,7 +122,7 @@ public final class SnapshotFetcher {
         long maxBytes = heap.maxDeduplicationBytes();
         return detector.getPeerMask(peer -> peer.heartbeat != null
                 && peer.heartbeat.table().maxBytes() > maxBytes
-                && peer.heartbeat.table().byteCount() > maxBytes + maxBytes / TABLE_EXCESS_DIVISOR);
+                && heap.isTableOversized(peer.heartbeat.table().byteCount()));
     }
 
     /** Ends a transfer whose source no longer has the instances above {@code after}, which must follow the snapshot. */

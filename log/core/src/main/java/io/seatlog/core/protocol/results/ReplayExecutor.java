@@ -34,6 +34,7 @@ public final class ReplayExecutor {
         store = new InstanceStore(config.getReplicaCount(), outbox);
         feed = new ExecutorFeed(store, new ClusterClock(config), outbox);
         executor = new Executor(config, stateMachine, new ExecutionListener() {}, this::onExecutorOutput);
+        executor.setStoredThrough(Long.MAX_VALUE);
         if (snapshot != null) {
             fedThrough = snapshot.watermark();
             store.adoptSnapshot(snapshot.watermark());

@@ -1,0 +1,17 @@
+# A restart with a smaller heap ran out of memory
+
+**Found by** a developer (a model), by listing what can hold heap.
+
+**Cause.** Admission bounds the deduplication table by the smallest heap that the cluster knows. The commands from before a heap was
+lowered still reached that replica, by pulls and from its own snapshot and log. Only a peer's snapshot was checked.
+
+**Fix.** A replica pulls nothing while its table or the source's is far above its limit, and waits for a snapshot that fits. A start
+checks the snapshot's size before it reads it, and the table while it executes its own log. Either ends the start with a request for a larger `-Xmx`.
+
+**Rejected.** Dropping the table would execute retries twice. Dropping the snapshot would make an intact disk count as lost. Checking
+the table at all times could stop every replica at once.
+
+**Cost.** A directory whose table is over 1.5 times the limit needs the larger heap once more, even if it might have fitted.
+A short log is executed after the first heartbeats, so the peers may apply the low limit until the replica returns.
+
+**Tests.** `TableLimitTest.replicaPullsNoCommandsFarAboveItsLimit`, and the three tests of a table or snapshot that does not fit in `HeapLimitTest`.
