@@ -7,13 +7,14 @@ feed has the result. The feed has the timestamp of the proposal, not the time of
 
 **Fix.** A client cannot observe the time of a commit, so the check uses two lower bounds.
 
-- A joined answer must follow the other attempt by 60 ms, the least time for a proposal and a vote.
+- A joined answer must follow the other attempt by the shortest emulated path from its coordinator through a third voter to the
+  answering replica. No correct replica can know of the commit earlier. A first version required only 60 ms, which is less than most
+  proposals take to arrive.
 - `one-way-cuts` has a second phase of 3 s in which only that replica receives messages. It sees the proposals for 16 hedged holds, but none
   gets a third vote. Any result of any replica is a violation, with no exemption.
 
-In the first phase, an answer after 60 ms and before the commit still passes. The second phase is there to catch a replica that answers so.
+In the first phase, an early answer can still pass if the machine delays the commit beyond that bound. The second phase does not depend on timing.
 
 **Cost.** The fault takes 20 s, about 12 s more.
 
-**Test.** `checker.test.js` rejects answers after 1 and 59 ms, which the previous checker accepted. Three consecutive `one-way-cuts` on real
-processes passed. The second phase has not been run against a build that answers early.
+**Test.** `checker.test.js` rejects answers after 1, 59, 60 and 172 ms on a path of 172.5 ms.

@@ -1,5 +1,6 @@
 // One function per promise in docs/promises.md. Each reads only the recorded history.
 import { isDeepStrictEqual } from 'node:util';
+import { getMinCommitDelayMs } from './commit-delay.js';
 import { checkFeed } from './feed-checker.js';
 import {
   ANSWER_BOUND_MS,
@@ -25,8 +26,6 @@ import { GROUP_SIZE } from './workload.js';
 /** @typedef {Generator<Violation>} Violations */
 
 const MIN_SENT_RATIO = 0.9;
-/** A proposal and a vote each cross an emulated link, whose one-way delay is at least 30 ms. */
-const MIN_COMMIT_DELAY_MS = 60;
 
 /** @param {Request[]} requests @returns {Violations} */
 function* checkLinearizability(requests) {
@@ -165,7 +164,7 @@ function* checkAnswerBound({ calls, intervals }) {
 }
 
 /**
- * Whether an attempt on another replica had time to commit before the answer, and a replica of the majority has executed the request.
+ * Whether an attempt on another replica had time to commit and be learned before the answer, and a replica of the majority has executed the request.
  * @param {Request} request @param {Request['attempts'][number]} answered @param {string[]} minority @param {History} history
  */
 function hasJoinedMajority(request, answered, minority, { feedSegments = [] }) {
@@ -176,7 +175,7 @@ function hasJoinedMajority(request, answered, minority, { feedSegments = [] }) {
       (attempt) =>
         attempt.replica !== answered.replica &&
         mayHaveExecuted(attempt) &&
-        attempt.sentMs + MIN_COMMIT_DELAY_MS <= endedMs,
+        attempt.sentMs + getMinCommitDelayMs(attempt.replica, answered.replica, minority) <= endedMs,
     ) &&
     feedSegments.some(({ changes }) =>
       changes.some(

@@ -139,11 +139,13 @@ for (const [fault, outcome, replica, isViolation] of RETRY_CASES)
     assert.equal(JSON.stringify(violations).includes('MINORITY_ACKNOWLEDGED'), isViolation);
   });
 
-/** @type {[number, boolean][]} */
+/** @type {[number, boolean][]} A proposal of Tokyo takes 52.5 ms to Sydney, and 172.5 ms with the vote of Virginia. */
 const COMMIT_DELAY_CASES = [
   [1, true],
   [59, true],
-  [60, false],
+  [60, true],
+  [172, true],
+  [173, false],
 ];
 for (const [delayMs, isViolation] of COMMIT_DELAY_CASES)
   test(`a minority's result ${delayMs} ms after the attempt that the majority executes`, () => {
