@@ -17,6 +17,7 @@ final class LogReplay {
     private final EnvelopeDecoder decoder;
     private final long truncatedThrough;
     private long availableBytes;
+    private long executableMicros = Long.MAX_VALUE;
     private LogPosition end = new LogPosition(0, 0);
     private @Nullable RuntimeException failure;
 
@@ -30,6 +31,11 @@ final class LogReplay {
 
     LogPosition getEnd() {
         return end;
+    }
+
+    /** Returns the last stored time, or Long.MAX_VALUE if only a release that stored no time has run with this log. */
+    long getExecutableMicros() {
+        return executableMicros;
     }
 
     /** Whether the core lacks instances that did not fit. It must not start then. */
@@ -49,6 +55,9 @@ final class LogReplay {
             if (message instanceof Message.Payload(Proposal proposal)
                     && proposal.id().timestamp() > truncatedThrough) {
                 availableBytes -= InstanceStore.getByteCount(proposal);
+            } else if (message instanceof Message.MembershipState state
+                    && state.limits().getMaximum() > 0) {
+                executableMicros = state.storedTime().clusterMicros();
             }
         }
         if (failure == null && !hasOverflowed()) {

@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.EnvelopeDecoder;
@@ -33,7 +34,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
 
     /** @param hasOverflowed see {@link LogReplay#hasOverflowed} */
     private record Replayed(
-            ReplicaStorage storage, @Nullable Snapshot snapshot, boolean hasOverflowed) {}
+            ReplicaStorage storage, @Nullable Snapshot snapshot, boolean hasOverflowed, long executableMicros) {}
 
     /** Makes {@code disk} that of a founding member of a cluster. */
     public static void initializeDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
@@ -99,7 +100,20 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
             int segmentBytes,
             long seed,
             StateMachine stateMachine) {
-        ReplicaStorage storage = openOrAdvanceSnapshot(disk, marker, config, segmentBytes, seed, stateMachine);
+        return open(disk, marker, config, segmentBytes, seed, stateMachine, new ExecutionListener() {});
+    }
+
+    /** @param replayListener observes the execution of a log that exceeds the instance store's limit */
+    public static ReplicaStorage open(
+            Disk disk,
+            PositionMarker marker,
+            CoreConfig config,
+            int segmentBytes,
+            long seed,
+            StateMachine stateMachine,
+            ExecutionListener replayListener) {
+        ReplicaStorage storage =
+                openOrAdvanceSnapshot(disk, marker, config, segmentBytes, seed, stateMachine, replayListener);
         // What could not execute was all in memory at once before the restart.
         return storage != null ? storage : open(disk, marker, config, segmentBytes, seed);
     }
@@ -111,7 +125,8 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
             CoreConfig config,
             int segmentBytes,
             long seed,
-            StateMachine stateMachine) {
+            StateMachine stateMachine,
+            ExecutionListener replayListener) {
         long maxStoreBytes = config.heap().maxStoreBytes();
         Replayed replayed = openFiles(disk, marker, config, segmentBytes, seed, maxStoreBytes);
         if (!replayed.hasOverflowed) {
@@ -120,9 +135,12 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
         LOGGER.info(
                 "The log needs more than its {} MiB of the heap; executing it before the start", maxStoreBytes >> 20);
         replayed.storage.log.close();
-        var executor = new ReplayExecutor(config, stateMachine, replayed.snapshot);
+        var executor = new ReplayExecutor(config, stateMachine, replayListener, replayed.snapshot);
         var decoder = new EnvelopeDecoder(config.getReplicaCount());
-        WriteAheadLog.read(disk, config.identity(), record -> executor.replayRecord(decoder.decode(record)));
+        WriteAheadLog.read(
+                disk,
+                config.identity(),
+                record -> executor.replayRecord(decoder.decode(record), replayed.executableMicros));
         Snapshot snapshot = executor.captureSnapshot();
         if (snapshot != null) {
             replayed.storage.saveSnapshotUrgently(snapshot);
@@ -186,7 +204,11 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                         ? value.position()
                         : null);
         requiredPositions.stream().filter(replay.getEnd()::isBefore).forEach(core::checkMarker);
-        return new Replayed(new ReplicaStorage(core, log, snapshotStore, marker), snapshot, replay.hasOverflowed());
+        return new Replayed(
+                new ReplicaStorage(core, log, snapshotStore, marker),
+                snapshot,
+                replay.hasOverflowed(),
+                replay.getExecutableMicros());
     }
 
     private void startWriting(int segmentBytes) {

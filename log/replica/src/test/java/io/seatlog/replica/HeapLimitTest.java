@@ -87,6 +87,40 @@ class HeapLimitTest {
         }
     }
 
+    /** After slow syncs, limits allow ballots up to 43 s ahead. The watermark of a snapshot becomes the stored time. */
+    @Test
+    void replayExecutesNothingAfterTheStoredTime() {
+        stored.startProcess();
+        logCommands(500);
+        long storedMicros = timestamp;
+        var zero = TimestampVector.createZero(3);
+        var limits = TimestampVector.create(3, _ -> storedMicros + 43_000_000);
+        stored.syncRecord(new Message.MembershipState(
+                config.identity(),
+                DiskState.CURRENT,
+                0,
+                zero,
+                limits,
+                zero,
+                zero,
+                0,
+                new StoredTime(storedMicros, storedMicros)));
+        for (int coordinator = 0; coordinator < 3; coordinator++) {
+            stored.syncRecord(
+                    new Message.CommitNop(coordinator, List.of(new Interval(storedMicros, limits.getMaximum()))));
+        }
+
+        ReplicaStorage storage = ReplicaStorage.open(
+                stored.disk, stored.marker, config, StoredReplica.SEGMENT_BYTES, 1, new CommandCounter());
+
+        assertThat(StoredReplica.findState(StoredReplica.startCore(storage))
+                        .storedTime()
+                        .clusterMicros())
+                .isEqualTo(storedMicros);
+        assertThat(storage.core().getStatus().metrics().get(Metric.RETAINED_BYTES))
+                .isLessThan(MAX_STORE_BYTES);
+    }
+
     @Test
     void refusesSnapshotThatDoesNotFitAndOpensItWithALargerHeap() {
         stored.startProcess();

@@ -29,11 +29,12 @@ public final class ReplayExecutor {
     private @Nullable Snapshot capturedSnapshot;
 
     /** @param snapshot the one that the log continues */
-    public ReplayExecutor(CoreConfig config, StateMachine stateMachine, @Nullable Snapshot snapshot) {
+    public ReplayExecutor(
+            CoreConfig config, StateMachine stateMachine, ExecutionListener listener, @Nullable Snapshot snapshot) {
         outbox = new Outbox(config.self(), config.getReplicaCount());
         store = new InstanceStore(config.getReplicaCount(), outbox);
         feed = new ExecutorFeed(store, new ClusterClock(config), outbox);
-        executor = new Executor(config, stateMachine, new ExecutionListener() {}, this::onExecutorOutput);
+        executor = new Executor(config, stateMachine, listener, this::onExecutorOutput);
         executor.setStoredThrough(Long.MAX_VALUE);
         if (snapshot != null) {
             fedThrough = snapshot.watermark();
@@ -42,8 +43,8 @@ public final class ReplayExecutor {
         }
     }
 
-    /** {@code record} must be durable. */
-    public void replayRecord(Envelope record) {
+    /** {@code record} must be durable, and a majority must have reached {@code executableMicros}. */
+    public void replayRecord(Envelope record, long executableMicros) {
         for (Message message : record.messages()) {
             if (!message.isLogOnly()) {
                 store.applyRecord(message);
@@ -52,8 +53,8 @@ public final class ReplayExecutor {
         for (Instance instance = store.pollDecided(); instance != null; instance = store.pollDecided()) {
             feed.onDecided(instance);
         }
-        // No instance may execute before its time, and no prefix is decided further ahead than an abstention reaches.
-        long pastMicros = store.getDecidedWatermark() - Timeouts.MAX_ABSTENTION_LEAD;
+        // No instance may execute before its time. In a log without a stored time, only the decisions show it.
+        long pastMicros = Math.min(executableMicros, store.getDecidedWatermark() - Timeouts.MAX_ABSTENTION_LEAD);
         if (pastMicros > fedThrough) {
             fedThrough = pastMicros;
             hasExecuted = true;
