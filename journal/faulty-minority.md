@@ -18,6 +18,13 @@ after 2.2 s. The default retention of 256 MiB needs no snapshot here.
 `FaultyMinorityTest` scripts the faults of each seed. That alone was no proof of a fix: at the old commits, the same faults passed 150 of 150 runs
 each without the restart, and failed once in an unfinished search with it.
 
+Two later changes each remove this failure:
+
+- [Retention for pulls](#the-snapshot-was-not-needed) avoids the snapshot. `PullRetention` was added to both old commits, and enabled only from the
+  heal on, so that the schedules stayed the same. Both seeds pass with it, and fail as before without it.
+- [Joining](joining.md) answers the retry after a snapshot at once. `FaultyMinorityTest.retryAfterALateSnapshotNeedsNoFaultyPrefix` forces the
+  snapshot by dropping pulls. With both changes disabled, its two schedules miss the 5 s.
+
 ## The snapshot was not needed
 
 **Found by** a developer (a model): seed 3001319 failed at b286830 with the same pattern.
@@ -32,7 +39,7 @@ the same step, before a peer that had missed the decision could even hear of it.
 **Tests.** `CompactionTest.peerThatMissesTheDecisionAtTheEndOfAStallPullsIt` fails without the fix. So do the two cases of
 `FaultyMinorityTest.quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas` in which a replica's pulls are lost for 2.2 s: it installs a snapshot.
 The other two cases failed before the fix, with one and two snapshots and 34 and 67 unknown commands, but a review found that they now pass
-with `PullRetention` disabled. No script reached the full 5 s, so the tests show the removal of this step, not that no other schedule can miss the bound.
+with `PullRetention` disabled. These tests show the removal of this step, not that no other schedule can miss the bound.
 
 ## Two crashes beside a full laggard
 

@@ -3,7 +3,8 @@
 **Found by** a model's review of the checks: the simulator allowed up to 20 s on relayed routes, and stopped the replicas outside the quorum.
 
 **The check** now leaves those replicas failing, and requires that each command executes or is refused within 5 s on any route. A refusal after
-an unknown outcome does not count. Only the time for which a replica may keep refusing still grows with the round trip.
+an unknown outcome does not count. Only the time for which a replica may keep refusing still grows with the round trip
+(`RelayingTest.longerExecutionTimeoutDoesNotExtendTheOutcomeDeadline`).
 
 **A livelock.** With a round trip near 1 s, a coordinator's prefix lagged by more than `STUCK_LAG` at the end of each recovery ballot. The next
 ballot then voided its new commands, once a second. The limit now grows by twice the round trip above 260 ms, so a stuck prefix is noticed that much

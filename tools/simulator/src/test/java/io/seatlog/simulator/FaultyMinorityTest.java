@@ -95,6 +95,25 @@ class FaultyMinorityTest {
                 .isGreaterThan(snapshotCount);
     }
 
+    /**
+     * The whole failure of both seeds: a late snapshot ends the attempts of R0, and the next one waits for a faulty prefix. It
+     * misses the 5 s unless it joins the attempt that has executed.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {3_800, 4_200})
+    void retryAfterALateSnapshotNeedsNoFaultyPrefix(int secondFaultMillis) {
+        ScriptedCluster script = startCluster();
+        script.dropMessages(0b10000, 0b00001, Message.class, FOREVER);
+        script.dropMessages(0b00001, ALL_MASK, Message.Pull.class, 3_800 * MILLISECOND);
+        script.scheduler.schedule(
+                secondFaultMillis * MILLISECOND,
+                () -> List.of(Message.PreAccept.class, Accept.class, Message.Payload.class)
+                        .forEach(type -> script.dropMessages(0b00100, ALL_MASK, type, FOREVER)));
+        script.assertProgress(0b01011);
+        assertThat(script.getHost(0).getProcess().getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL))
+                .isPositive();
+    }
+
     @Test
     void newCommandsAreRefusedWhileTheQuorumNeedsAFullLaggard() {
         ScriptedCluster script = crashTwoBesideFullLaggard();

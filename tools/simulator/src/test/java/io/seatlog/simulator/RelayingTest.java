@@ -101,6 +101,17 @@ class RelayingTest {
         }
     }
 
+    /** The first attempt ends as unknown, so the refusals of its retries are no outcome. */
+    @Test
+    void longerExecutionTimeoutDoesNotExtendTheOutcomeDeadline() {
+        ScriptedCluster script = startCluster(true);
+        script.dropMessages(ALL_MASK, ALL_MASK, Message.class, FOREVER);
+        script.startProbes(0b00001, 20 * SECOND);
+        assertThatThrownBy(() -> script.scheduler.advanceTime(5 * SECOND + 1))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("neither executed nor refused");
+    }
+
     /** The probes start just before the cuts take effect, while every replica still serves. */
     @Test
     @ExpectedToFail(
