@@ -16,4 +16,14 @@ A second review by a model found that the bound of the lead never narrowed, and 
 
 The [early executions](monotonic-jump-expires-holds-early.md) that the old bounds allowed were fixed first.
 
-**Test.** `ClusterTimeCheckerTest`.
+A third review by a model found three more gaps:
+
+| Gap | Now |
+|---|---|
+| A run with any kind of delay fault allowed executions to lead by 1.4 s throughout | Only the measured round trips of clock samples widen the bound (`RoundTripMeter`), until the lead is gone |
+| One slow disk extended the bound on every limit | Only for its own replica, one that hears no quorum without a slow disk, and one that starts or rejoins (`LimitBounds`) |
+| Clients followed any provisional lag beside a slow clock | No lag below 8 s, none beyond that clock's error, and none if the stored time refutes that clock |
+
+The remaining lag [cannot be told](cluster-time.md#cost-in-availability) from other clocks that are ahead, so the cluster may reject correct request IDs then.
+
+**Tests.** `ClusterTimeCheckerTest` and `LimitBoundsTest`.

@@ -6,9 +6,13 @@
 a long log, every replica could exceed its limit by that much for ever.
 
 **Fix.** A process may hold its limit plus what is exempt at that sample, or what it held at the previous sample. An excess can persist,
-but cannot grow, return or move to another replica. A process's first sample is not checked, since it holds its whole log.
+but cannot grow, return or move to another replica.
 
-**Test.** `StateBoundsCheckerTest` reports those three kinds of excess to the checker. Seeds 1 to 500 passed on top of 4e67570, with 1,391 samples of a full store.
+A second review found that a process's first sample was not checked. The simulator loaded the whole log at a start, unlike a real replica. It now
+runs [the production replay](log-replay-exhausts-heap.md) under the execution checks. A new process may hold what its predecessor could, plus the
+executed instances of 4 s. After a lost or rolled-back disk, any earlier process of that replica counts as the predecessor.
+
+**Test.** `StateBoundsCheckerTest` reports those three kinds of excess, and one at a start, to the checker. Seeds 1 to 500 passed on top of 4e67570, with 1,391 samples of a full store.
 
 The check was loosened for exempt instances that arrive late or are pulled from a stuck peer. Those causes are not fixed, so a larger sweep can fail.
 

@@ -4,25 +4,33 @@ import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.simulator.Violation.Property;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Checks that cluster time, limits and executed timestamps stay near the true time. A fault that docs/promises.md excuses
  * widens the bounds, and they narrow again to the error that remains.
  */
 final class ClusterTimeChecker {
-    private static final long LIMIT_LEAD = 3 * SECOND;
     private static final long MAX_EXECUTION_LEAD = 100 * MILLISECOND;
     private static final long MAX_UNCONFIRMED_LEAD = 1800 * MILLISECOND;
     private static final long MAX_SAMPLE_ROUND_TRIP = 1200 * MILLISECOND;
     private static final long MAX_SAMPLE_AGE = 600 * MILLISECOND;
     private static final long UNBOUNDED = Long.MAX_VALUE / 2;
+
+    /** Request IDs may lead by 10 s, so a cluster must serve correct clocks at this lag, whatever has caused it. */
+    private static final long MAX_SERVED_LAG = 8 * SECOND;
+
+    /** A peer that was heard this recently still counts as heard at the next heartbeat. */
+    private static final long MAX_HEARD_AGE = 500 * MILLISECOND;
 
     private static final List<FaultKind> DELAY_FAULTS = List.of(
             FaultKind.MESSAGE_TYPE_LOSS,
@@ -36,7 +44,13 @@ final class ClusterTimeChecker {
 
     private final Context context;
     private final int majoritySize;
+    private final long healthyRoundTripMicros;
     private final long maxRoundTripMicros;
+    private final LimitBounds limitBounds;
+    private final long[] wallOffsets;
+
+    /** Per replica, the lowest wall offset since its start. A replica may discount a later step forward. */
+    private final long[] minWallOffsets;
 
     /** Per replica, until when a peer can hold a sample in which its time is not established. */
     private final long[] startingUntil;
@@ -61,36 +75,40 @@ final class ClusterTimeChecker {
     /** The processes whose wall clock has changed while, or so that, a majority was wrong. */
     private int steppedMask;
 
+    /** The processes whose wall clock is so far before the stored time that it is known to be wrong. */
+    private int refutedMask;
+
     private long maxLeadMicros;
     private long maxLagMicros;
     private long slewedAt;
 
-    /** A stored time and a limit outlast the bound under which they were valid. */
+    /** The part of {@link #maxRoundTripMicros} that recent samples, or a lead that they have left, justify. */
+    private long excusedRoundTripMicros;
+
+    /** A stored time outlasts the bound under which it was valid. */
     private long maxStoredMicros;
-
-    private long maxLimitMicros;
-
-    /** The longest extra delay of a recent sync, and until when it can extend a limit. */
-    private long slowSyncMicros;
-
-    private long slowSyncUntil;
 
     private long windowStartedAt;
     private long windowLeadMicros;
     private long windowLagMicros;
+    private long windowRoundTripMicros;
     private int windowReporterMask;
 
     ClusterTimeChecker(Context context) {
         this.context = context;
         Scenario scenario = context.scenario();
         majoritySize = scenario.getReplicaCount() / 2 + 1;
+        limitBounds = new LimitBounds(context);
+        healthyRoundTripMicros = 2 * scenario.getMaxRouteMicros() + 4 * scenario.maxSyncMicros() + MILLISECOND;
         maxRoundTripMicros = Collections.disjoint(scenario.faultKinds(), DELAY_FAULTS)
-                ? 2 * scenario.getMaxRouteMicros() + 4 * scenario.maxSyncMicros() + MILLISECOND
+                ? healthyRoundTripMicros
                 : MAX_SAMPLE_ROUND_TRIP;
         // A sample cannot tell a clock error from a message delay, and clocks within 20 ms count as equal.
         baseErrorMicros = Scenario.MAX_SKEW + maxRoundTripMicros + 20 * MILLISECOND;
         maxLeadMicros = baseErrorMicros;
         maxLagMicros = baseErrorMicros;
+        wallOffsets = new long[scenario.getReplicaCount()];
+        minWallOffsets = new long[scenario.getReplicaCount()];
         startingUntil = new long[scenario.getReplicaCount()];
         wrongUntil = new long[scenario.getReplicaCount()];
         slowUntil = new long[scenario.getReplicaCount()];
@@ -102,6 +120,9 @@ final class ClusterTimeChecker {
     void onStarted(int replica) {
         runningMask |= 1 << replica;
         steppedMask &= ~(1 << replica);
+        refutedMask &= ~(1 << replica);
+        minWallOffsets[replica] = wallOffsets[replica];
+        limitBounds.onPeersHeard(replica, 0);
         minLagByReplica[replica] = UNBOUNDED;
     }
 
@@ -113,6 +134,9 @@ final class ClusterTimeChecker {
 
     void onWallOffset(int replica, long offsetMicros) {
         applySlew();
+        wallOffsets[replica] = offsetMicros;
+        minWallOffsets[replica] = Math.min(minWallOffsets[replica], offsetMicros);
+        refutedMask &= ~(1 << replica);
         boolean hadWrongMajority = hasWrongMajority();
         updateExpiry(wrongUntil, replica, Math.abs(offsetMicros) > Scenario.MAX_SKEW);
         updateExpiry(slowUntil, replica, offsetMicros < -Scenario.MAX_SKEW);
@@ -127,12 +151,14 @@ final class ClusterTimeChecker {
         minLagByReplica[replica] = UNBOUNDED;
     }
 
-    /** A limit must outlast its renewal, which takes four syncs. */
-    void onSyncDelay(long delayMicros) {
-        if (delayMicros >= slowSyncMicros || context.getTime() > slowSyncUntil) {
-            slowSyncMicros = delayMicros;
-            slowSyncUntil = context.getTime() + 4 * delayMicros + SECOND;
-        }
+    void onSyncDelay(int replica, long delayMicros) {
+        limitBounds.onSyncDelay(replica, delayMicros);
+    }
+
+    /** Takes the round trip of a clock sample. */
+    void onRoundTrip(long roundTripMicros) {
+        windowRoundTripMicros = Math.clamp(roundTripMicros, windowRoundTripMicros, maxRoundTripMicros);
+        excusedRoundTripMicros = Math.max(excusedRoundTripMicros, windowRoundTripMicros);
     }
 
     /** Cluster time loses the suspension if no replica in contact has measured it. */
@@ -148,22 +174,49 @@ final class ClusterTimeChecker {
      */
     long getClientMicros(long clusterMicros, int replicaMask) {
         long errorMicros = clusterMicros - getTrueMicros();
-        // Without a majority of correct clocks, a provisional time can be as early as the slowest one.
-        int doubtfulMask = (findMask(slowUntil) | steppedMask) & replicaMask;
-        boolean isAmbiguous = doubtfulMask != 0
-                && Integer.bitCount(replicaMask & ~doubtfulMask) < majoritySize
-                && (findMask(startingUntil) & replicaMask) != 0;
-        long minErrorMicros = isAmbiguous ? -UNBOUNDED : baseErrorMicros - maxLagMicros;
+        if (errorMicros < 0 && errorMicros > -MAX_SERVED_LAG) {
+            return getTrueMicros();
+        }
+        long minErrorMicros = baseErrorMicros - maxLagMicros - findAmbiguousLagMicros(replicaMask);
         return getTrueMicros() + Math.clamp(errorMicros, minErrorMicros, maxLeadMicros - baseErrorMicros);
+    }
+
+    /**
+     * Without a majority of other clocks, a slow one cannot be told from others that are ahead. A provisional time may then
+     * be as early as that clock, unless the stored time refutes it.
+     */
+    private long findAmbiguousLagMicros(int replicaMask) {
+        int doubtfulMask = ((findMask(slowUntil) & ~refutedMask) | steppedMask) & replicaMask;
+        if (doubtfulMask == 0
+                || Integer.bitCount(replicaMask & ~doubtfulMask) >= majoritySize
+                || (findMask(startingUntil) & replicaMask) == 0) {
+            return 0;
+        }
+        return baseErrorMicros
+                - IntStream.range(0, minWallOffsets.length)
+                        .filter(replica -> (doubtfulMask >> replica & 1) != 0)
+                        .mapToLong(replica -> minWallOffsets[replica])
+                        .reduce(0, Math::min);
     }
 
     /** Must be called in the turn that created {@code output}. */
     void checkOutput(int replica, Output output) {
-        output.transmissions().stream()
-                .flatMap(transmission -> transmission.envelope().messages().stream())
-                .filter(Heartbeat.class::isInstance)
-                .findFirst()
-                .ifPresent(heartbeat -> checkHeartbeat(replica, (Heartbeat) heartbeat));
+        Heartbeat lastHeartbeat = null;
+        int heardMask = 0;
+        for (Output.Transmission transmission : output.transmissions()) {
+            for (Message message : transmission.envelope().messages()) {
+                if (message instanceof Heartbeat heartbeat) {
+                    lastHeartbeat = heartbeat;
+                    ClockSample sample = heartbeat.clock();
+                    boolean isHeard = sample.echoedMicros() != 0 && sample.echoDelayMicros() < MAX_HEARD_AGE;
+                    heardMask |= isHeard ? 1 << transmission.peer() : 0;
+                }
+            }
+        }
+        if (lastHeartbeat != null) {
+            limitBounds.onPeersHeard(replica, heardMask);
+            checkHeartbeat(replica, lastHeartbeat);
+        }
         for (ExecutorInput input : output.executorInputs()) {
             if (input instanceof ExecutorInput.Proposed proposed) {
                 checkExecution(replica, proposed.proposal().id().timestamp());
@@ -178,7 +231,7 @@ final class ClusterTimeChecker {
                 replica,
                 "executed timestamp is ahead",
                 timestamp - getTrueMicros(),
-                maxLeadMicros + MAX_EXECUTION_LEAD);
+                getLeadBoundMicros() + MAX_EXECUTION_LEAD);
     }
 
     void checkHeartbeat(int replica, Heartbeat heartbeat) {
@@ -192,27 +245,35 @@ final class ClusterTimeChecker {
         }
         // After its monotonic clock has jumped, a replica is ahead until it hears its peers.
         boolean hasJumped = jumpedUntil[replica] > context.getTime();
-        maxLimitMicros = Math.max(
-                maxLimitMicros,
-                getTrueMicros()
-                        + maxLeadMicros
-                        + LIMIT_LEAD
-                        + 4 * slowSyncMicros
-                        + (hasJumped ? MAX_UNCONFIRMED_LEAD : 0));
+        limitBounds.raiseBounds(getTrueMicros() + getLeadBoundMicros() + (hasJumped ? MAX_UNCONFIRMED_LEAD : 0));
+        if (heartbeat.diskState() != DiskState.CURRENT) {
+            limitBounds.onRejoining(replica);
+        }
         requireAtMost(
                 replica,
                 "limit is ahead",
                 heartbeat.requestedLimit() - getTrueMicros(),
-                maxLimitMicros - getTrueMicros());
+                limitBounds.getMaxLimitMicros(replica) - getTrueMicros());
         if (!hasJumped && (sample.isEstablished() || heartbeat.announcement() != null)) {
-            requireAtMost(replica, "cluster time is ahead", errorMicros, maxLeadMicros);
+            requireAtMost(replica, "cluster time is ahead", errorMicros, getLeadBoundMicros());
         }
         if (sample.isEstablished()) {
             requireAtMost(replica, "cluster time is behind", -errorMicros, maxLagMicros);
             checkNoTimeLost(replica, Math.max(0, -errorMicros));
         }
+        long refutedBefore = sample.storedTime().wallMicros()
+                - context.scenario().retryWindowMicros()
+                - MAX_UNCONFIRMED_LEAD
+                - baseErrorMicros;
+        refutedMask = (refutedMask & ~(1 << replica)) | (sample.wallMicros() < refutedBefore ? 1 << replica : 0);
         maxStoredMicros = Math.max(maxStoredMicros, sample.storedTime().clusterMicros());
         narrowBounds(replica, sample.isEstablished(), errorMicros);
+    }
+
+    /** The promise is one round trip, so a delay fault excuses only the round trips that it has caused. */
+    private long getLeadBoundMicros() {
+        return maxLeadMicros
+                - Math.max(0, maxRoundTripMicros - Math.max(healthyRoundTripMicros, excusedRoundTripMicros));
     }
 
     /** A peer's suspension excuses no loss of time here, unless a slow wall clock confirms it. */
@@ -271,6 +332,8 @@ final class ClusterTimeChecker {
             long leadMicros = Math.max(windowLeadMicros, maxStoredMicros - getTrueMicros());
             maxLeadMicros = Math.min(maxLeadMicros, baseErrorMicros + leadMicros);
             maxLagMicros = Math.min(maxLagMicros, baseErrorMicros + windowLagMicros);
+            excusedRoundTripMicros = Math.clamp(leadMicros, windowRoundTripMicros, excusedRoundTripMicros);
+            windowRoundTripMicros = 0;
             startWindow();
         }
     }

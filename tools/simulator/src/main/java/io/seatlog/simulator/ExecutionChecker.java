@@ -8,16 +8,15 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.seats.StoredSeat;
 import io.seatlog.simulator.Violation.Property;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,10 +48,11 @@ final class ExecutionChecker {
     final class ReplicaView implements ExecutionListener {
         private final int replica;
         private final BitSet executedPositions = new BitSet();
-        private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
+        private final Supplier<Snapshot> getRestoredSnapshot;
 
-        private ReplicaView(int replica) {
+        private ReplicaView(int replica, Supplier<Snapshot> getRestoredSnapshot) {
             this.replica = replica;
+            this.getRestoredSnapshot = getRestoredSnapshot;
         }
 
         @Override
@@ -75,13 +75,9 @@ final class ExecutionChecker {
             }
         }
 
-        void expectSnapshot(Snapshot snapshot) {
-            queuedSnapshots.add(snapshot);
-        }
-
         @Override
         public void onSnapshotRestored(long watermarkMicros, long horizonMicros) {
-            Snapshot snapshot = queuedSnapshots.remove();
+            Snapshot snapshot = getRestoredSnapshot.get();
             context.trace().printEvent(() -> "R" + replica + " HOST restores the snapshot at " + watermarkMicros);
             executedPositions.clear();
             for (Execution execution : executions) {
@@ -130,8 +126,8 @@ final class ExecutionChecker {
         model = new SequentialModel(context.scenario());
     }
 
-    ReplicaView createView(int replica) {
-        return new ReplicaView(replica);
+    ReplicaView createView(int replica, Supplier<Snapshot> getRestoredSnapshot) {
+        return new ReplicaView(replica, getRestoredSnapshot);
     }
 
     void checkFinalState(int replica, SeatInventory inventory) {

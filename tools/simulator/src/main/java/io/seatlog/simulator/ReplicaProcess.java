@@ -21,9 +21,13 @@ import io.seatlog.replica.pipeline.Pipeline;
 import io.seatlog.replica.pipeline.Stage;
 import io.seatlog.replica.pipeline.StageQueue;
 import io.seatlog.seats.SeatInventory;
+import io.seatlog.storage.SnapshotStore;
 import io.seatlog.transport.Transport.Lane;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -42,6 +46,8 @@ final class ReplicaProcess implements Environment, History.Target {
     private final Pipeline pipeline;
     private final ExecutionChecker.ReplicaView executionView;
     private final List<SimulatedThread<?>> threads = new ArrayList<>();
+    private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
+    private final RoundTripMeter roundTripMeter = new RoundTripMeter();
     private long monotonicOriginMicros;
     private long suspendedAt = Long.MAX_VALUE;
     private boolean isStopped;
@@ -56,11 +62,17 @@ final class ReplicaProcess implements Environment, History.Target {
         SeededRandom random = context.random();
         CoreConfig config = scenario.createConfig(machine.index, random.chooseElement(scenario.lookaheads()));
         machine.printEvent("starts with lookahead " + config.lookahead());
-        ReplicaStorage storage =
-                ReplicaStorage.open(machine.disk, machine, config, scenario.segmentBytes(), random.drawLong());
-        core = storage.core();
         inventory = new SeatInventory(scenario.seatCount());
-        executionView = checkers.executions.createView(machine.index);
+        ReplicaStorage storage = ReplicaStorage.open(
+                machine.disk,
+                machine,
+                config,
+                scenario.segmentBytes(),
+                random.drawLong(),
+                inventory,
+                checkers.executions.createView(machine.index, () -> readSnapshot(config)));
+        core = storage.core();
+        executionView = checkers.executions.createView(machine.index, queuedSnapshots::remove);
         monotonicOriginMicros = machine.getWallMicros() - context.getTime();
         transport = createTransport();
         pipeline = new Pipeline(
@@ -125,6 +137,7 @@ final class ReplicaProcess implements Environment, History.Target {
 
     private void receiveEnvelope(int sender, Envelope envelope, int byteCount) {
         context.trace().printMessages(() -> "R" + sender + "->R" + machine.index, envelope.messages());
+        roundTripMeter.onEnvelope(envelope);
         pipeline.receiveEnvelope(sender, envelope, byteCount);
     }
 
@@ -182,7 +195,8 @@ final class ReplicaProcess implements Environment, History.Target {
 
     @Override
     public void observeOutput(Output output) {
-        checkers.times.onSyncDelay(machine.extraSyncMicros);
+        checkers.times.onSyncDelay(machine.index, machine.extraSyncMicros);
+        checkers.times.onRoundTrip(roundTripMeter.takeMaxMicros(readMonotonicMicros()));
         checkers.times.checkOutput(machine.index, output);
         // By the time the status is published, a dispute may be over, and a diverged replica has no further output.
         boolean hasAlarm = output.records().stream()
@@ -196,9 +210,14 @@ final class ReplicaProcess implements Environment, History.Target {
         for (ExecutorInput input : output.executorInputs()) {
             checkers.onExecutorInput(machine.index, input);
             if (input instanceof ExecutorInput.RestoreSnapshot(Snapshot snapshot)) {
-                executionView.expectSnapshot(snapshot);
+                queuedSnapshots.add(snapshot);
             }
         }
+    }
+
+    private Snapshot readSnapshot(CoreConfig config) {
+        return Snapshot.decodeParts(
+                Objects.requireNonNull(new SnapshotStore(machine.disk.copy(), config.identity()).read()));
     }
 
     private SimulatedTransport createTransport() {

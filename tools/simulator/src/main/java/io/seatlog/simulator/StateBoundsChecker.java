@@ -34,9 +34,23 @@ final class StateBoundsChecker {
 
     private static final long SAMPLE_INTERVAL_MICROS = 250 * MILLISECOND;
 
-    /** @param highestWatermark the highest executed watermark of any replica */
+    /** A replay stops 1.5 s before the decided watermark, and the log can lack the announcements of another second. */
+    private static final long REPLAY_LAG_MICROS = 2500 * MILLISECOND;
+
+    private static final long MARGIN_MICROS = Proposal.STALENESS_BOUND_MICROS + ARRIVAL_MICROS;
+
+    /**
+     * @param highestWatermark the highest executed watermark of any replica
+     * @param restartBytes what the next process may hold after its replay
+     * @param rollbackBytes the highest {@code restartBytes} so far, which applies to an earlier state of the disk
+     */
     private record Sample(
-            @Nullable ReplicaProcess process, long retainedBytes, long watermark, long highestWatermark) {}
+            @Nullable ReplicaProcess process,
+            long retainedBytes,
+            long watermark,
+            long highestWatermark,
+            long restartBytes,
+            long rollbackBytes) {}
 
     private StateBoundsChecker() {}
 
@@ -49,7 +63,7 @@ final class StateBoundsChecker {
                 cluster,
                 host,
                 new TrailingPeers(cluster.hosts.size(), ARRIVAL_MICROS),
-                new Sample(null, 0, 0, 0),
+                new Sample(null, 0, 0, 0, 0, 0),
                 getStoreBytes));
     }
 
@@ -58,27 +72,37 @@ final class StateBoundsChecker {
         long maxBytes = cluster.context.scenario().getMaxStoreBytes();
         ReplicaProcess process = host.getProcess();
         long retainedBytes = process == null ? 0 : getStoreBytes.applyAsLong(host);
-        // A new process holds its whole log, whose size follows the snapshot interval.
-        if (process != null && process.equals(previous.process) && retainedBytes > maxBytes) {
+        long restartBytes = previous.process == null
+                ? Math.max(maxBytes, previous.restartBytes)
+                : Math.max(maxBytes, previous.retainedBytes) + countReplayedBytes(cluster, previous);
+        long rollbackBytes = Math.max(restartBytes, previous.rollbackBytes);
+        if (cluster.checkers.diskLosses.isLost(host.index)) {
+            restartBytes = rollbackBytes;
+        }
+        if (process != null && retainedBytes > maxBytes) {
             cluster.checkers.coverage.addCount(Coverage.Event.FULL_STORE, 1);
             // A stuck replica cannot drop an earlier excess, but only instances that are exempt now may add to it.
+            long inheritedBytes = process.equals(previous.process) ? previous.retainedBytes : restartBytes;
             requireAtMost(
                     host,
                     retainedBytes,
                     Math.max(
-                            previous.retainedBytes + countRequiredBytes(cluster, process, peers),
+                            inheritedBytes + countRequiredBytes(cluster, process, peers),
                             maxBytes + countExemptBytes(cluster, process, previous)));
         }
         long highestWatermark = cluster.hosts.stream()
                 .mapToLong(StateBoundsChecker::getWatermark)
+                .filter(other -> other != 0)
                 .max()
-                .orElseThrow();
+                .orElse(previous.highestWatermark);
         peers.recordSample(
                 cluster.getClusterMicros(),
                 cluster.hosts.stream()
                         .mapToLong(StateBoundsChecker::getWatermark)
                         .toArray());
-        var sample = new Sample(process, retainedBytes, getWatermark(host), highestWatermark);
+        // A stopped or starting process has no watermark, and 0 would exempt every instance.
+        long watermark = getWatermark(host) == 0 ? previous.watermark : getWatermark(host);
+        var sample = new Sample(process, retainedBytes, watermark, highestWatermark, restartBytes, rollbackBytes);
         cluster.context
                 .scheduler()
                 .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleStore(cluster, host, peers, sample, getStoreBytes));
@@ -90,15 +114,23 @@ final class StateBoundsChecker {
      * stand for the proposals that it has not synced, which the checker has not seen.
      */
     private static long countExemptBytes(Cluster cluster, ReplicaProcess process, Sample previous) {
-        long margin = Proposal.STALENESS_BOUND_MICROS + ARRIVAL_MICROS;
         long decided = process.getMetric(Metric.DECIDED_WATERMARK_MICROS);
         long unsyncedBytes =
                 process.getMetric(Metric.IN_FLIGHT_COMMANDS) * (MAX_INSTANCE_OVERHEAD_BYTES + MAX_COMMAND_BYTES);
         return unsyncedBytes
                 + countBytes(
                         cluster,
-                        timestamp -> timestamp > previous.highestWatermark - margin
-                                || (timestamp > previous.watermark - margin && timestamp <= decided));
+                        timestamp -> timestamp > previous.highestWatermark - MARGIN_MICROS
+                                || (timestamp > previous.watermark - MARGIN_MICROS && timestamp <= decided));
+    }
+
+    /** Counts the instances that may have arrived since the previous sample, and the executed ones that a replay restores. */
+    private static long countReplayedBytes(Cluster cluster, Sample previous) {
+        return countBytes(
+                cluster,
+                timestamp -> timestamp > previous.highestWatermark - MARGIN_MICROS
+                        || (timestamp > previous.watermark - MARGIN_MICROS - REPLAY_LAG_MICROS
+                                && timestamp <= previous.watermark));
     }
 
     private static long countRequiredBytes(Cluster cluster, ReplicaProcess process, TrailingPeers peers) {

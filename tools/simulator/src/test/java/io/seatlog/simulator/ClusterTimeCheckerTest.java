@@ -29,11 +29,17 @@ class ClusterTimeCheckerTest {
     private final Scheduler scheduler = new Scheduler();
     private final Scenario scenario = LongStream.iterate(1, seed -> seed + 1)
             .mapToObj(seed -> Scenario.drawScenario(new SeededRandom(seed), false))
-            .filter(candidate -> candidate.getReplicaCount() == 5)
+            .filter(candidate -> candidate.getReplicaCount() == 5
+                    && candidate.faultKinds().contains(FaultKind.LATE_DELIVERY)
+                    && candidate.maxLatencyMicros() == 20 * MILLISECOND)
             .findFirst()
             .orElseThrow();
     private final ClusterTimeChecker checker =
             new ClusterTimeChecker(new Context(scenario, new SeededRandom(1), scheduler, new Trace(scheduler, null)));
+
+    private StoredTime storedTime = StoredTime.UNKNOWN;
+
+    private long limitLeadMicros = 3 * SECOND;
 
     @BeforeEach
     void startReplicas() {
@@ -119,6 +125,63 @@ class ClusterTimeCheckerTest {
         assertThat(checker.getClientMicros(behindMicros, 0b01111)).isEqualTo(Trace.EPOCH_MICROS);
     }
 
+    @Test
+    void clientFollowsProvisionalTimeOnlyAsFarAsTheSlowClock() {
+        checker.onWallOffset(0, -ERROR);
+        reportFromAll(-ERROR, false);
+
+        assertThat(checker.getClientMicros(Trace.EPOCH_MICROS - 2 * ERROR, 0b00111))
+                .isGreaterThan(Trace.EPOCH_MICROS - ERROR - 2 * SECOND);
+    }
+
+    @Test
+    void clientIgnoresSlowClockThatTheStoredTimeRefutes() {
+        checker.onWallOffset(0, -ERROR);
+        storedTime = new StoredTime(Trace.EPOCH_MICROS, Trace.EPOCH_MICROS);
+        reportFromAll(-ERROR, false);
+
+        assertThat(checker.getClientMicros(Trace.EPOCH_MICROS - ERROR, 0b00111)).isEqualTo(Trace.EPOCH_MICROS);
+    }
+
+    @Test
+    void clientIgnoresLagWithinTheAllowedLeadOfRequestIds() {
+        checker.onWallOffset(0, -5 * SECOND);
+        reportFromAll(-5 * SECOND, false);
+
+        assertThat(checker.getClientMicros(Trace.EPOCH_MICROS - 5 * SECOND, 0b00111))
+                .isEqualTo(Trace.EPOCH_MICROS);
+    }
+
+    @Test
+    void rejectsLeadBeforeAnySampleIsDelayed() {
+        limitLeadMicros = 0;
+        assertThatThrownBy(() -> reportTime(0, SECOND, true)).hasMessageContaining("cluster time is ahead");
+    }
+
+    @Test
+    void excusesLeadFromDelayedSampleOnlyUntilItIsGone() {
+        limitLeadMicros = 0;
+        checker.onRoundTrip(SECOND);
+        for (int second = 0; second < 12; second++) {
+            reportFromAll(second < 6 ? SECOND : 0, true);
+            scheduler.advanceTime(SECOND);
+        }
+
+        assertThatThrownBy(() -> reportTime(0, SECOND, true)).hasMessageContaining("cluster time is ahead");
+        assertThatThrownBy(() -> checker.checkExecution(0, Trace.EPOCH_MICROS + scheduler.getTime() + SECOND))
+                .hasMessageContaining("executed timestamp is ahead");
+    }
+
+    @Test
+    void rejectsLimitThatOnlyTheSlowDiskOfAnotherReplicaWouldExcuse() {
+        checker.onSyncDelay(0, 0);
+        checker.onSyncDelay(0, SECOND);
+        limitLeadMicros = 7 * SECOND;
+        reportTime(0, 0, true);
+
+        assertThatThrownBy(() -> reportTime(1, 0, true)).hasMessageContaining("R1's limit is ahead");
+    }
+
     private void reportFromAll(long errorMicros, boolean isEstablished) {
         IntStream.range(0, 5).forEach(replica -> reportTime(replica, errorMicros, isEstablished));
     }
@@ -127,7 +190,7 @@ class ClusterTimeCheckerTest {
         long micros = Trace.EPOCH_MICROS + scheduler.getTime() + errorMicros;
         var zero = TimestampVector.createZero(5);
         var heartbeat = new Heartbeat(
-                new ClockSample(micros, 0, micros, isEstablished, StoredTime.UNKNOWN, 0, 1, 0, 0),
+                new ClockSample(micros, 0, micros, isEstablished, storedTime, 0, 1, 0, 0),
                 isEstablished ? new Announcement(new Interval(0, micros), 0, 0) : null,
                 true,
                 0,
@@ -137,7 +200,7 @@ class ClusterTimeCheckerTest {
                 0,
                 zero,
                 zero,
-                isEstablished ? micros + 3 * SECOND : 0,
+                isEstablished ? micros + limitLeadMicros : 0,
                 0,
                 zero,
                 DiskState.CURRENT,

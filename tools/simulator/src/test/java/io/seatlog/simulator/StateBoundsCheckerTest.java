@@ -7,22 +7,34 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StateBoundsCheckerTest {
-    private static final long REPLAYED_BYTES = 100 << 20;
-
     private final ScriptedCluster scripted = new ScriptedCluster(3);
+    private final long maxBytes = scripted.cluster.context.scenario().getMaxStoreBytes();
 
-    /** R0 starts far above its limit, as after the replay of a long log. */
-    private final long[] storeBytes = {REPLAYED_BYTES, 0, 0};
+    /** Between the limit plus the exempt instances, and that plus the executed ones that a replay restores. */
+    private final long replayedBytes = maxBytes + 70_000;
+
+    private final long[] storeBytes = new long[3];
 
     @BeforeEach
-    void startSampling() {
+    void restartWithReplayedInstances() {
         StateBoundsChecker.startSampling(scripted.cluster, host -> storeBytes[host.index]);
-        scripted.scheduler.advanceTime(SECOND);
+        scripted.scheduler.advanceTime(10 * SECOND);
+        scripted.restartReplica(0);
+        storeBytes[0] = replayedBytes;
+        scripted.scheduler.advanceTime(3 * SECOND);
+    }
+
+    @Test
+    void rejectsProcessThatStartsWithItsWholeLog() {
+        scripted.restartReplica(1);
+        storeBytes[1] = 2 * replayedBytes;
+
+        assertViolation("R1 retains");
     }
 
     @Test
     void rejectsExcessThatOnlyAnotherReplicaMayHave() {
-        storeBytes[1] = REPLAYED_BYTES / 2;
+        storeBytes[1] = replayedBytes;
 
         assertViolation("R1 retains");
     }
@@ -31,7 +43,7 @@ class StateBoundsCheckerTest {
     void rejectsExcessThatReturnsAfterItWasDropped() {
         storeBytes[0] = 0;
         scripted.scheduler.advanceTime(SECOND);
-        storeBytes[0] = REPLAYED_BYTES / 2;
+        storeBytes[0] = replayedBytes;
 
         assertViolation("R0 retains");
     }
