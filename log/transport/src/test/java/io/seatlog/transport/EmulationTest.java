@@ -13,6 +13,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.socket.DatagramPacket;
 import io.seatlog.transport.TestCluster.Node;
 import io.seatlog.transport.Transport.Lane;
+import io.seatlog.transport.relay.RelayTransport;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.DatagramSocket;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EmulationTest {
     private final TestCluster cluster = new TestCluster();
@@ -130,6 +132,26 @@ class EmulationTest {
             assertThat(messages.get(index)).isEqualTo(createMessage(1_000 + index));
         }
         assertThat(System.nanoTime() - startNanos).isGreaterThan(500_000_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a handshake needs both directions of one link", withExceptions = AssertionError.class)
+    void replicasThatStartInRingOfOneWayLinksReachEachOther() throws Exception {
+        List<Node> nodes = new ArrayList<>();
+        for (int self = 0; self < 3; self++) {
+            NetworkEmulation emulation = createEmulation(0);
+            emulation.setBlockedSenders(Set.of((self + 1) % 3));
+            Transport direct = Transports.createEmulated(
+                    cluster.createOptions(self, credentials.get(self)), Carrier.AUTO, emulation);
+            nodes.add(cluster.startNode(new RelayTransport(direct, self, 3)));
+        }
+
+        for (int attempt = 0; attempt < 30; attempt++) {
+            nodes.get(0).transport().send(1, Lane.CONSENSUS, createMessage(20));
+            Thread.sleep(100);
+        }
+
+        assertThat(nodes.get(1).inbox()).isNotEmpty();
     }
 
     @ParameterizedTest
