@@ -52,4 +52,12 @@ public interface StateMachine {
     default OptionalLong getMaxStateBytes() {
         return OptionalLong.empty();
     }
+
+    /**
+     * Returns a constant bound on the size of a snapshot's parts. Garbage collectors can take twice the size of a large
+     * array, so a bound of 64 KiB or less allows a smaller heap.
+     */
+    default int getMaxSnapshotPartBytes() {
+        return MAX_SNAPSHOT_PART_BYTES;
+    }
 }

@@ -63,11 +63,11 @@ public record ReplicaOptions(
     /** @throws IllegalArgumentException if the heap is too small */
     CoreConfig createCoreConfig(StateMachine stateMachine, ExecutionListener listener) {
         long heapBytes = Runtime.getRuntime().maxMemory();
+        long stateBytes = stateMachine.getMaxStateBytes().orElse(heapBytes / 12);
+        long paddingBytes =
+                HeapRegions.readFromJvm().computePaddingBytes(stateBytes, stateMachine.getMaxSnapshotPartBytes());
         return createCoreConfig(HeapBudget.divideHeap(
-                heapBytes,
-                stateMachine.getMaxStateBytes().orElse(heapBytes / 12),
-                listener.getMaxRetainedBytes(),
-                stateMachine.getMaxResultBytes()));
+                heapBytes, stateBytes, paddingBytes, listener.getMaxRetainedBytes(), stateMachine.getMaxResultBytes()));
     }
 
     CoreConfig createCoreConfig(HeapBudget heap) {

@@ -48,6 +48,12 @@ public final class SeatInventory implements StateMachine {
         return OptionalLong.of((long) SeatPages.SEAT_BYTES * seatCount);
     }
 
+    /** A page has 8 KiB, and the header one bit per page. */
+    @Override
+    public int getMaxSnapshotPartBytes() {
+        return 32 << 10;
+    }
+
     /** Returns a seat without clearing its expired hold. Clients must use {@link SeatOperation#READ} instead. */
     public StoredSeat getStoredSeat(int seat) {
         long ownership = pages.getOwnership(Objects.checkIndex(seat, seatCount));

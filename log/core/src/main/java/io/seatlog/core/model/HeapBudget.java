@@ -84,10 +84,12 @@ public record HeapBudget(
     }
 
     /**
+     * @param paddingBytes the heap that the collector leaves unused beside the parts of one snapshot
      * @param listenerBytes see {@link io.seatlog.command.ExecutionListener#getMaxRetainedBytes}
      * @throws IllegalArgumentException if {@code heapBytes} is too small
      */
-    public static HeapBudget divideHeap(long heapBytes, long stateBytes, long listenerBytes, int maxResultBytes) {
+    public static HeapBudget divideHeap(
+            long heapBytes, long stateBytes, long paddingBytes, long listenerBytes, int maxResultBytes) {
         checkArgument(
                 stateBytes >= 0 && listenerBytes >= 0 && maxResultBytes >= 0,
                 "maxStateBytes is %s, maxRetainedBytes %s and maxResultBytes %s; none may be negative",
@@ -95,7 +97,11 @@ public record HeapBudget(
                 listenerBytes,
                 maxResultBytes);
         long copiesBytes = Math.multiplyExact(stateBytes, STATE_COPY_COUNT);
-        long reservedBytes = FIXED_BYTES + copiesBytes + copiesBytes / COLLECTOR_DIVISOR + listenerBytes;
+        long reservedBytes = FIXED_BYTES
+                + copiesBytes
+                + copiesBytes / COLLECTOR_DIVISOR
+                + (STATE_COPY_COUNT - 1) * paddingBytes
+                + listenerBytes;
         long sharedBytes = heapBytes - reservedBytes;
         checkArgument(
                 sharedBytes >= MIN_SHARED_BYTES,

@@ -18,7 +18,7 @@ class HeapBudgetTest {
         "32768, 46, 512, 17"
     })
     void allLimitsTogetherLeaveSlack(long heapMib, long stateMib, long listenerMib, int maxResultBytes) {
-        var budget = HeapBudget.divideHeap(heapMib << 20, stateMib << 20, listenerMib << 20, maxResultBytes);
+        var budget = HeapBudget.divideHeap(heapMib << 20, stateMib << 20, 0, listenerMib << 20, maxResultBytes);
 
         long totalBytes = ((2 * stateMib + listenerMib) << 20)
                 + budget.maxStoreBytes()
@@ -38,15 +38,24 @@ class HeapBudgetTest {
 
     @Test
     void documentedHeapHoldsTheReferenceLoad() {
-        var budget = HeapBudget.divideHeap(4L << 30, 16 * 3_000_000, 512 << 20, 17);
+        var budget = HeapBudget.divideHeap(4L << 30, 16 * 3_000_000, 0, 512 << 20, 17);
 
         assertThat(budget.maxDeduplicationBytes()).isGreaterThan(400_000L * 60 * 40);
     }
 
     @Test
+    void rejectsStateWhoseSnapshotsFitOnlyWithoutPadding() {
+        assertThat(HeapBudget.divideHeap(1L << 30, 210 << 20, 0, 0, 1).maxSnapshotBytes())
+                .isGreaterThan(210 << 20);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> HeapBudget.divideHeap(1L << 30, 210 << 20, 210 << 20, 0, 1))
+                .withMessageContaining("-Xmx");
+    }
+
+    @Test
     void rejectsStateWhoseSnapshotsDoNotFit() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> HeapBudget.divideHeap(4L << 30, 16 * 100_000_000L, 512 << 20, 17))
+                .isThrownBy(() -> HeapBudget.divideHeap(4L << 30, 16 * 100_000_000L, 0, 512 << 20, 17))
                 .withMessageContainingAll("4096 MiB", "1525 MiB", "-Xmx");
     }
 }

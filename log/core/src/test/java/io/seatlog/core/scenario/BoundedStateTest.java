@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -371,6 +372,25 @@ class BoundedStateTest extends Scenario {
         assertThat(listSent(SnapshotPart.class, R0)).hasSize(2);
         assertThat(watermarks.getLast()).isEqualTo(watermarks.getFirst());
         settleCluster();
+    }
+
+    /** A capture can copy the whole state, so it must not exist even briefly. */
+    @ParameterizedTest(name = "first capture is pending: {0}")
+    @ValueSource(booleans = {false, true})
+    void capturesNoSecondSnapshotIfTwoDoNotFit(boolean isCapturePending) {
+        startCluster(new Settings().setMaxSnapshotBytes(0));
+        partitionReplicas(R3, R4);
+        runLoad(3 * SECOND, _ -> false);
+        getReplica(R0).captureCount = 0;
+
+        getReplica(R0).isDiskStalled = isCapturePending;
+        cluster.deliverPacket(new Packet(R3, R0, 0, 0, new SnapshotRequest(0, 0)));
+        cluster.deliverPacket(new Packet(R4, R0, 0, 0, new SnapshotRequest(0, 0)));
+        getReplica(R0).isDiskStalled = false;
+        runFor(COMMAND_INTERVAL);
+
+        assertThat(listSent(SnapshotPart.class, R0)).hasSize(2);
+        assertThat(getReplica(R0).captureCount).isOne();
     }
 
     @Test

@@ -45,6 +45,7 @@ final class ScriptedReplica {
     long clockOffsetMicros;
     long monotonicOffsetMicros;
     long connectMicros;
+    int captureCount;
     HistoryStateMachine stateMachine = new HistoryStateMachine();
 
     /** While set, outputs wait for their sync. A restart loses them. */
@@ -213,6 +214,7 @@ final class ScriptedReplica {
             if (input instanceof ExecutorInput.RestoreSnapshot) {
                 checker.recordHistories(stateMachine);
             }
+            captureCount += input instanceof ExecutorInput.CaptureSnapshot ? 1 : 0;
             executor.addInput(input);
         }
         if (!inputs.isEmpty()) {

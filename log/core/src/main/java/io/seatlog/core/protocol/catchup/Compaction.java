@@ -1,6 +1,5 @@
 package io.seatlog.core.protocol.catchup;
 
-import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.model.CoreConfig;
@@ -76,7 +75,7 @@ public final class Compaction {
             capturedAt = now;
             capturedCommandCount = commandCount;
             capturedPosition = outbox.getPosition();
-            outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
+            snapshotSender.requestCapture();
         }
     }
 

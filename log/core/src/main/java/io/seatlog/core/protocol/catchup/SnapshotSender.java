@@ -69,6 +69,8 @@ public final class SnapshotSender {
     private final RandomGenerator random;
     private final Map<Integer, Transfer> transfers = new TreeMap<>();
     private final Set<Integer> waitingPeers = new TreeSet<>();
+    private boolean isCapturing;
+    private long lastCapturedBytes;
 
     public SnapshotSender(
             CoreConfig config,
@@ -91,8 +93,8 @@ public final class SnapshotSender {
             // A repeated request must not replace the snapshot whose first part may be on its way.
             if (transfer != null && canContinue(transfer)) {
                 sendPart(sender, transfer, 0);
-            } else if (waitingPeers.add(sender)) {
-                outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
+            } else if (!waitingPeers.contains(sender)) {
+                replaceTransfer(sender);
             }
         } else if (transfer == null || transfer.packs.isEmpty() || transfer.snapshotId != request.snapshotId()) {
             outbox.send(sender, new SnapshotPart(request.snapshotId(), UNKNOWN_SNAPSHOT_INDEX, 0, new byte[0]));
@@ -101,17 +103,23 @@ public final class SnapshotSender {
         }
     }
 
+    /** A capture can copy the whole state, so all who need one meanwhile share it. */
+    void requestCapture() {
+        if (!isCapturing) {
+            isCapturing = true;
+            outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
+        }
+    }
+
     public void onSnapshotCaptured(Snapshot captured) {
+        isCapturing = false;
+        lastCapturedBytes = captured.countBytes();
         if (waitingPeers.isEmpty()) {
             return;
         }
         transfers.keySet().removeAll(waitingPeers);
-        Snapshot snapshot = selectSnapshot(captured);
-        for (int peer : waitingPeers) {
-            var transfer = new Transfer(random.nextLong() | 1, snapshot);
-            transfers.put(peer, transfer);
-            sendPart(peer, transfer, 0);
-        }
+        Snapshot snapshot = Objects.requireNonNullElse(shareOrReleaseSnapshots(), captured);
+        waitingPeers.forEach(peer -> startTransfer(peer, snapshot));
         waitingPeers.clear();
     }
 
@@ -158,17 +166,38 @@ public final class SnapshotSender {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /** Makes room before the capture, which is assumed to be as large as the last one. */
+    private void replaceTransfer(int peer) {
+        Transfer previous = transfers.get(peer);
+        if (previous != null) {
+            previous.releaseSnapshot();
+        }
+        Snapshot shared = shareOrReleaseSnapshots();
+        if (shared != null) {
+            startTransfer(peer, shared);
+        } else {
+            waitingPeers.add(peer);
+            requestCapture();
+        }
+    }
+
+    private void startTransfer(int peer, Snapshot snapshot) {
+        var transfer = new Transfer(random.nextLong() | 1, snapshot);
+        transfers.put(peer, transfer);
+        sendPart(peer, transfer, 0);
+    }
+
     /**
      * A snapshot keeps in memory what the executor has since replaced. If another does not fit, the peers share one that
-     * is still usable, or else the earlier transfers end.
+     * is still usable, or else the earlier transfers end. Returns null if there is room for a new one afterwards.
      */
-    private Snapshot selectSnapshot(Snapshot captured) {
+    private @Nullable Snapshot shareOrReleaseSnapshots() {
         List<Snapshot> snapshots = transfers.values().stream()
                 .map(transfer -> transfer.snapshot)
                 .filter(Objects::nonNull)
                 .toList();
-        if (countBytes() + captured.countBytes() <= maxBytes) {
-            return captured;
+        if (countBytes() + lastCapturedBytes <= maxBytes) {
+            return null;
         }
         for (Snapshot snapshot : snapshots) {
             if (retainsInstancesAfter(snapshot.watermark())) {
@@ -176,7 +205,7 @@ public final class SnapshotSender {
             }
         }
         transfers.values().forEach(Transfer::releaseSnapshot);
-        return captured;
+        return null;
     }
 
     private boolean retainsInstancesAfter(long watermark) {
