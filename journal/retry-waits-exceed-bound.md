@@ -10,6 +10,16 @@
 
 With that fix, two runs took 5.5 and 6.1 s, against 4.96 s for d081118, on 12 cores of a busy machine.
 
+## The same mistake on long routes
+
+**Found by** a developer (a model), from the code. The [deadline on long routes](long-routes.md) of 4.9 s also began at the end of the queue, so a
+retry could wait 6.4 s and a new command 5.9 s. One peer with a round trip above 300 ms is enough for that deadline.
+
+**Fix.** It is 4.7 s from the arrival, which leaves time for the check every 100 ms and for the client's link. One distant peer still counts, because the
+timeouts of recovery grow with its round trip too. **Cost:** a command whose instance becomes Nop after 4.7 s is unknown instead of refused.
+
+**Test.** `RepairTrafficTest.longRouteDeadlineIncludesTheWaitForAdmission`.
+
 ## Retries that wait for a storm
 
 **Found by** a developer (a model), from each replica's state, logged every 100 ms.

@@ -417,7 +417,7 @@ public final class ReplicaCore {
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
             cleanedAt = now;
-            submissions.expireFlights(now - (hasLongRoutes() ? Timeouts.LONG_ROUTE_DEADLINE_EXTENSION : 0));
+            submissions.expireFlights(now, hasLongRoutes() ? now - Timeouts.LONG_ROUTE_DEADLINE : now);
             learner.removeDecided();
             comparison.runChecks();
         }

@@ -2,6 +2,8 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.core.testing.Settings;
+import java.util.stream.IntStream;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.AcceptNop;
 import io.seatlog.core.message.Message.InstanceReport;
@@ -115,6 +117,26 @@ class RepairTrafficTest extends Scenario {
         assertThat(retry.outcome).isNull();
         runFor(150 * MILLISECOND, RepairTrafficTest::isVoteOrRecover);
         assertThat(retry.outcome).isEqualTo(Outcome.OVERLOADED);
+        settleCluster();
+    }
+
+    @Test
+    void longRouteDeadlineIncludesTheWaitForAdmission() {
+        startCluster(new Settings().setAdmissionHeadroom(10));
+        cluster.setExtraDelayMicros(160 * MILLISECOND);
+        runFor(5 * SECOND);
+        List<Attempt> attempts = new ArrayList<>();
+        // The first submission overdraws the token bucket, so the second waits.
+        for (int commandCount : new int[] {24, 1}) {
+            attempts.addAll(cluster.submitRequests(R0, IntStream.range(attempts.size(), attempts.size() + commandCount)
+                    .mapToObj(index -> createRequest("x" + index, KEY)).toList()));
+        }
+
+        runFor(4_600 * MILLISECOND, RepairTrafficTest::isVoteOrRecover);
+        assertThat(attempts).allMatch(attempt -> attempt.outcome == null);
+        runFor(250 * MILLISECOND, RepairTrafficTest::isVoteOrRecover);
+        assertThat(attempts).allMatch(attempt -> attempt.outcome == Outcome.OUTCOME_UNKNOWN);
+        cluster.setExtraDelayMicros(0);
         settleCluster();
     }
 

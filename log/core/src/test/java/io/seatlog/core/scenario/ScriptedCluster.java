@@ -45,6 +45,7 @@ final class ScriptedCluster {
     private Predicate<Packet> holdRule = _ -> true;
     private UnaryOperator<Packet> rewriteRule = UnaryOperator.identity();
     private boolean hasLatency;
+    private long extraDelayMicros;
     private int transmittedCount;
     private long now = 1_800_000_000_000_000L;
 
@@ -70,6 +71,11 @@ final class ScriptedCluster {
     /** From now on, messages in a run take the delay between the regions of their replicas, instead of none. */
     void enableLatency() {
         hasLatency = true;
+    }
+
+    /** Adds a one-way delay to every link. */
+    void setExtraDelayMicros(long micros) {
+        extraDelayMicros = micros;
     }
 
     void addDropRule(Predicate<Packet> rule) {
@@ -100,7 +106,7 @@ final class ScriptedCluster {
     /** Schedules the delivery of {@code packet}, regardless of the drop and hold rules. */
     void transmitPacket(Packet packet) {
         long delay = hasLatency ? getRoundTripMicros(packet.sender(), packet.receiver()) / 2 : 0;
-        deliveries.add(new Delivery(now + delay, transmittedCount++, packet));
+        deliveries.add(new Delivery(now + delay + extraDelayMicros, transmittedCount++, packet));
     }
 
     void deliverPacket(Packet packet) {

@@ -217,7 +217,7 @@ public final class AdmissionController {
     }
 
     private void proposeEntry(Entry entry) {
-        submissions.admit(entry.commands(), entry.listener());
+        submissions.admit(entry.commands(), entry.listener(), entry.arrivalMicros());
     }
 
     private void refuseEntry(Entry entry) {

@@ -26,10 +26,14 @@ import java.util.stream.IntStream;
 /** Packs admitted commands into batches, and reports each command to its submitter exactly once. */
 public final class Submissions {
     /** Consecutive commands of one submission, starting at its {@code firstIndex}. */
-    private record Part(Batch commands, int firstIndex, JoinableListener listener, long deadline) {}
+    private record Part(Batch commands, int firstIndex, JoinableListener listener, long arrivalMicros, long deadline) {}
 
     /** The parts in one proposed batch, and the indexes in that batch that have been reported. */
-    private record Flight(List<Part> parts, int commandCount, long deadline, BitSet reported) {}
+    private record Flight(List<Part> parts, int commandCount, long deadline, BitSet reported) {
+        long findEarliestArrival() {
+            return parts.stream().mapToLong(Part::arrivalMicros).min().orElseThrow();
+        }
+    }
 
     /** A batch expires at its earliest deadline, so the commands of a Nop must not share one with much newer commands. */
     private static final long MAX_DEADLINE_SPREAD_MICROS = 100_000;
@@ -100,10 +104,10 @@ public final class Submissions {
         return queuedCommandCount >= maxBatchCommands && hasQueuedCommands();
     }
 
-    public void admit(Batch commands, Consumer<Results> submitter) {
+    public void admit(Batch commands, Consumer<Results> submitter, long arrivalMicros) {
         var listener = submitter instanceof JoinableListener joinable ? joinable : new JoinableListener(submitter);
         long deadline = clock.getMonotonicMicros() + deadlineMicros;
-        for (Part part : omitJoinedCommands(new Part(commands, 0, listener, deadline))) {
+        for (Part part : omitJoinedCommands(new Part(commands, 0, listener, arrivalMicros, deadline))) {
             int count = part.commands.commandCount();
             queuedCommandCount += count;
             queuedByteCount += part.commands.getByteCount();
@@ -227,9 +231,14 @@ public final class Submissions {
 
     /** Reports OUTCOME_UNKNOWN for the proposed commands whose deadline is at most {@code monotonicMicros}. */
     public void expireFlights(long monotonicMicros) {
+        expireFlights(monotonicMicros, Long.MAX_VALUE);
+    }
+
+    /** Like {@link #expireFlights(long)}, but keeps a batch whose commands all arrived after {@code maxArrivalMicros}. */
+    public void expireFlights(long monotonicMicros, long maxArrivalMicros) {
         for (var iterator = flightsByTimestamp.values().iterator(); iterator.hasNext(); ) {
             Flight flight = iterator.next();
-            if (flight.deadline <= monotonicMicros) {
+            if (flight.deadline <= monotonicMicros && flight.findEarliestArrival() <= maxArrivalMicros) {
                 iterator.remove();
                 var results = Results.createUniform(
                         IntStream.range(0, flight.commandCount).filter(index -> !flight.reported.get(index)),
@@ -300,7 +309,7 @@ public final class Submissions {
 
     /** {@link #reader} must have loaded the commands of {@code part}. */
     private Part copyPart(Part part, int start, int end) {
-        return new Part(reader.copyCommands(start, end), part.firstIndex + start, part.listener, part.deadline);
+        return new Part(reader.copyCommands(start, end), part.firstIndex + start, part.listener, part.arrivalMicros, part.deadline);
     }
 
     private boolean fitsInBatch(int commandCount, int byteCount) {

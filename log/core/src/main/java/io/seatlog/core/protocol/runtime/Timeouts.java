@@ -127,9 +127,10 @@ public final class Timeouts {
 
     /**
      * Extends {@link #REQUEST_DEADLINE} on long routes. A recovery and a second attempt do not fit into 5 s there, but a command
-     * whose instance becomes Nop can still be refused, unless it has been answered with OUTCOME_UNKNOWN.
+     * whose instance becomes Nop can still be refused, unless it has been answered with OUTCOME_UNKNOWN. It counts from the
+     * arrival, so it includes the wait for admission.
      */
-    public static final long LONG_ROUTE_DEADLINE_EXTENSION = 2_400_000;
+    public static final long LONG_ROUTE_DEADLINE = 4_700_000;
 
     /** How long an instance that a peer in contact lacks outlasts the retention: enough for a pull from a second source. */
     public static final long PULL_RETENTION = 1_000_000;

@@ -187,7 +187,7 @@ class SubmissionsTest {
                                 .as("earlier answer")
                                 .isNull();
                     }
-                });
+                }, clock.getMonotonicMicros());
         return names;
     }
 
