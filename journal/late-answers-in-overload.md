@@ -14,7 +14,8 @@ Answers took up to 50 s, and some ended as unknown. A probe task on each event l
 cores of its own, one turn took 21 s, and 56 MB waited in the replicas' receive buffers. Admission saw no load, so nothing was refused.
 
 **Fix.** After 256 calls and 500 ms, a turn refuses further unary calls (`ReadTurn`). `UnaryShedder` writes the refusal as HTTP/2 frames, which leave
-at once and create no gRPC call. **Cost:** such a call is not validated, and its token is not checked if the connection has sent a valid one.
+at once and create no gRPC call. **Cost:** such a call is not validated. HTTP requests and the batches of streams are refused by the same rule,
+except batches that may have executed (`SaturatedEventLoopTest`).
 
 **The generator.** Its commands waited in the event loops' task queues for up to 5 s, and every write and answer waited behind them again.
 
@@ -33,16 +34,13 @@ In the last three rows the generator was the bottleneck, and nearly all refusals
 **Tests.** `UnaryOverloadTest` and `LoopSendQueueTest`.
 
 **Still open.** A refusal needs CPU time too. With 1.2 cores per replica, of which the compiler took a third, the loops refused about
-as fast as calls arrived. The profile is flat and lies in Netty. HTTP requests and streams have no such refusal, and were not measured on real processes.
+as fast as calls arrived. The profile is flat and lies in Netty. With the [compiler at a lower priority](storm-size-varies.md), one run on 12 cores that the generator shared took 3.7 s, with no unknown outcome.
 
-**Tests,** in `SaturatedEventLoopTest`, which are expected to fail. A sleep on the event loop represents 7 ms of CPU time for each of 1,000 commands.
-Each test passed with the experimental change of the last column, which was not run under load and not kept.
+**Test.** `SaturatedEventLoopTest.answersUnaryCallsThatArriveFasterThanTheyAreRefused` is expected to fail: 744 refusals of 7 ms each end after 9 s.
 
-| Test | Result | Passes with |
-|---|---|---|
-| `answersUnaryCallsThatArriveFasterThanTheyAreRefused` | 256 admitted and 744 refused, in 9 s | A GOAWAY frame after 100 refusals |
-| `answersStreamBatchesThatArriveFasterThanTheyAreAdmitted` | All admitted, in 8 s. Its client ignores credits | `ReadTurn` for batches |
-| `refusesHttpCommandsBehindALongTurn` | None of 300 refused after a turn of 600 ms. It checks the refusal, not the 5 s | `ReadTurn` for HTTP |
+**Failed fix.** A GOAWAY frame after 100 refusals passes that test, but only because Netty treats the DATA frame of a later call as a connection
+error. That also fails the admitted calls, which can execute. A correct version has to drop such frames before Netty decodes them, and would not help 10,000
+connections with a few calls each.
 
 ## 3,000,000 commands/s on 8 cores, with a crash
 
@@ -58,5 +56,17 @@ first second took over 2.6 s, and the generator was at most 0.3 s late. Each rep
 | 2.4 | The kill. Commands with an attempt on that replica can no longer be refused |
 | 2.5 to 5.4 | Their retries share a slowly rising rate limit with new commands |
 
-**Still open.** A smaller headroom would delay the opening of a sale, and a strict priority for retries would let one client starve the others.
-Neither was built. **Test:** `OverloadSimulationTest.answersWithinFiveSecondsOfASuddenOverloadAndACrash`, which is expected to fail.
+**Cause.** The headroom was so far above the capacity that any gain above 0 admitted the whole load, until the delay reached 150 ms.
+
+**Fix.** The headroom's gain reaches 0 at 100 ms (`RateLimit`). **Cost:** a sudden rise waits earlier, and the simulated utilization falls by about one percentage point.
+
+**Test.** `OverloadSimulationTest.answersWithinFiveSecondsOfASuddenOverloadAndACrash`. Its scenario with seeds 1 to 6:
+
+| Variant | Slowest answer, s |
+|---|---|
+| Before | 5.18 to 5.76 |
+| A request deadline of 4.9 s while a quorum is stalled | 4.99 to 6.01 |
+| **No headroom from 100 ms** | 4.58 to 4.998 |
+| No headroom from 75 ms, which single turns of a recovery storm exceed | 4.02 to 4.38 |
+
+The first round trip of a burst is still admitted before any delay shows, so a larger ratio of load to capacity can exceed 5 s.

@@ -7,7 +7,6 @@ import io.seatlog.simulator.LatencySimulation.Options;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rates are a hundredth of the real ones. */
 class OverloadSimulationTest {
@@ -23,10 +22,6 @@ class OverloadSimulationTest {
 
     /** The headroom is 25 times the capacity, as if the replicas had far less CPU time than their cores suggest. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "the first burst is admitted before any delay is measured, and its retries then wait for the rate limit",
-            withExceptions = AssertionError.class)
     void answersWithinFiveSecondsOfASuddenOverloadAndACrash() {
         var report = new LatencyReport();
         var options = new Options(FaultSchedule.KILL, 5_000, PlantedBug.NONE, new Bottleneck(Resource.EXECUTOR, 400));

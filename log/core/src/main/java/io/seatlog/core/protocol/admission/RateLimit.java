@@ -3,7 +3,7 @@ package io.seatlog.core.protocol.admission;
 import io.seatlog.core.protocol.runtime.Timeouts;
 
 /**
- * Turns the cluster's queueing delay into a limit on commands per second: (recent rate + headroom) * gain. The gain holds
+ * Turns the cluster's queueing delay into a limit on commands per second: recent rate and headroom, each times a gain. The gain holds
  * the delay at its target. The headroom admits a sudden rise, and evens out the shares. See journal/admission-controller.md.
  */
 final class RateLimit {
@@ -48,6 +48,9 @@ final class RateLimit {
     }
 
     double computeRate(double recentRate) {
-        return Math.max(minHeadroom, computeNominalRate(recentRate) * gain);
+        // The headroom can be many times the capacity, so that a fraction of it still admits a whole burst. Above the
+        // target delay it therefore falls twice as fast.
+        double headroomGain = Math.clamp(2 * gain - 1, 0, gain);
+        return Math.max(minHeadroom, recentRate * gain + headroom * headroomGain);
     }
 }
