@@ -122,6 +122,19 @@ class QueuedRetryTest extends Scenario {
     }
 
     @Test
+    void hedgesWaitForOpenInstancesThatAreNotOverdueYet() {
+        List<Request> requests = startStorm();
+        runFor(30 * MILLISECOND);
+        assertThat(getReplica(R1).isSuspecting(R0)).isFalse();
+
+        List<Attempt> retries = cluster.submitRequests(R1, requests);
+        runUntil(() -> retries.stream().allMatch(retry -> retry.outcome != null));
+
+        assertThat(retries).allMatch(retry -> retry.outcome == Outcome.DUPLICATE);
+        assertThat(getReplica(R1).getMetric(Metric.PROPOSED_INSTANCES_TOTAL)).isZero();
+    }
+
+    @Test
     void rateLimitReturnsAsSoonAsTheDelayOfAStormEnds() {
         startStorm();
         setStageDelays(new StageDelay(400 * MILLISECOND, 400 * MILLISECOND));

@@ -2,8 +2,6 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seatlog.core.testing.Settings;
-import java.util.stream.IntStream;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.AcceptNop;
 import io.seatlog.core.message.Message.InstanceReport;
@@ -13,8 +11,10 @@ import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a replica sends again, and how much it leaves undecided. */
@@ -128,8 +128,11 @@ class RepairTrafficTest extends Scenario {
         List<Attempt> attempts = new ArrayList<>();
         // The first submission overdraws the token bucket, so the second waits.
         for (int commandCount : new int[] {24, 1}) {
-            attempts.addAll(cluster.submitRequests(R0, IntStream.range(attempts.size(), attempts.size() + commandCount)
-                    .mapToObj(index -> createRequest("x" + index, KEY)).toList()));
+            attempts.addAll(cluster.submitRequests(
+                    R0,
+                    IntStream.range(attempts.size(), attempts.size() + commandCount)
+                            .mapToObj(index -> createRequest("x" + index, KEY))
+                            .toList()));
         }
 
         runFor(4_600 * MILLISECOND, RepairTrafficTest::isVoteOrRecover);

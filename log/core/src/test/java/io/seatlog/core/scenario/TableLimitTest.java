@@ -6,6 +6,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.Payload;
+import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,6 +37,22 @@ class TableLimitTest extends Scenario {
         assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.OVERLOADED);
         assertThat(getReplica(R0).getMetric(Metric.DEDUPLICATION_LIMIT_BYTES)).isEqualTo(MAX_TABLE_BYTES);
         assertThat(getTableBytes(R0)).isBetween(MAX_TABLE_BYTES, MAX_TABLE_BYTES * 5 / 4);
+    }
+
+    @Test
+    void barrierOfABackupExecutesWhileTheTableIsFull() {
+        startCluster(createSmallSettings());
+        offerLoad(R0);
+        runFor(2 * SECOND);
+        long tableBytes = getTableBytes(R0);
+
+        Attempt barrier = submitRequest(R0, new Request("barrier", 0, 0));
+        Attempt command = submitRequest(R0, new Request("expired", 0, 0, KEY));
+        runFor(SECOND);
+
+        assertThat(barrier.outcome).isEqualTo(Outcome.REQUEST_EXPIRED);
+        assertThat(command.outcome).isEqualTo(Outcome.OVERLOADED);
+        assertThat(getTableBytes(R0)).isEqualTo(tableBytes);
     }
 
     @Test

@@ -111,6 +111,10 @@ public final class AdmissionController {
             return;
         }
         var entry = new Entry(commands, new JoinableListener(listener), clock.getMonotonicMicros());
+        if (readiness.isLimitedOnlyByTable() && submissions.isBarrier(commands)) {
+            proposeEntry(entry);
+            return;
+        }
         // Not every caller marks its retries, but an old request ID shows one too.
         long requestMillis =
                 Command.decodeRequestMillis(ByteReader.wrap(commands.data()).readLong());
@@ -122,7 +126,7 @@ public final class AdmissionController {
         }
         PacedQueue queue = hasPriority ? retries : newCommands;
         long sequence = queue.addEntry(entry);
-        queue.releaseEntries(hasPriority ? this::hasRoomForRetries : this::hasRoom, this::proposeEntry);
+        queue.releaseEntries(hasPriority ? this::hasRoomForRetries : _ -> hasRoom(), this::proposeEntry);
         if (hasPriority) {
             retryWatcher.watchEntry(entry, sequence);
         }
@@ -168,7 +172,7 @@ public final class AdmissionController {
             retries.takeTokens(submissions.requeueFailed(retries.getTokenCount()));
         }
         retries.releaseEntries(this::hasRoomForRetries, this::proposeEntry);
-        newCommands.releaseEntries(this::hasRoom, this::proposeEntry);
+        newCommands.releaseEntries(_ -> hasRoom(), this::proposeEntry);
         retryWatcher.removeDequeuedEntries();
     }
 
@@ -212,8 +216,8 @@ public final class AdmissionController {
     }
 
     /** The retries mostly repeat the commands that are being recovered, and would slow that down. */
-    private boolean hasRoomForRetries() {
-        return !storms.isStormOpen() && hasRoom();
+    private boolean hasRoomForRetries(Entry entry) {
+        return !storms.delaysRetry(entry.arrivalMicros()) && hasRoom();
     }
 
     private void proposeEntry(Entry entry) {

@@ -5,8 +5,8 @@ import io.seatlog.core.protocol.results.JoinableListener;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Submissions that wait for a token bucket. Until they leave, they have cost the cluster nothing and can be refused. */
 final class PacedQueue {
@@ -64,8 +64,8 @@ final class PacedQueue {
     }
 
     /** The last entry may overdraw the bucket, so that no submission is too large for it. */
-    void releaseEntries(BooleanSupplier hasRoom, Consumer<Entry> target) {
-        while (skipAnsweredEntries() && tokens > 0 && hasRoom.getAsBoolean()) {
+    void releaseEntries(Predicate<Entry> hasRoom, Consumer<Entry> target) {
+        while (skipAnsweredEntries() && tokens > 0 && hasRoom.test(entries.element())) {
             Entry entry = removeEntry();
             takeTokens(entry.countUnanswered());
             target.accept(entry);

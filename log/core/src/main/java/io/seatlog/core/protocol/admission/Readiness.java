@@ -27,6 +27,7 @@ public final class Readiness {
 
     private State state = State.STARTING;
     private boolean isStopping;
+    private boolean isLimitedOnlyByTable;
     private boolean isServingFromReserve;
 
     /** After a long stall of a quorum, suspicions and recoveries impair all replicas alike until this time. */
@@ -82,6 +83,11 @@ public final class Readiness {
         return state == State.SERVING || (state == State.NO_QUORUM && isServingFromReserve);
     }
 
+    /** Whether this replica would serve if the deduplication table had room. */
+    boolean isLimitedOnlyByTable() {
+        return state == State.OVERLOADED && isLimitedOnlyByTable;
+    }
+
     /** Whether a command may have been proposed before the reserve became necessary, although its caller does not say so. */
     boolean predatesReserveRequest(long requestMillis) {
         return isServingFromReserve && requestMillis < reserveRequest.getStartMicros() / 1000;
@@ -113,6 +119,7 @@ public final class Readiness {
         if (load.getQuorumStallMicros() > Timeouts.MAX_SUSPICION && !isImpaired()) {
             stalledUntil = clock.getMonotonicMicros() + Timeouts.REQUEST_DEADLINE;
         }
+        isLimitedOnlyByTable = false;
         if (comparison.isDisputed()) {
             state = State.DISPUTED;
         } else if (!rejoin.isVoting()) {
@@ -125,7 +132,8 @@ public final class Readiness {
                 || getExecutionLagMicros() > Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros()) {
             state = isClusterStalled() ? State.OVERLOADED : State.CATCHING_UP;
         } else {
-            state = tableLimit.isReached() ? State.OVERLOADED : State.SERVING;
+            isLimitedOnlyByTable = tableLimit.isReached();
+            state = isLimitedOnlyByTable ? State.OVERLOADED : State.SERVING;
         }
         isServingFromReserve = state == State.SERVING && reserveRequest.isActive();
         if (state.isServing() && reserveRequest.isLaggardNeeded()) {

@@ -14,6 +14,7 @@ public final class StormDetector {
     private final InstanceStore store;
     private final FailureDetector detector;
     private final ClusterClock clock;
+    private boolean isStormPossible;
     private boolean isStormOpen;
     private long recoveringUntil;
 
@@ -23,9 +24,12 @@ public final class StormDetector {
         this.clock = clock;
     }
 
-    /** Whether such instances are overdue or their coordinator is suspected, which can take much longer. */
-    boolean isStormOpen() {
-        return isStormOpen;
+    /**
+     * Whether a retry waits for such instances. It does while they are overdue or their coordinator is suspected. Clients
+     * hedge before either shows, so it also does until the instances that were open at its arrival would be overdue.
+     */
+    boolean delaysRetry(long arrivalMicros) {
+        return isStormOpen || (isStormPossible && clock.getMonotonicMicros() - arrivalMicros < Timeouts.COMMIT);
     }
 
     /** Whether the delay is that of recovering and executing a storm, and says nothing about the admitted load. */
@@ -34,11 +38,15 @@ public final class StormDetector {
     }
 
     void runChecks() {
+        isStormPossible = false;
         isStormOpen = false;
         for (Peer peer : detector.getPeers()) {
             long decidedThrough = store.getDecidedThrough(peer.index);
-            if (store.getLog(peer.index).instances.countEntries(decidedThrough, Long.MAX_VALUE) >= MIN_INSTANCE_COUNT
-                    && (peer.isSuspected || clock.getClusterMicros() - decidedThrough > detector.getCommitTimeout())) {
+            if (store.getLog(peer.index).instances.countEntries(decidedThrough, Long.MAX_VALUE) < MIN_INSTANCE_COUNT) {
+                continue;
+            }
+            isStormPossible = true;
+            if (peer.isSuspected || clock.getClusterMicros() - decidedThrough > detector.getCommitTimeout()) {
                 isStormOpen = true;
                 if (peer.isSuspected) {
                     recoveringUntil = clock.getMonotonicMicros() + Timeouts.REQUEST_DEADLINE;

@@ -97,7 +97,16 @@ public final class Submissions {
 
     /** Whether {@link #takeBatch} has a batch. */
     public boolean hasQueuedCommands() {
-        return !queue.isEmpty() && proposedCommandCount < maxProposedCommands;
+        return !queue.isEmpty()
+                && (proposedCommandCount < maxProposedCommands
+                        || (queue.size() == 1 && isBarrier(queue.element().commands)));
+    }
+
+    /** Whether {@code commands} is the barrier of a backup. Its request ID has expired, so the table stores no result. */
+    boolean isBarrier(Batch commands) {
+        return commands.commandCount() == 1
+                && reader.load(commands).getTotalKeyCount() == 0
+                && reader.moveTo(0).getRequestMillis() == 0;
     }
 
     public boolean hasFullBatch() {
@@ -309,7 +318,12 @@ public final class Submissions {
 
     /** {@link #reader} must have loaded the commands of {@code part}. */
     private Part copyPart(Part part, int start, int end) {
-        return new Part(reader.copyCommands(start, end), part.firstIndex + start, part.listener, part.arrivalMicros, part.deadline);
+        return new Part(
+                reader.copyCommands(start, end),
+                part.firstIndex + start,
+                part.listener,
+                part.arrivalMicros,
+                part.deadline);
     }
 
     private boolean fitsInBatch(int commandCount, int byteCount) {

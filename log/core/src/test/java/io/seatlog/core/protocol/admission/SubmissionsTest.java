@@ -187,7 +187,8 @@ class SubmissionsTest {
                                 .as("earlier answer")
                                 .isNull();
                     }
-                }, clock.getMonotonicMicros());
+                },
+                clock.getMonotonicMicros());
         return names;
     }
 
