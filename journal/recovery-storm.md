@@ -76,7 +76,7 @@ interval.
 ## Acknowledged commands
 
 In `recovery-storm-unbatched` the dying replica hears no vote, so it acknowledges nothing. In `recovery-storm-acknowledged`
-it hears votes again from 630 ms, and its outgoing links are cut at 780 ms, before any Commit can arrive. It answers its
+it hears votes again from 610 ms, and its outgoing links are cut at 780 ms, before any Commit can arrive. It answers its
 clients until it is killed at 980 ms. The limit is 1.8 s from the kill, which is 2 s from the cut. In two runs it committed
 11,896 and 11,774 of 59,212 instances, and a survivor recovered 54,859 and 55,606. All was decided 1.06 and 1.26 s after the kill.
 

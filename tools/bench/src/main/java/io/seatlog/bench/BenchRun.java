@@ -34,6 +34,8 @@ import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.Setting;
+import io.seatlog.config.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -109,6 +111,10 @@ final class BenchRun {
     BenchReport executeRun() throws IOException, InterruptedException {
         ClientCredentials credentials = ClusterCredentials.loadCredentials(config);
         warmUpGenerator();
+        // Otherwise this process's compiler would have a higher priority than those of the warm replicas beside it.
+        if (ownsCluster && config.getSetting(Setting.WARMUP_MS) > 0) {
+            ThreadPriority.lowerCompilerThreads();
+        }
         var requestIds =
                 share == null ? new RequestIds(new SecureRandom().nextLong()) : share.createRequestIds(options.seed());
         var checkedRun = new CheckedRun(

@@ -8,6 +8,7 @@ import io.seatlog.command.CommandLog;
 import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
+import io.seatlog.config.ThreadPriority;
 import io.seatlog.server.heap.HeapPreTouch;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
@@ -141,6 +142,10 @@ public final class Warmup {
                     openGateIfDue();
                     return isStopped || hasRealLoad;
                 });
+                // A warm-up that real load has shortened leaves the command path to be compiled.
+                if (!hasRealLoad && hasResources && !isStopped) {
+                    ThreadPriority.lowerCompilerThreads();
+                }
                 LOGGER.info("The warm-up has ended");
             }
             deleteDirectory(directory);

@@ -2,6 +2,7 @@ package io.seatlog.bench.check;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.api.history.HistoryChunk;
+import io.seatlog.config.ThreadPriority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
