@@ -69,4 +69,5 @@ first second took over 2.6 s, and the generator was at most 0.3 s late. Each rep
 | **No headroom from 100 ms** | 4.58 to 4.998 |
 | No headroom from 75 ms, which single turns of a recovery storm exceed | 4.02 to 4.38 |
 
-The first round trip of a burst is still admitted before any delay shows, so a larger ratio of load to capacity can exceed 5 s.
+**Still open.** With the fix, one run of the command above on 8 idle cores took 6.2 s, with no unknown outcome, so no gain is shown on real processes. It was not traced.
+The first round trip of a burst is still admitted before any delay shows. `OverloadSimulationTest.answersWithinFiveSecondsAtTwentyTimesTheCapacity` is expected to fail.

@@ -27,6 +27,15 @@ Every run in order, with heaps of 2 GiB on a machine whose other cores were satu
 | Unbatched | All fixes, with other processes on its cores | 12 | 46,928 | 2.7 | 4.5 |
 | Acknowledged, cut from 80 to 630 ms | The same | 12 | 57,005 | 1.89 | 4.0 |
 
+With all fixes, every run on an idle AMD EPYC with 32 cores passed:
+
+| Scenario | Recovered commands | Decided after the kill, s | Slowest answer, s |
+|---|---|---|---|
+| Unbatched | 54,152; 54,622; 54,638 | 1.50; 1.52; 1.50 | 2.8; 2.9; 2.9 |
+| Acknowledged | 56,217; 56,720 | 1.56; 1.44 | 3.2; 3.3 |
+
+There, 8 s of the reference load had no refusal. Its worst second's p99 was 254 ms before and 300 ms after, in one run each.
+
 **Still open.** Survivors that are short of CPU time [miss the 5 s](retry-waits-exceed-bound.md). In `RecoveryStormTest.answersWithinFiveSecondsWithInsufficientCpu`,
 a tenth of the storm takes 4.5 s to execute after its recovery. It may have committed on the fast path, so none of it can be refused. The coordinator
 is cut off before a peer has executed anything, so it cannot tell slow peers from fast ones. Only a limit below 50,000 open commands would pass.

@@ -7,6 +7,7 @@ import io.seatlog.simulator.LatencySimulation.Options;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rates are a hundredth of the real ones. */
 class OverloadSimulationTest {
@@ -23,8 +24,19 @@ class OverloadSimulationTest {
     /** The headroom is 25 times the capacity, as if the replicas had far less CPU time than their cores suggest. */
     @Test
     void answersWithinFiveSecondsOfASuddenOverloadAndACrash() {
+        checkSuddenOverload(400);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a burst is admitted before any delay is measured", withExceptions = AssertionError.class)
+    void answersWithinFiveSecondsAtTwentyTimesTheCapacity() {
+        checkSuddenOverload(250);
+    }
+
+    private static void checkSuddenOverload(int capacity) {
         var report = new LatencyReport();
-        var options = new Options(FaultSchedule.KILL, 5_000, PlantedBug.NONE, new Bottleneck(Resource.EXECUTOR, 400));
+        var options =
+                new Options(FaultSchedule.KILL, 5_000, PlantedBug.NONE, new Bottleneck(Resource.EXECUTOR, capacity));
 
         var violation = LatencySimulation.runSeed(3, options, report, null).violation();
 
