@@ -14,7 +14,15 @@ overlap, of which a snapshot has 4,096, or three peers with independent states.
 
 **Cost.** One log record type.
 
-**Limit.** If the dispute ended because a restart replayed the fault away, the absent replica cannot verify that. It may be the last
-correct one, so it waits for three independent peers, or until the operator empties one of the two directories.
-
 **Test.** `DivergenceTest.replicaThatMissedTheEndOfADisputeCatchesUpAfterAnyAbsence`.
+
+## After a repair by a restart
+
+If the dispute ended because a restart replayed the fault away, the absent replica still stayed `DISPUTED`. It may be the last correct
+one, so it must see its own sum in a peer's state, and no peer had that checkpoint any more.
+
+**Fix.** Snapshots [retain the sums](snapshot-overwrites-wrong-replica.md) around each replica's last report.
+
+**Rejected.** A logged withdrawal by the repaired replica: it may have crashed before it heard of the dispute.
+
+**Test.** `DivergenceTest.replicaThatMissedTheRepairByARestartCatchesUpAfterAnyAbsence`.

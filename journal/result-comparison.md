@@ -75,7 +75,6 @@ only a part of the executor.
 ## Limits
 
 - A damaged seat that no command touches is not found. Neither is a wrong owner behind a `SEAT_UNAVAILABLE`.
-- A laggard's own sums are compared with a snapshot only if that still has the laggard's last checkpoint, which takes 17 minutes of
-  continuous commands to drop. Its commands after that checkpoint are not compared. The snapshot then replaces its state, right or wrong.
+- A laggard's commands after its last checkpoint are [not compared](snapshot-overwrites-wrong-replica.md) before a snapshot replaces its state.
 - A snapshot's commands after its last checkpoint are checked only after the installation.
 - A release that changes any result's bytes, or the hash, must discard stored sums, as for format 1.

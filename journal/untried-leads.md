@@ -10,10 +10,6 @@ Independent testers (models) left these suspicions about the build d081118. Othe
 | The datagram key changes at 4 GiB on a running cluster | Held through 5,000 MiB among three embedded processes. |
 | A backup's cursor has expired when it is used | `watch` exits with 6, which is true. |
 
-Two more have their own entries: [unsynced directory entries](unsynced-directory-entries.md), and
-[a restore after removing only the log](interrupted-restore-serves-another-backup.md).
-
-Not tried yet:
-
-- A replica with wrong results that returns after more than 4,096 checkpoints installs a snapshot without reporting its difference.
-- A replica that diverges while it saves a peer's snapshot may not keep its own final state.
+The others have their own entries: [unsynced directory entries](unsynced-directory-entries.md),
+[a restore after removing only the log](interrupted-restore-serves-another-backup.md), and
+[a snapshot that overwrites wrong results](snapshot-overwrites-wrong-replica.md) after a long absence or during a divergence.

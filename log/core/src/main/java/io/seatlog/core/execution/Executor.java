@@ -127,9 +127,15 @@ public final class Executor {
                         new TreeMap<>(executedCommands),
                         accumulator.getSums(),
                         accumulator.copyPartialSums(),
+                        accumulator.getRetainedSums(),
                         applier.captureSnapshot())));
             case ExecutorInput.RestoreSnapshot(Snapshot snapshot) -> restoreSnapshot(snapshot);
             case ExecutorInput.RaiseSumOrigin(long origin) -> accumulator.raiseOrigin(origin);
+            case ExecutorInput.RetainSums retain -> accumulator.retainSums(retain.reportedCheckpoints());
+            case ExecutorInput.Flush _ -> {
+                executeReadyInstances();
+                output.accept(new ExecutorOutput.Flushed());
+            }
         }
     }
 

@@ -21,6 +21,12 @@ public sealed interface ExecutorInput {
     /** A peer's result sums start at {@code origin}, and only sums with the same origin can be compared. */
     record RaiseSumOrigin(long origin) implements ExecutorInput {}
 
+    /** By replica, the checkpoint of its last report since this replica's start, or 0. */
+    record RetainSums(TimestampVector reportedCheckpoints) implements ExecutorInput {}
+
+    /** Requests {@link ExecutorOutput.Flushed}. */
+    record Flush() implements ExecutorInput {}
+
     /**
      * Retries wait for admission, and may join other attempts meanwhile. Changes no state.
      *

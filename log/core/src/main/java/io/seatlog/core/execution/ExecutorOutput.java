@@ -30,5 +30,8 @@ public sealed interface ExecutorOutput {
             ResultSums resultSums)
             implements ExecutorOutput {}
 
+    /** The preceding {@link Progress} reflects every input before an {@link ExecutorInput.Flush}. */
+    record Flushed() implements ExecutorOutput {}
+
     record SnapshotCaptured(Snapshot snapshot) implements ExecutorOutput {}
 }

@@ -1,6 +1,8 @@
 package io.seatlog.core.execution;
 
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.RetainedSums;
+import io.seatlog.core.model.TimestampVector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +15,14 @@ final class ResultAccumulator {
     private final NavigableMap<Long, Long> partialSums = new TreeMap<>();
 
     private ResultSums sums = ResultSums.createEmpty(0);
+    private RetainedSums retainedSums = RetainedSums.EMPTY;
 
     ResultSums getSums() {
         return sums;
+    }
+
+    RetainedSums getRetainedSums() {
+        return retainedSums;
     }
 
     NavigableMap<Long, Long> copyPartialSums() {
@@ -48,7 +55,12 @@ final class ResultAccumulator {
         partialSums.headMap(sums.origin(), true).clear();
     }
 
+    void retainSums(TimestampVector reportedCheckpoints) {
+        retainedSums = retainedSums.advanceCheckpoints(reportedCheckpoints, sums);
+    }
+
     void restoreSnapshot(Snapshot snapshot) {
+        retainedSums = snapshot.retainedSums();
         sums = snapshot.resultSums();
         partialSums.clear();
         partialSums.putAll(snapshot.partialSums());

@@ -6,6 +6,7 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.RetainedSums;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -25,9 +26,19 @@ public record Snapshot(
         NavigableMap<InstanceId, BitSet> executedCommands,
         ResultSums resultSums,
         NavigableMap<Long, Long> partialSums,
+        RetainedSums retainedSums,
         List<byte[]> applierParts) {
-    /** Version 1 has no sums, and version 2 no lineage. */
-    private static final int FORMAT_VERSION = 3;
+    /** Version 1 has no sums, version 2 no lineage, and version 3 no retained sums. */
+    private static final int FORMAT_VERSION = 4;
+
+    public Snapshot(
+            long watermark,
+            NavigableMap<InstanceId, BitSet> executedCommands,
+            ResultSums resultSums,
+            NavigableMap<Long, Long> partialSums,
+            List<byte[]> applierParts) {
+        this(watermark, executedCommands, resultSums, partialSums, RetainedSums.EMPTY, applierParts);
+    }
 
     /** Creates a snapshot of a state whose results are unknown. Its sums start after the last command that it reflects. */
     public Snapshot(long watermark, NavigableMap<InstanceId, BitSet> executedCommands, List<byte[]> applierParts) {
@@ -42,7 +53,15 @@ public record Snapshot(
     /** Returns this snapshot as the state of a replica that has received it from {@code source}. */
     public Snapshot recordTransfer(int source) {
         ResultSums copiedSums = resultSums.withLineage(resultSums.lineage().appendTransfer(source, watermark));
-        return new Snapshot(watermark, executedCommands, copiedSums, partialSums, applierParts);
+        return new Snapshot(watermark, executedCommands, copiedSums, partialSums, retainedSums, applierParts);
+    }
+
+    /** Returns the sums to compare with {@code replicaSums}: the recent ones, or else those retained for {@code replica}. */
+    public ResultSums selectComparableSums(int replica, ResultSums replicaSums) {
+        ResultSums retained = retainedSums.getSums(replica);
+        return retained != null && resultSums.findCommonCheckpoint(replicaSums) == ResultSums.NO_CHECKPOINT
+                ? retained
+                : resultSums;
     }
 
     public long countBytes() {
@@ -79,6 +98,7 @@ public record Snapshot(
             header.writeVarint(checkpoint);
             header.writeLong(sum);
         });
+        retainedSums.encodeRanges(header);
         List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
         parts.addAll(applierParts);
         return parts;
@@ -109,6 +129,7 @@ public record Snapshot(
         for (int remaining = header.readCount(); remaining > 0; remaining--) {
             partialSums.put(header.readVarint(), header.readLong());
         }
-        return new Snapshot(watermark, executedCommands, resultSums, partialSums, applierParts);
+        RetainedSums retainedSums = version <= 3 ? RetainedSums.EMPTY : RetainedSums.decodeRanges(header);
+        return new Snapshot(watermark, executedCommands, resultSums, partialSums, retainedSums, applierParts);
     }
 }

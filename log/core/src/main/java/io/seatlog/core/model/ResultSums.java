@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each recent checkpoint, the sum of the result hashes of all commands with a timestamp above {@code origin} and up
@@ -56,7 +57,7 @@ public record ResultSums(long origin, long through, List<Entry> entries, Lineage
     }
 
     /** Returns the last checkpoint at which the two can be compared, or {@link #NO_CHECKPOINT}. */
-    private long findCommonCheckpoint(ResultSums other) {
+    public long findCommonCheckpoint(ResultSums other) {
         long checkpoint = Math.min(through, other.through);
         return origin == other.origin && hasSum(checkpoint) && other.hasSum(checkpoint) ? checkpoint : NO_CHECKPOINT;
     }
@@ -91,6 +92,17 @@ public record ResultSums(long origin, long through, List<Entry> entries, Lineage
     public ResultSums selectLastEntries(int entryCount) {
         return new ResultSums(
                 origin, through, entries.subList(Math.max(0, entries.size() - entryCount), entries.size()), lineage);
+    }
+
+    /** Returns the sums around {@code checkpoint}, or null if it is unknown or fewer than {@code followingCount} entries follow. */
+    @Nullable
+    ResultSums selectRange(long checkpoint, int precedingCount, int followingCount) {
+        int index = findIndex(checkpoint);
+        if (!hasSum(checkpoint) || index + followingCount >= entries.size()) {
+            return null;
+        }
+        List<Entry> range = entries.subList(Math.max(0, index - precedingCount), index + followingCount + 1);
+        return new ResultSums(origin, range.getLast().checkpoint, range, lineage);
     }
 
     /** Returns {@code report}, together with these sums if it confirms them. */

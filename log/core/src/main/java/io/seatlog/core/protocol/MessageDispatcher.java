@@ -171,10 +171,8 @@ record MessageDispatcher(
             }
             case SnapshotPart part -> {
                 Snapshot snapshot = snapshotFetcher.onPart(sender, part);
-                if (snapshot != null && comparison.checkSnapshot(sender, snapshot.resultSums())) {
+                if (snapshot != null) {
                     onSnapshotFetched.accept(snapshot.recordTransfer(sender));
-                } else if (snapshot != null) {
-                    snapshotFetcher.finishInstallation();
                 }
             }
             case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);

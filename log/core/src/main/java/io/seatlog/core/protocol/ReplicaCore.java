@@ -60,6 +60,7 @@ import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -119,8 +120,13 @@ public final class ReplicaCore {
     /** The snapshot to restore at the start, or a peer's snapshot that is being saved. */
     private @Nullable Snapshot pendingSnapshot;
 
-    private boolean hasWarmedUp;
+    /** A peer's snapshot that waits for the executor's last results, with which it must be compared. */
+    private @Nullable Snapshot fetchedSnapshot;
+
+    /** The log continues no snapshot with a lower watermark. */
     private long requiredWatermark;
+
+    private boolean hasWarmedUp;
     private long proposedAt;
     private long nextProposalAt;
     private long checkedAt;
@@ -359,8 +365,9 @@ public final class ReplicaCore {
             case ExecutorOutput.RetryJoined joined -> admission.onRetryJoined(joined.sequence(), joined.results());
             case ExecutorOutput.NotExecuted(long timestamp) -> submissions.onNotExecuted(timestamp);
             case ExecutorOutput.Progress progress -> feed.onProgress(progress);
+            case ExecutorOutput.Flushed _ -> saveFetchedSnapshot();
             case ExecutorOutput.SnapshotCaptured(Snapshot snapshot)
-            when comparison.hasDiverged() -> compaction.saveSnapshot(snapshot);
+            when comparison.hasDiverged() -> saveFinalSnapshot(snapshot);
             case ExecutorOutput.SnapshotCaptured(Snapshot snapshot) -> {
                 snapshotSender.onSnapshotCaptured(snapshot);
                 compaction.onSnapshotCaptured(snapshot);
@@ -375,6 +382,7 @@ public final class ReplicaCore {
             return;
         }
         compaction.onSnapshotSaved(snapshot);
+        requiredWatermark = snapshot.watermark();
         store.logAnnouncements();
         rejoin.appendState();
         comparison.appendState();
@@ -383,7 +391,7 @@ public final class ReplicaCore {
             return;
         }
         pendingSnapshot = null;
-        snapshotFetcher.finishInstallation();
+        finishInstallation();
         if (snapshot.watermark() > store.getDecidedWatermark()) {
             counters.add(Metric.SNAPSHOTS_INSTALLED_TOTAL, 1);
             store.adoptSnapshot(snapshot.watermark());
@@ -589,16 +597,37 @@ public final class ReplicaCore {
         }
         readiness.updateState();
         if (comparison.hasDiverged() || comparison.isDisputed()) {
+            // A replay must reach the disputed checkpoint.
+            store.logAnnouncements();
             admission.refuseQueued();
             submissions.expireFlights(Long.MAX_VALUE);
         }
     }
 
     private void onSnapshotFetched(Snapshot snapshot) {
-        if (compaction.saveSnapshot(snapshot)) {
+        fetchedSnapshot = snapshot;
+        feed.pauseExecution();
+    }
+
+    private void saveFetchedSnapshot() {
+        Snapshot snapshot = Objects.requireNonNull(fetchedSnapshot);
+        fetchedSnapshot = null;
+        if (comparison.checkSnapshot(snapshot) && compaction.saveSnapshot(snapshot)) {
             pendingSnapshot = snapshot;
         } else {
-            snapshotFetcher.finishInstallation();
+            finishInstallation();
+        }
+    }
+
+    private void finishInstallation() {
+        snapshotFetcher.finishInstallation();
+        feed.resumeExecution();
+    }
+
+    /** Also replaces a peer's later snapshot that is being saved, since a diverged replica does not truncate its log. */
+    private void saveFinalSnapshot(Snapshot snapshot) {
+        if (snapshot.watermark() >= requiredWatermark) {
+            outbox.saveSnapshot(snapshot);
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.RetainedSums;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,16 +25,31 @@ class SnapshotTest {
     private static final String LINEAGE_HEADER_HEX =
             "03" + COMMANDS_HEX + "00000100" + "0000000000000000" + "0104ac02" + "01" + "90a10f" + "0000000000000006";
 
+    /** Version 4 adds the retained sums, here none for replica 0 at checkpoint 250,000, and those above for replica 1 at 0. */
+    private static final String RETAINED_HEADER_HEX = "04" + LINEAGE_HEADER_HEX.substring(2) + "02" + "90a10f00"
+            + "0001" + "00000100" + "0000000000000000" + "00";
+
     private static final byte[] APPLIER_PART = {7, 8};
 
     @Test
-    void writesVersionThreeAndReadsAllVersions() {
+    void writesVersionFourAndReadsAllVersions() {
         var executed = new TreeMap<>(Map.of(new InstanceId(2, 305), BitSet.valueOf(new long[] {1 | 1 << 9})));
         var snapshot = new Snapshot(
                 300, executed, ResultSums.createEmpty(0), new TreeMap<>(Map.of(250_000L, 6L)), List.of(APPLIER_PART));
 
-        assertThat(snapshot.recordTransfer(4).encodeParts())
-                .containsExactly(HexFormat.of().parseHex(LINEAGE_HEADER_HEX), APPLIER_PART);
+        var retainedSums = new RetainedSums(
+                List.of(new RetainedSums.Range(250_000, null), new RetainedSums.Range(0, ResultSums.createEmpty(0))));
+        Snapshot copy = new Snapshot(
+                        300,
+                        executed,
+                        snapshot.resultSums(),
+                        snapshot.partialSums(),
+                        retainedSums,
+                        List.of(APPLIER_PART))
+                .recordTransfer(4);
+
+        assertThat(copy.encodeParts()).containsExactly(HexFormat.of().parseHex(RETAINED_HEADER_HEX), APPLIER_PART);
+        assertThat(decodeHeader(RETAINED_HEADER_HEX)).isEqualTo(copy);
         assertThat(decodeHeader(LINEAGE_HEADER_HEX)).isEqualTo(snapshot.recordTransfer(4));
         assertThat(decodeHeader(HEADER_HEX)).isEqualTo(snapshot);
         assertThat(decodeHeader("01" + COMMANDS_HEX))
@@ -52,14 +68,14 @@ class SnapshotTest {
     @Test
     void rejectsUnknownVersion() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> decodeHeader("04" + HEADER_HEX.substring(2)))
-                .withMessage("snapshot has format version 4; this release reads versions 1 to 3");
+                .isThrownBy(() -> decodeHeader("05" + HEADER_HEX.substring(2)))
+                .withMessage("snapshot has format version 5; this release reads versions 1 to 4");
     }
 
     @Test
     void rejectsMissingOrTruncatedHeader() {
         assertThatIllegalArgumentException().isThrownBy(() -> Snapshot.decodeParts(List.of()));
-        for (String hex : List.of(HEADER_HEX, LINEAGE_HEADER_HEX)) {
+        for (String hex : List.of(HEADER_HEX, LINEAGE_HEADER_HEX, RETAINED_HEADER_HEX)) {
             for (int length = 0; length < hex.length(); length += 2) {
                 String truncated = hex.substring(0, length);
                 assertThatIllegalArgumentException().isThrownBy(() -> decodeHeader(truncated));

@@ -5,7 +5,6 @@ import static io.seatlog.command.LogStatus.State.DISPUTED;
 import static io.seatlog.command.LogStatus.State.DIVERGED;
 import static io.seatlog.command.LogStatus.State.SERVING;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
@@ -14,6 +13,7 @@ import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.ResultReport;
 import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.model.Lineage;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.testing.HistoryStateMachine.Execution;
 import io.seatlog.core.testing.Settings;
@@ -155,19 +155,116 @@ class DivergenceTest extends Scenario {
 
     @Test
     void divergedLaggardStopsInsteadOfInstallingSnapshot() {
+        startWithWrongLaggard();
+
+        getReplica(R4).startProcess();
+
+        requireDivergenceWithOwnState(R4);
+    }
+
+    @Test
+    void divergedLaggardStopsAfterAnyAbsence() {
+        startWithWrongLaggard();
+        // The peers then know its last report only from their snapshots.
+        cluster.replicas.subList(R0, R4).forEach(ScriptedReplica::startProcess);
+        replaceAllSums();
+
+        getReplica(R4).startProcess();
+
+        requireDivergenceWithOwnState(R4);
+    }
+
+    @Test
+    void divergedLaggardStopsIfSnapshotArrivesBeforeItHasReplayedItsLog() {
+        startWithWrongLaggard();
+        getReplica(R4).isExecutorStalled = true;
+        getReplica(R4).startProcess();
+        runFor(3 * SECOND);
+        assertThat(cluster.sentPackets).anyMatch(packet -> packet.hasType(SnapshotPart.class));
+
+        getReplica(R4).isExecutorStalled = false;
+
+        requireDivergenceWithOwnState(R4);
+    }
+
+    @Test
+    void replicaThatCrashesAtTheStartOfADisputeReplaysItsWrongResult() {
         startCluster(new Settings().enableEagerCompaction());
-        cluster.addDropRule(REPORTS);
-        corruptResult(R4);
+        corruptKey(R4);
         runCommands(SECOND);
+        getReplica(R4).isSnapshotSaveStalled = true;
+        cluster.addDropRule(REPORTS.and(packet -> packet.receiver() == R4 && packet.sender() != R0));
+        submitRequest(R0, createRequest("x", CORRUPTED_KEY));
+        runUntil(() -> getReplica(R4).getState() == DISPUTED);
         crashReplicas(R4);
         cluster.clearDropRules();
         runCommands(6 * SECOND);
 
+        getReplica(R4).isSnapshotSaveStalled = false;
         getReplica(R4).startProcess();
-        runUntil(() -> getReplica(R4).getState() == DIVERGED);
 
-        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
-        assertThat(getReplica(R4).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("corruption", "x");
+        requireDivergenceWithOwnState(R4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only complete checkpoints are compared", withExceptions = AssertionError.class)
+    void replicaThatCrashesBeforeTheCheckpointOfItsWrongResultStops() {
+        startCluster(new Settings().enableEagerCompaction());
+        corruptKey(R4);
+        runCommands(SECOND);
+        runUntil(submitRequest(R4, createRequest("x", CORRUPTED_KEY))::isAcknowledged);
+        crashReplicas(R4);
+        runCommands(6 * SECOND);
+
+        getReplica(R4).startProcess();
+
+        requireDivergenceWithOwnState(R4);
+    }
+
+    @Test
+    void replicaThatDivergesWhileItSavesSnapshotOfPeerKeepsItsOwnState() {
+        startCluster(new Settings().enableEagerCompaction());
+        Predicate<Packet> isHeld = REPORTS.and(packet -> packet.receiver() >= R3);
+        cluster.addDropRule(packet -> packet.hasType(SnapshotPart.class) && packet.sender() != R3);
+        corruptResult(R3, R4);
+        runFor(2 * SECOND, isHeld);
+        getReplica(R4).pauseProcess();
+        submitRequest(R0, createRequest("y", KEY));
+        runFor(6 * SECOND, isHeld);
+        getReplica(R4).resumeProcess();
+        getReplica(R4).isSnapshotSaveStalled = true;
+        runUntil(() -> !getReplica(R4).unsavedSnapshots.isEmpty(), isHeld);
+
+        runUntil(() -> getReplica(R4).getState() == DIVERGED);
+        getReplica(R4).resumeSnapshotSaves();
+
+        requireDivergenceWithOwnState(R4);
+        getReplica(R4).startProcess();
+        assertThat(getReplica(R4).getState()).isEqualTo(DIVERGED);
+    }
+
+    @Test
+    void replicaExecutesNothingBetweenComparingAndInstallingSnapshotOfPeer() {
+        startCluster(new Settings().enableEagerCompaction());
+        // Only R3 retains the instances that R4 will lack.
+        getReplica(R3).config = new Settings().createConfig(R3);
+        getReplica(R3).startProcess();
+        runFor(3 * SECOND);
+        getReplica(R4).pauseProcess();
+        corruptResult(R4);
+        runCommands(6 * SECOND);
+        cluster.addDropRule(packet -> packet.hasType(Message.Pull.class) && packet.receiver() == R3);
+        getReplica(R4).resumeProcess();
+        getReplica(R4).isSnapshotSaveStalled = true;
+        runUntil(() -> !getReplica(R4).unsavedSnapshots.isEmpty());
+
+        cluster.clearDropRules();
+        runFor(3 * SECOND);
+        assertThat(getReplica(R4).stateMachine.listNames(CORRUPTED_KEY)).containsExactly("corruption");
+        getReplica(R4).resumeSnapshotSaves();
+
+        // The pulled instances have made the installation unnecessary.
+        requireDivergenceWithOwnState(R4);
     }
 
     @Test
@@ -301,7 +398,6 @@ class DivergenceTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "no peer has the sums that would show the repair", withExceptions = AssertionError.class)
     void replicaThatMissedTheRepairByARestartCatchesUpAfterAnyAbsence() {
         startDisputeWithTwoLaggards();
         crashReplicas(R1);
@@ -311,7 +407,7 @@ class DivergenceTest extends Scenario {
         getReplica(R3).startProcess();
         getReplica(R4).startProcess();
         runFor(8 * SECOND);
-        assumeThat(getReplica(R0).getState()).isEqualTo(SERVING);
+        assertThat(getReplica(R0).getState()).isEqualTo(SERVING);
         replaceAllSums();
 
         getReplica(R1).startProcess();
@@ -422,6 +518,26 @@ class DivergenceTest extends Scenario {
             runCommands(50 * MILLISECOND);
             assertThat(listStates()).containsOnly(SERVING);
         }
+    }
+
+    /** R4 has crashed after a wrong result that no replica has noticed, and will need a snapshot. */
+    private void startWithWrongLaggard() {
+        startCluster(new Settings().enableEagerCompaction());
+        cluster.addDropRule(REPORTS);
+        corruptResult(R4);
+        runCommands(SECOND);
+        crashReplicas(R4);
+        cluster.clearDropRules();
+        runCommands(6 * SECOND);
+    }
+
+    private void requireDivergenceWithOwnState(int index) {
+        ScriptedReplica replica = getReplica(index);
+        runUntil(() -> replica.getState() == DIVERGED);
+        assertThat(replica.getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
+        assertThat(replica.stateMachine.listNames(CORRUPTED_KEY)).containsExactly("corruption", "x");
+        assertThat(Objects.requireNonNull(replica.savedSnapshot).resultSums().lineage())
+                .isEqualTo(Lineage.ORIGINAL);
     }
 
     /** R2 differs from R0 and R1, also in its snapshot. R3 and R4 are down, and will need a snapshot. */

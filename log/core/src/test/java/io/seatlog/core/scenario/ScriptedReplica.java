@@ -51,6 +51,14 @@ final class ScriptedReplica {
     /** While set, outputs wait for their sync. A restart loses them. */
     boolean isDiskStalled;
 
+    /** While set, the executor's inputs wait. */
+    boolean isExecutorStalled;
+
+    /** While set, snapshots wait to be saved. */
+    boolean isSnapshotSaveStalled;
+
+    final List<Snapshot> unsavedSnapshots = new ArrayList<>();
+    private final List<ExecutorInput> executorInputs = new ArrayList<>();
     private final List<Output> unsyncedOutputs = new ArrayList<>();
     private ReplicaCore core;
     private Executor executor;
@@ -85,6 +93,8 @@ final class ScriptedReplica {
 
     private void replayDisk() {
         unsyncedOutputs.clear();
+        executorInputs.clear();
+        unsavedSnapshots.clear();
         isDiskStalled = false;
         checker.recordHistories(stateMachine);
         stateMachine = new HistoryStateMachine();
@@ -152,8 +162,23 @@ final class ScriptedReplica {
         appendRecords(output);
         marker = output.marker() == null ? marker : output.marker();
         output.transmissions().forEach(this::sendMessages);
-        executeInputs(output.executorInputs());
-        for (Snapshot snapshot : output.snapshots()) {
+        executorInputs.addAll(output.executorInputs());
+        if (!isExecutorStalled) {
+            executeInputs(executorInputs);
+            executorInputs.clear();
+        }
+        unsavedSnapshots.addAll(output.snapshots());
+        saveSnapshots();
+    }
+
+    void resumeSnapshotSaves() {
+        isSnapshotSaveStalled = false;
+        runStep(_ -> saveSnapshots());
+    }
+
+    private void saveSnapshots() {
+        while (!isSnapshotSaveStalled && !unsavedSnapshots.isEmpty()) {
+            Snapshot snapshot = unsavedSnapshots.removeFirst();
             savedSnapshot = snapshot;
             core.onSnapshotSaved(snapshot);
         }

@@ -10,7 +10,9 @@ import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.Instance;
 import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Passes the gap-free prefix of each coordinator's proposals, and their decisions, from the instance store to the executor. */
 public final class ExecutorFeed {
@@ -18,8 +20,10 @@ public final class ExecutorFeed {
     private final ClusterClock clock;
     private final Outbox outbox;
     private final long[] fedThrough;
+    private final List<Instance> deferredDecisions = new ArrayList<>();
     private long highestProposalTimestamp;
     private long highestPredecessorTimestamp;
+    private boolean isPaused;
     private boolean hasRestoredSnapshot;
     private Progress progress = new Progress(0, 0, 0, 0, 0, ResultSums.createEmpty(0));
 
@@ -50,9 +54,26 @@ public final class ExecutorFeed {
     }
 
     public void onDecided(Instance instance) {
-        if (instance.timestamp <= fedThrough[instance.id.coordinator()]) {
+        if (instance.timestamp > fedThrough[instance.id.coordinator()]) {
+            return;
+        }
+        if (isPaused) {
+            deferredDecisions.add(instance);
+        } else {
             feedDecision(instance);
         }
+    }
+
+    /** Once the executor has reported the flush, its results do not change until {@link #resumeExecution}. */
+    public void pauseExecution() {
+        isPaused = true;
+        outbox.sendToExecutor(new ExecutorInput.Flush());
+    }
+
+    public void resumeExecution() {
+        isPaused = false;
+        deferredDecisions.forEach(this::feedDecision);
+        deferredDecisions.clear();
     }
 
     /** The instance store must hold everything that it has learned above the snapshot's watermark. */
@@ -67,7 +88,9 @@ public final class ExecutorFeed {
 
     /** An instance stamped ahead waits for the clock. Otherwise its commands would see holds expire early. */
     public void feedProposals() {
-        feedProposals(clock.getExecutableMicros());
+        if (!isPaused) {
+            feedProposals(clock.getExecutableMicros());
+        }
         if (!isDrained()) {
             // Without them, the log would not tell a command that has executed from one that lacks a predecessor.
             store.logAnnouncementsThrough(highestPredecessorTimestamp);

@@ -43,6 +43,12 @@ final class PeerReports {
         return reportsByPeer.values().stream().map(Report::sums).toList();
     }
 
+    /** Returns the last checkpoint of the peer's report, or 0. */
+    long getCheckpoint(int peer) {
+        Report report = reportsByPeer.get(peer);
+        return report == null ? 0 : report.sums.sums().through();
+    }
+
     boolean hasDisputes() {
         return reportsByPeer.values().stream().anyMatch(report -> !report.disputes.isEmpty());
     }

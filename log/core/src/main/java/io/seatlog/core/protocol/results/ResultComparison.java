@@ -5,6 +5,7 @@ import static io.seatlog.core.model.ResultSums.NO_CHECKPOINT;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.Disputes;
 import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.message.Message.ResultReport;
@@ -13,6 +14,7 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.runtime.Outbox;
@@ -31,7 +33,11 @@ public final class ResultComparison {
     /** A report overlaps those of the last 2 s. */
     private static final int REPORT_ENTRY_COUNT = 10;
 
+    /** In the timestamps of executed commands, so that an idle executor gets no input. */
+    private static final long RETENTION_INTERVAL = 5_000_000;
+
     private final int self;
+    private final int replicaCount;
     private final ExecutorFeed feed;
     private final Rejoin rejoin;
     private final ClusterClock clock;
@@ -46,11 +52,13 @@ public final class ResultComparison {
     private @Nullable Diverged divergence;
     private long stateLossIncarnation;
     private long nextReportAt;
+    private long nextRetentionCheckpoint;
 
     /** @param onChange runs when this replica diverges, and when its disputes change */
     public ResultComparison(
             CoreConfig config, ExecutorFeed feed, Rejoin rejoin, ClusterClock clock, Outbox outbox, Runnable onChange) {
         this.self = config.self();
+        replicaCount = config.getReplicaCount();
         this.feed = feed;
         this.rejoin = rejoin;
         this.clock = clock;
@@ -102,6 +110,17 @@ public final class ResultComparison {
             nextReportAt = clock.getMonotonicMicros() + ResultSums.CHECKPOINT_MICROS;
             outbox.sendToPeers(new ResultReport(
                     getOwnSums().selectLastEntries(REPORT_ENTRY_COUNT), stateLossIncarnation, listDisputes()));
+            retainSumsIfDue();
+        }
+    }
+
+    /** The own checkpoint is for the replicas that copy this state. */
+    private void retainSumsIfDue() {
+        long checkpoint = getOwnSums().entries().getLast().checkpoint();
+        if (checkpoint > nextRetentionCheckpoint) {
+            nextRetentionCheckpoint = checkpoint + RETENTION_INTERVAL;
+            outbox.sendToExecutor(new ExecutorInput.RetainSums(TimestampVector.create(
+                    replicaCount, replica -> replica == self ? checkpoint : reports.getCheckpoint(replica))));
         }
     }
 
@@ -140,15 +159,20 @@ public final class ResultComparison {
         return !isDisputed();
     }
 
-    /** Returns whether a snapshot with {@code sums} may be installed. It can show that this replica has diverged. */
-    public boolean checkSnapshot(int source, ResultSums sums) {
-        compareSums(List.of(attributeSums(source, sums)));
+    /** Returns whether a peer's snapshot may be installed. It can show that this replica has diverged. */
+    public boolean checkSnapshot(Snapshot snapshot) {
+        ResultSums sums = snapshot.resultSums();
+        ResultSums comparableSums = snapshot.selectComparableSums(self, getOwnSums());
+        // Sums are cumulative, so a quorum that confirms the recent ones confirms the retained ones too.
+        stopIfOutvoted(sums, comparableSums.findDifference(getOwnSums()));
+        compareSums(List.of(attributeSums(sums.lineage().transfers().getLast().source(), comparableSums)));
         // The installation would erase this replica's side of an open dispute.
         return !hasDiverged()
-                && sums.findDifference(getOwnSums()) == NO_CHECKPOINT
+                && comparableSums.findDifference(getOwnSums()) == NO_CHECKPOINT
                 && listDisputes().stream()
                         .allMatch(dispute -> isOutvoted(dispute, sums)
-                                || (sums.confirms(getOwnSums(), dispute.sums().through())
+                                || (comparableSums.confirms(
+                                                getOwnSums(), dispute.sums().through())
                                         && reports.isWithdrawn(dispute, sums)))
                 && findDisputes(reports.listSumsAndDisputes(), sums).stream()
                         .allMatch(dispute -> reports.isWithdrawn(dispute, sums) || isOutvoted(dispute, sums));
@@ -175,7 +199,7 @@ public final class ResultComparison {
     }
 
     private void compareSums(List<ReplicaSums> others) {
-        others.forEach(other -> stopIfOutvoted(other.sums()));
+        others.forEach(other -> stopIfOutvoted(other.sums(), other.sums().findDifference(getOwnSums())));
         if (hasDiverged()) {
             return;
         }
@@ -192,8 +216,8 @@ public final class ResultComparison {
         }
     }
 
-    private void stopIfOutvoted(ResultSums reference) {
-        long checkpoint = reference.findDifference(getOwnSums());
+    /** @param checkpoint one at which this replica differs from the state of {@code reference}, or NO_CHECKPOINT */
+    private void stopIfOutvoted(ResultSums reference, long checkpoint) {
         if (checkpoint == NO_CHECKPOINT || hasDiverged()) {
             return;
         }

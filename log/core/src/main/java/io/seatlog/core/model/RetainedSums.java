@@ -1,0 +1,70 @@
+package io.seatlog.core.model;
+
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state's sums around the last checkpoint that each replica has reported. They outlast the entries of {@link ResultSums},
+ * so that a replica can compare its results with a snapshot after any absence.
+ *
+ * @param ranges by replica index
+ */
+public record RetainedSums(List<Range> ranges) {
+    public static final RetainedSums EMPTY = new RetainedSums(List.of());
+
+    /** A replay can end a second before the last report. */
+    private static final int PRECEDING_ENTRY_COUNT = 32;
+
+    /** Two minutes of commands. After a restart, the reported checkpoints are as old as the snapshot. */
+    private static final int FOLLOWING_ENTRY_COUNT = 480;
+
+    /** @param sums null until enough entries follow {@code checkpoint} */
+    public record Range(long checkpoint, @Nullable ResultSums sums) {
+        private Range advanceCheckpoint(long reportedCheckpoint, ResultSums recentSums) {
+            long newCheckpoint = Math.max(checkpoint, reportedCheckpoint);
+            return new Range(
+                    newCheckpoint,
+                    sums != null && newCheckpoint <= sums.through()
+                            ? sums
+                            : recentSums.selectRange(newCheckpoint, PRECEDING_ENTRY_COUNT, FOLLOWING_ENTRY_COUNT));
+        }
+    }
+
+    public RetainedSums advanceCheckpoints(TimestampVector reportedCheckpoints, ResultSums recentSums) {
+        return new RetainedSums(IntStream.range(0, reportedCheckpoints.getSize())
+                .mapToObj(replica -> getRange(replica).advanceCheckpoint(reportedCheckpoints.get(replica), recentSums))
+                .toList());
+    }
+
+    public @Nullable ResultSums getSums(int replica) {
+        return getRange(replica).sums;
+    }
+
+    public void encodeRanges(ByteWriter output) {
+        output.writeVarint(ranges.size());
+        for (Range range : ranges) {
+            output.writeVarint(range.checkpoint);
+            output.writeVarint(range.sums == null ? 0 : 1);
+            if (range.sums != null) {
+                range.sums.encodeSums(output);
+            }
+        }
+    }
+
+    /** @throws IllegalArgumentException if {@code input} is malformed */
+    public static RetainedSums decodeRanges(ByteReader input) {
+        List<Range> ranges = new ArrayList<>();
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            ranges.add(new Range(input.readVarint(), input.readVarint() == 0 ? null : ResultSums.decodeSums(input)));
+        }
+        return new RetainedSums(List.copyOf(ranges));
+    }
+
+    private Range getRange(int replica) {
+        return replica < ranges.size() ? ranges.get(replica) : new Range(0, null);
+    }
+}
