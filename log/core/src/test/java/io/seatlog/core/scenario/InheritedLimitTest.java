@@ -1,7 +1,6 @@
 package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.LogStatus;
@@ -25,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first start on logs of an earlier release, which have a limit that a wrong clock has requested. */
 class InheritedLimitTest extends ClockScenario {
@@ -57,7 +55,6 @@ class InheritedLimitTest extends ClockScenario {
     }
 
     @Test
-    @ExpectedToFail(value = "only a rejoin lowers the inherited limit", withExceptions = AssertionError.class)
     void rejoinAfterUpgradeWithTrustedDisksNeedsOnlyQuorum() {
         stopWithInheritedLimit(false);
         for (int replica : new int[] {R2, R3, R4}) {
@@ -65,11 +62,41 @@ class InheritedLimitTest extends ClockScenario {
         }
         startProcesses(R0, R1);
         runFor(10 * SECOND);
-        assumeThat(cluster.replicas).allMatch(replica -> replica.getState() == LogStatus.State.SERVING);
+        assertThat(cluster.replicas).allMatch(replica -> replica.getState() == LogStatus.State.SERVING);
 
         crashReplicas(R0);
         restartWithEmptyDisk(R1);
         runUntilServing(R1, R2, R3, R4);
+    }
+
+    @Test
+    void loweredLimitOfTrustedDisksSurvivesRestartAndEndsProbes() {
+        stopWithInheritedLimit(false);
+        cluster.replicas.forEach(ScriptedReplica::startWithTrustedDisk);
+        runFor(10 * SECOND);
+        cluster.sentPackets.clear();
+        runFor(SECOND);
+        assertThat(cluster.sentPackets).noneMatch(packet -> packet.hasType(Message.Probe.class));
+
+        crashReplicas(ALL);
+        startProcesses(R2, R3, R4);
+        runUntilServing(R2, R3, R4);
+        restartWithEmptyDisk(R1);
+        runUntilServing(R1, R2, R3, R4);
+    }
+
+    @Test
+    void trustedDisksKeepInheritedLimitUntilAllReplicasHaveReported() {
+        stopWithInheritedLimit(false);
+        cluster.replicas.subList(R0, R4).forEach(ScriptedReplica::startWithTrustedDisk);
+        runFor(10 * SECOND);
+
+        restartWithEmptyDisk(R0);
+        runFor(10 * SECOND);
+        assertThat(getNotices(R0)).contains("earlier release");
+
+        startProcesses(R4);
+        runUntilServing(ALL);
     }
 
     @ParameterizedTest(name = "killed after {0} ms")

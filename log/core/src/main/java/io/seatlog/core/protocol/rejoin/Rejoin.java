@@ -67,6 +67,9 @@ public final class Rejoin {
     /** Becomes {@link #rejoinThrough} when the rejoin ends. A restart before that begins another rejoin. */
     private long learnThrough;
 
+    /** Replaces the inherited limit of a voting replica once it is decided here; 0 until all replicas have reported. */
+    private long pendingInheritedLimit;
+
     private Phase phase = Phase.CHOOSING_INCARNATION;
     private ProbeRound round = new ProbeRound(0);
     private int openMask;
@@ -243,7 +246,7 @@ public final class Rejoin {
 
     public void onProbeReply(int sender, ProbeReply reply) {
         rejoinIfSuperseded(reply.incarnations());
-        if (reply.nonce() != round.nonce || (isVerified() && isPeerOpen(sender))) {
+        if (reply.nonce() != round.nonce || (isVerified() && isPeerOpen(sender) && !needsLimitReports())) {
             return;
         }
         if (diskState != DiskState.LOST && records.exposesRollback(sender, reply)) {
@@ -275,7 +278,9 @@ public final class Rejoin {
         advanceProbing();
         long now = clock.getMonotonicMicros();
         // A reply that does not count yet may count once its sender has advanced.
-        int probedMask = isVerified() ? allPeersMask & ~openMask : allPeersMask;
+        int probedMask = isVerified() && !(needsLimitReports() && getSilentMask() == 0)
+                ? allPeersMask & ~openMask
+                : allPeersMask;
         if (probedMask != 0 && now - round.sentAt >= PROBE_INTERVAL) {
             round.sentAt = now;
             outbox.sendToEach(probedMask, new Probe(round.nonce));
@@ -350,6 +355,25 @@ public final class Rejoin {
                     Math.max(records.getHighestLimit(), findInheritedThrough()) + Proposal.STALENESS_BOUND_MICROS;
             appendState();
         }
+        lowerInheritedLimit();
+    }
+
+    /** Otherwise a replica that has started with a trusted disk would make every later rejoin need all replicas. */
+    private void lowerInheritedLimit() {
+        if (needsLimitReports() && hasCollectedLimits()) {
+            pendingInheritedLimit = findInheritedThrough() + Proposal.STALENESS_BOUND_MICROS;
+        }
+        if (pendingInheritedLimit > 0
+                && pendingInheritedLimit < records.getInheritedLimit()
+                && pendingInheritedLimit <= store.getDecidedWatermark()) {
+            store.logAnnouncements();
+            records.setInheritedLimit(pendingInheritedLimit);
+            appendState();
+        }
+    }
+
+    private boolean needsLimitReports() {
+        return isVoting() && pendingInheritedLimit == 0 && records.getInheritedLimit() > records.getHighestLimit();
     }
 
     /** An inherited limit can be years ahead. Until the new limits have passed it, all replicas must report what was used. */
