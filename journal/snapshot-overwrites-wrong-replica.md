@@ -3,7 +3,8 @@
 **Found by** an independent tester (a model) as two leads in the code. A developer (a model) showed them, and the other three causes, in scripted tests.
 
 **How it showed.** A replica that had given a wrong answer installed a peer's snapshot and served again. It never reported `DIVERGED`,
-or its files held the peer's state, so the operator could not find the wrong seat.
+or its files held the peer's state, so the operator could not find the wrong seat. On three processes, a disputed replica with a flipped bit
+returned after 18 minutes and served, and its export had lost the flip. With the fix it stopped as `DIVERGED`, and its export had the flip.
 
 | Cause | Fix | Test in `DivergenceTest` |
 |---|---|---|
