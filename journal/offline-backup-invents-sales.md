@@ -16,4 +16,7 @@ are committed but undetermined, even if a lost replica acknowledged them.
 
 **A failed version.** Blocking on all keys of the coordinator's own earlier instances omitted an acknowledged command, since part of those had executed early too.
 
+**A regression,** found by another independent tester (a model): up to 120 acknowledged purchases were missing after staggered kills. The whole log
+looks like a backlog, so the graph deferred instances behind an undecided one. All that remain are now searched.
+
 **Test.** `OfflineExecutionTest` now also compares every offline state with the final order. Eight cases failed before.

@@ -75,6 +75,14 @@ const CASES = [
     ['WRONG_EXPIRY'],
     [createCall(createHold(1), 0, { status: 'OK', expiresAtMs: 3_610_000 })],
   ],
+  ...[10_000, 15_000, 15_001].map(
+    (expiresAtMs) =>
+      /** @type {[string, string[], import('./history.js').Call[]]} */ ([
+        `an expiry at ${expiresAtMs} ms for a request ID that is 5 s ahead`,
+        expiresAtMs === 15_000 ? [] : ['WRONG_EXPIRY'],
+        [createCall(createHold(1), 0, { status: 'OK', expiresAtMs }, { requestId: createRequestId(5000) })],
+      ]),
+  ),
   ['two sales', ['NOT_LINEARIZABLE', 'SOLD_TWICE'], [...SALE, recordHold(2, 600), recordSuccess('purchase', 2, 900)]],
   ['a lost purchase', ['NOT_LINEARIZABLE', 'LOST_PURCHASE'], [...SALE, recordRead(600, FREE)]],
   [

@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { checkHistory } from './checker.js';
 import { createRequestId } from './client.js';
+import { getRequestTimeMs } from './history.js';
 
 /** @import {Attempt, Call, Command, History, Interval, Reply} from './history.js' */
 
@@ -26,7 +27,7 @@ export function createCall(
 export const createHold = (owner, seats = [0]) => ({ operation: 'hold', seats, owner, ttlMs: 10_000 });
 /** @param {number} owner @param {number} sentMs @param {Parameters<typeof createCall>[3]} [options] */
 export const recordHold = (owner, sentMs, seats = [0], options) =>
-  createCall(createHold(owner, seats), sentMs, { status: 'OK', expiresAtMs: sentMs + 10_000 }, options);
+  createCall(createHold(owner, seats), sentMs, { status: 'OK', expiresAtMs: Math.max(sentMs, options?.requestId ? getRequestTimeMs(options.requestId) : 0) + 10_000 }, options);
 /** @param {Command['operation']} operation @param {number} owner @param {number} sentMs */
 export const recordSuccess = (operation, owner, sentMs) =>
   createCall({ operation, seats: [0], owner }, sentMs, { status: 'OK' });

@@ -1,5 +1,7 @@
 // Searches for a sequential execution of the seat rules in docs/api.md that explains every reply.
 
+import { getRequestTimeMs } from './history.js';
+
 /** @import {Request} from './history.js' */
 /**
  * A free seat is absent. The expiry is a range only after a command whose reply is unknown.
@@ -22,7 +24,7 @@ const FAILURE_STATUSES = {
  * @param {Seats} before @param {Request} request @param {number} toleranceMs
  * @returns {Seats | undefined}
  */
-function applyRequest(before, { command, reply, startMs, endMs }, toleranceMs) {
+function applyRequest(before, { requestId, command, reply, startMs, endMs }, toleranceMs) {
   const { operation, seats, owner = 0, ttlMs = 0 } = command;
   const [minTimeMs, maxTimeMs] = [startMs - toleranceMs, endMs + toleranceMs];
   const after = { ...before };
@@ -68,9 +70,10 @@ function applyRequest(before, { command, reply, startMs, endMs }, toleranceMs) {
     } else if (operation === 'purchase') {
       after[index] = { owner, isSold: true, minExpiryMs: 0, maxExpiryMs: 0 };
     } else {
+      const requestedExpiryMs = getRequestTimeMs(requestId) + ttlMs;
       // An extend always names all seats of its hold, so they share one expiry.
-      const minExpiryMs = Math.max(minTimeMs + ttlMs, after[index]?.minExpiryMs ?? 0);
-      const maxExpiryMs = Math.max(maxTimeMs + ttlMs, after[index]?.maxExpiryMs ?? 0);
+      const minExpiryMs = Math.max(minTimeMs + ttlMs, requestedExpiryMs - toleranceMs, after[index]?.minExpiryMs ?? 0);
+      const maxExpiryMs = Math.max(maxTimeMs + ttlMs, requestedExpiryMs, after[index]?.maxExpiryMs ?? 0);
       const expiryMs = reply && Number(reply.expiresAtMs);
       if (expiryMs !== undefined && !(minExpiryMs <= expiryMs && expiryMs <= maxExpiryMs)) return undefined;
       after[index] = {

@@ -214,7 +214,8 @@ final class DependencyGraph {
                 : getTimeline(coordinator).getFloor(Math.min(bound, node.getLastEarlierTimestamp(coordinator)));
     }
 
-    private void activateNode(Node node) {
+    /** Has the edges of a committed node searched without delay. */
+    void activateNode(Node node) {
         node.isSpeculative = false;
         if (!node.isActive) {
             node.isActive = true;

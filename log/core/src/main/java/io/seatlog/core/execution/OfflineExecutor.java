@@ -102,6 +102,9 @@ public final class OfflineExecutor {
         });
         graph.advanceKnown(knownThrough);
         graph.executeReadyNodes(node -> applyCommands(applier, node, _ -> true));
+        // In a long log, the graph defers instances that a running replica has executed past an undecided one.
+        nodes.stream().filter(node -> !node.isRemoved && node.deps != null).forEach(graph::activateNode);
+        graph.executeReadyNodes(node -> applyCommands(applier, node, _ -> true));
         nodes.removeIf(node -> node.isRemoved);
         var blockedKeys = new BlockedKeys(graph, nodes);
         nodes.forEach(node -> applyCommands(applier, node, blockedKeys.selectIndependentCommands(node)::get));
