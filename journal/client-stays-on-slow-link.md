@@ -15,11 +15,10 @@ overtakes a backlog on a shared link. New commands then go to another replica in
 storm back: bursts at 70% of a shared 1 Mbit/s left up to 51,808 of 120,000 commands unknown. Now three runs leave none, although up to 27,050
 take over 5 s on busy cores, as up to 19,760 did before both changes.
 
-**Still open.** Two links that are far slower than the load look like congestion, so their backlog is not hedged. A third tester limited two to 6 KB/s,
-and 9,200 and 9,800 of 40,000 commands ended as unknown. That fix stays, since the storm needs no fault.
-`hedgesBacklogOfOneLinkThatIsFarSlowerThanTheLoadDuringCongestion` is expected to fail.
+**Left open.** Two links that are far slower than the load looked like congestion, so their backlog was not hedged. A third tester limited two to 6 KB/s,
+and 9,200 and 9,800 of 40,000 commands ended as unknown. The [hedge window](hedge-window.md) has since replaced the exception.
 
 **Cost.** Outside congestion, new commands still go to the nearest replica first, and so take `attemptTimeout` more while its link is slow.
 
-**Tests.** `SlowUplinkTest.leavesReplicasWhoseOwnLinksAreSlowerThanTheLoad` and `copiesNoBacklogDuringCongestion`. In the first tester's
+**Tests.** `SlowUplinkTest.leavesReplicasWhoseOwnLinksAreSlowerThanTheLoad`. In the first tester's
 script, all 90,000 commands execute within 5 s.

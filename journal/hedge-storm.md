@@ -25,7 +25,6 @@ silence: a draining backlog has no silence, so the next burst was tripled on top
 **Cost.** A replica that falls silent within 5 s of such a series, as when two replicas keep pausing, is left after 2 s instead of 40 ms.
 Broken streams and hedging advice still act at once.
 
-**Still open.** The first burst is sent up to three times. If one copy occupies the link for about 4 s or more, the next burst can exceed
-`requestTimeout`.
+**Left open.** The first burst was still sent up to three times, until the [hedge window](hedge-window.md).
 
-**Test.** `SlowUplinkTest`; `completesBurstsThatOccupyTheLinkForSeconds` is expected to fail.
+**Test.** `SlowUplinkTest`.

@@ -4,14 +4,14 @@ package io.seatlog.client.internal;
 final class Attempt {
     final long id;
     final PendingBatch batch;
-    /** For each position in the transmission, the command's index in {@link #batch}. */
+    /** For each position in the transmission, the command's index in {@link #batch}. They ascend. */
     final int[] indexes;
     /** One bit per replica that these commands were sent to, this one included. */
     final long triedReplicas;
 
     final long sentNanos;
-    /** True once the commands were handed to a retry. A late answer still counts, but starts no further retry. */
-    boolean superseded;
+    /** The commands at lower positions were handed to a hedge. A late answer still counts, but starts no retry. */
+    int supersededCount;
 
     private final boolean[] answered;
     private int unansweredCount;
@@ -41,6 +41,11 @@ final class Attempt {
 
     boolean isUnanswered(int position) {
         return position < answered.length && !answered[position];
+    }
+
+    /** @param index the command's index in {@link #batch} */
+    boolean isSuperseded(int index) {
+        return supersededCount > 0 && index <= indexes[supersededCount - 1];
     }
 
     boolean isFullyAnswered() {

@@ -28,7 +28,6 @@ final class AttemptTable {
 
     void markSuperseded(Attempt attempt) {
         activeById.remove(attempt.id);
-        attempt.superseded = true;
         supersededById.put(attempt.id, attempt);
     }
 

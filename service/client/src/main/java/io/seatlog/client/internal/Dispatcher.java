@@ -30,6 +30,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     private final RetryPolicy policy;
     private final DeadlineQueue deadlines;
     private final SendQueue sendQueue;
+    private final Hedger hedger;
     private boolean isContinuationScheduled;
     private boolean isTickScheduled;
     private boolean isStopped;
@@ -57,6 +58,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         replicas = new ReplicaSet(options, order, scheduler, channels, this);
         policy = new RetryPolicy(options, replicas, shortages, random);
         sendQueue = new SendQueue(options, replicas, shortages, this::refuseCommands);
+        hedger = new Hedger(replicas, policy, sendQueue, scheduler.getTimeNanos());
     }
 
     /** Callable from any thread. */
@@ -125,7 +127,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
             hedgeIfFaulty(replica, nowNanos);
             // In an overload a late answer is no sign of a fault, and a second copy would add to the load.
             if (!shortages.hasShortage(nowNanos)) {
-                supersedeAttempts(replica, attemptTimeoutNanos, nowNanos);
+                hedger.hedgeAttempts(replica, attemptTimeoutNanos, nowNanos);
             }
         }
         publishReadiness(nowNanos);
@@ -141,35 +143,16 @@ final class Dispatcher implements ReplicaConnection.Listener {
 
     private void hedgeIfFaulty(ReplicaConnection replica, long nowNanos) {
         if (!replica.health.isReady() && replicas.hasReadyUntriedReplica(replica.bit)) {
-            supersedeAttempts(replica, 0, nowNanos);
+            hedger.hedgeAttempts(replica, 0, nowNanos);
             replica.unaryHedges.forEach(scheduler::executeTask);
             replica.unaryHedges.clear();
-        }
-    }
-
-    /** Queues the unanswered commands of each attempt on {@code replica} that is at least {@code minAgeNanos} old, if a hedge can be faster. */
-    private void supersedeAttempts(ReplicaConnection replica, long minAgeNanos, long nowNanos) {
-        for (Attempt attempt = replica.attempts.findOldestActiveAttempt();
-                attempt != null
-                        && nowNanos - attempt.sentNanos >= minAgeNanos
-                        && !replica.isBehindSharedQueue(attempt, nowNanos);
-                attempt = replica.attempts.findOldestActiveAttempt()) {
-            replica.attempts.markSuperseded(attempt);
-            var hedge = new Transmission(attempt.batch, /* mayHaveExecuted= */ true, attempt.triedReplicas, nowNanos);
-            for (int position = 0; position < attempt.indexes.length; position++) {
-                int index = attempt.indexes[position];
-                if (attempt.isUnanswered(position) && policy.hasAttemptsLeft(attempt.batch, index)) {
-                    hedge.indexes.set(index);
-                }
-            }
-            sendQueue.addTransmission(hedge, nowNanos);
         }
     }
 
     @Override
     public void onStreamClosed(ReplicaConnection replica) {
         long nowNanos = scheduler.getTimeNanos();
-        supersedeAttempts(replica, 0, nowNanos);
+        hedger.hedgeAttempts(replica, 0, nowNanos);
         replica.attempts.removeSupersededAttempts();
         publishReadiness(nowNanos);
         processDueWork(nowNanos);
@@ -186,6 +169,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         long nowNanos = scheduler.getTimeNanos();
         replica.recordMessage(results.getState(), nowNanos);
         if (results.getResultCount() > 0) {
+            hedger.recordAnswers(results.getResultCount(), nowNanos);
             synchronized (handler) {
                 handler.onGroupStart();
                 handleAnswers(replica, nowNanos);
@@ -264,7 +248,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
             openRetryStatus = status;
         }
         boolean mayRetry = policy.hasAttemptsLeft(batch, index) && !policy.isTooLate(retry, status, nowNanos);
-        if (mayRetry && !attempt.superseded) {
+        if (mayRetry && !attempt.isSuperseded(index)) {
             retry.indexes.set(index);
         } else if (!mayRetry && !batch.isUnresolved(index)) {
             failCommand(batch, index);

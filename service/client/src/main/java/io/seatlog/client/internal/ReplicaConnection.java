@@ -57,9 +57,12 @@ public final class ReplicaConnection {
 
     private @Nullable Stream stream;
     private @Nullable String accessDenial;
+    private HedgeWindow hedgeWindow;
     private long reconnectNanos;
     /** The send time of the latest message that the replica has answered. */
     private long deliveredThroughNanos;
+    /** One attempt timeout after the last late pong. */
+    private long linkDelayEndNanos;
 
     private long usedCredits;
     private long creditLimit;
@@ -87,6 +90,8 @@ public final class ReplicaConnection {
         reconnectNanos = scheduler.getTimeNanos();
         originNanos = reconnectNanos - 1;
         deliveredThroughNanos = originNanos;
+        linkDelayEndNanos = originNanos;
+        hedgeWindow = new HedgeWindow(reconnectNanos);
     }
 
     /** Returns true if the replica is ready and its stream is writable. */
@@ -138,19 +143,31 @@ public final class ReplicaConnection {
         }
     }
 
-    /**
-     * Returns true if the replica is still answering earlier messages, and a hedge of {@code attempt} would probably wait
-     * in the same queue. Another replica's answer to a later message refutes that, except in congestion: a ping overtakes the backlog of another connection.
-     */
-    boolean isBehindSharedQueue(Attempt attempt, long nowNanos) {
-        return health.isReady()
-                && attempt.sentNanos - deliveredThroughNanos >= 0
-                && (!congestion.hasDeliveryAfter(attempt.sentNanos) || congestion.isCongested(nowNanos));
+    boolean hasDeliveryAfter(long sentNanos) {
+        return deliveredThroughNanos - sentNanos > 0;
     }
 
-    /** Returns true if congestion withholds a hedge. New commands can go elsewhere, since that adds no bytes to the link. */
+    /** Returns true if {@code attempt} may be in transit, or may have just left a queue and not had time to execute. */
+    boolean mayBeDelayedByLink(Attempt attempt, long nowNanos) {
+        return stream != null && (!hasDeliveryAfter(attempt.sentNanos) || nowNanos - linkDelayEndNanos < 0);
+    }
+
+    HedgeWindow getHedgeWindow() {
+        return hedgeWindow;
+    }
+
+    /** Sends the ping that measures the hedges since the last call, if there were any. */
+    void endHedgeRound(long nowNanos) {
+        if (hedgeWindow.isPingDue()) {
+            // The added nanosecond distinguishes it from a ping of the same tick that precedes the hedges.
+            hedgeWindow.recordPing(nowNanos + 1);
+            writePing(nowNanos + 1);
+        }
+    }
+
+    /** Returns true if a hedge is overdue. New commands can go elsewhere, since that adds no bytes to the uplink. */
     boolean isBacklogged(long nowNanos) {
-        Attempt oldest = congestion.isCongested(nowNanos) ? attempts.findOldestActiveAttempt() : null;
+        Attempt oldest = attempts.findOldestActiveAttempt();
         return oldest != null && nowNanos - oldest.sentNanos >= attemptTimeoutNanos;
     }
 
@@ -169,8 +186,14 @@ public final class ReplicaConnection {
             health.recordReady(nowNanos);
         }
         if (state.getPong() != 0) {
-            recordDelivery(originNanos + state.getPong(), nowNanos);
-            roundTrip.recordSample(nowNanos - originNanos - state.getPong());
+            long sentNanos = originNanos + state.getPong();
+            recordDelivery(sentNanos, nowNanos);
+            if (nowNanos - sentNanos >= attemptTimeoutNanos / 2) {
+                linkDelayEndNanos = nowNanos + attemptTimeoutNanos;
+            }
+            if (!hedgeWindow.recordPong(sentNanos, roundTrip.getRoundTripNanos(), nowNanos)) {
+                roundTrip.recordSample(nowNanos - sentNanos);
+            }
             if (!roundTrip.hasEnoughSamples()) {
                 sendPing(nowNanos);
             }
@@ -232,9 +255,13 @@ public final class ReplicaConnection {
 
     private void sendPing(long nowNanos) {
         silence.recordPing(nowNanos);
+        writePing(nowNanos);
+    }
+
+    private void writePing(long sentNanos) {
         Objects.requireNonNull(stream)
                 .sendCommands(CommandBatch.newBuilder()
-                        .setPing(nowNanos - originNanos)
+                        .setPing(sentNanos - originNanos)
                         .setRefusedCount(unreportedRefusalCount)
                         .build()
                         .toByteString());
@@ -243,6 +270,7 @@ public final class ReplicaConnection {
 
     private void openStream(long nowNanos) {
         usedCredits = 0;
+        hedgeWindow = new HedgeWindow(nowNanos);
         stream = channel.openStream(new ReplicaChannel.StreamListener() {
             @Override
             public void onResults(ByteString results) {

@@ -26,6 +26,10 @@ final class ReplicaHealth {
         return state == State.HEDGING_ADVISED || state == State.READY;
     }
 
+    boolean isHedgingAdvised() {
+        return state == State.HEDGING_ADVISED;
+    }
+
     boolean isReady() {
         return state == State.READY;
     }

@@ -146,7 +146,8 @@ final class SendQueue {
                         && replicas.estimateLatencyNanos(replica) <= maxLatencyNanos);
     }
 
-    private void sendAttempt(Transmission transmission, ReplicaConnection replica, long nowNanos) {
+    /** Sends the incomplete commands at once. */
+    void sendAttempt(Transmission transmission, ReplicaConnection replica, long nowNanos) {
         int[] indexes = transmission.getIncompleteIndexes();
         if (indexes.length > 0) {
             var attempt = new Attempt(

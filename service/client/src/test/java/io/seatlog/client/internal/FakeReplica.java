@@ -9,6 +9,7 @@ import io.seatlog.api.StreamState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 
 /** A replica in virtual time. The test sets the fields that control its answers. */
@@ -22,6 +23,9 @@ final class FakeReplica implements ReplicaChannel {
     long commitMillis = 200;
     long credits = 1_000_000;
     ToLongFunction<CommandBatch> uplinkDelayNanos = batch -> 0;
+    /** Runs the task once the message has left the client, for a link whose delay depends on later messages. */
+    BiConsumer<CommandBatch, Runnable> uplink = (batch, delivery) -> delivery.run();
+
     boolean advisesHedging;
     /** Whether the replica serves, and so grants credits, while it advises hedging. */
     boolean isOnlySlow;
@@ -93,7 +97,10 @@ final class FakeReplica implements ReplicaChannel {
         public void sendCommands(ByteString commands) {
             try {
                 CommandBatch batch = CommandBatch.parseFrom(commands);
-                scheduleTask(oneWayNanos + uplinkDelayNanos.applyAsLong(batch), () -> receiveBatch(batch));
+                uplink.accept(
+                        batch,
+                        () -> scheduleTask(
+                                oneWayNanos + uplinkDelayNanos.applyAsLong(batch), () -> receiveBatch(batch)));
             } catch (InvalidProtocolBufferException exception) {
                 throw new AssertionError(exception);
             }

@@ -6,10 +6,11 @@ import io.seatlog.api.Status;
 import io.seatlog.client.internal.VirtualClient.Result;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All streams share one FIFO uplink, on which each batch takes a fixed time. */
 class SlowUplinkTest {
@@ -43,6 +44,10 @@ class SlowUplinkTest {
         replica.commitMillis = 0;
     }
 
+    private long getMaxLatencyMillis() {
+        return client.results.stream().mapToLong(Result::latencyMillis).max().orElseThrow();
+    }
+
     @ParameterizedTest
     @CsvSource({"300, 1, 500", "300, 4, 2000", "10, 300, 4000"})
     void sendsFewHedgesOnALinkThatCarriesTheLoad(long batchMillis, int batchCount, long intervalMillis) {
@@ -57,27 +62,55 @@ class SlowUplinkTest {
     }
 
     @Test
-    @ExpectedToFail("The burst that reveals the congestion is sent three times")
     void completesBurstsThatOccupyTheLinkForSeconds() {
         sendBursts(500, 9, 6_000, 10);
 
         assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
     }
 
-    /** A ping overtakes the backlog of another connection, which is no sign of spare bandwidth. */
-    @Test
-    void copiesNoBacklogDuringCongestion() {
-        sendBursts(300, 1, 500, 10);
-        client.replicas.forEach(this::limitConnection);
+    /**
+     * A ping overtakes the backlog of another connection, which is no sign of spare bandwidth. Without hedges, the last
+     * command of a burst takes 6,000 ms on the link and 200 ms to commit.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void leavesAFairlySharedUplinkToTheOriginals(int earlierBurstCount) {
+        sendBursts(300, 1, 500, earlierBurstCount);
+        client.replicas.forEach(new FairUplink(client.scheduler, 20)::connectReplica);
 
-        for (int index = 0; index < 300; index++) {
-            client.sendCommand();
+        for (int burst = 0; burst < 10; burst++) {
+            IntStream.range(0, 300).forEach(index -> client.sendCommand());
+            client.scheduler.runTasksFor(7_000);
         }
 
-        assertThat(client.awaitResults())
-                .filteredOn(result -> result.tag() >= 10)
-                .hasSize(300)
-                .allMatch(result -> result.attemptCount() == 1);
+        assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
+        assertThat(client.results.stream().mapToInt(Result::attemptCount).sum())
+                .isLessThan(client.results.size() * 11 / 10);
+        assertThat(getMaxLatencyMillis()).isLessThan(6_200 * 11 / 10);
+    }
+
+    /** Until it sends a hedge, the client sees the same as on a fairly shared uplink. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 10", "2, 0", "2, 10"})
+    void hedgesBurstOnSlowLinksWithoutLaterCommands(int slowLinkCount, int earlierBurstCount) {
+        sendBursts(300, 1, 500, earlierBurstCount);
+        client.replicas.forEach(replica -> replica.uplinkDelayNanos = batch -> 0);
+        client.replicas.subList(0, slowLinkCount).forEach(this::limitConnection);
+
+        IntStream.range(0, 1_000).forEach(index -> client.sendCommand());
+
+        assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
+        assertThat(getMaxLatencyMillis()).isLessThan(4_500);
+    }
+
+    @Test
+    void hedgesBurstOfAnIdleClientWithinAFewRoundTrips() {
+        client.first.pauseProcess();
+
+        IntStream.range(0, 1_000).forEach(index -> client.sendCommand());
+
+        assertThat(client.awaitResults()).extracting(Result::attemptCount).containsOnly(2);
+        assertThat(getMaxLatencyMillis()).isLessThan(300);
     }
 
     /** Answers keep arriving every 20 ms, so only the age of a command shows that its link is too slow. */
@@ -99,7 +132,6 @@ class SlowUplinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a backlog is not hedged during congestion", withExceptions = AssertionError.class)
     void hedgesBacklogOfOneLinkThatIsFarSlowerThanTheLoadDuringCongestion() {
         sendBursts(300, 1, 500, 10);
         client.replicas.forEach(replica -> replica.uplinkDelayNanos = batch -> 0);
