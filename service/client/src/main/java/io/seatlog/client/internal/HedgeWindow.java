@@ -19,9 +19,11 @@ final class HedgeWindow {
     private static final long MEASUREMENT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private int roundCommandCount;
+    private boolean isRoundPaced;
     private boolean isAwaitingPong;
     private long pingNanos;
     private int previousCommandCount;
+    private long measuredCommandsPerSecond;
     private long measuredLimit;
     private long pauseEndNanos;
 
@@ -29,9 +31,15 @@ final class HedgeWindow {
         pauseEndNanos = nowNanos;
     }
 
-    /** Returns how many commands the next hedge may have, if the original is still being transferred. */
-    long getPacedCapacity(long nowNanos) {
-        return nowNanos - pauseEndNanos < 0 ? 0 : getCapacity(hasMeasurement(nowNanos) ? measuredLimit : 0);
+    /**
+     * Returns how many commands the next hedge may have, if the original is still being transferred. A round at over
+     * twice {@code answersPerSecond} needs no pause, because it shows that the uplink is not saturated.
+     */
+    long getPacedCapacity(long answersPerSecond, long nowNanos) {
+        if (nowNanos - pauseEndNanos < 0 && measuredCommandsPerSecond <= 2 * answersPerSecond) {
+            return 0;
+        }
+        return getCapacity(hasMeasurement(nowNanos) ? measuredLimit : 0);
     }
 
     /**
@@ -43,7 +51,8 @@ final class HedgeWindow {
         return getCapacity(Math.max(limit, minLimit));
     }
 
-    void recordHedge(int commandCount) {
+    void recordHedge(int commandCount, boolean isPaced) {
+        isRoundPaced = isPaced;
         roundCommandCount += commandCount;
     }
 
@@ -62,10 +71,11 @@ final class HedgeWindow {
             return false;
         }
         long transferNanos = Math.max(1, nowNanos - sentNanos - roundTripNanos);
+        measuredCommandsPerSecond = TimeUnit.SECONDS.toNanos(roundCommandCount) / transferNanos;
         measuredLimit = Math.min(
                 roundCommandCount * TARGET_TRANSFER_NANOS / transferNanos,
                 (long) roundCommandCount * MAX_GROWTH_FACTOR);
-        pauseEndNanos = nowNanos + Math.min(transferNanos * PAUSE_PER_TRANSFER_TIME, MAX_PAUSE_NANOS);
+        pauseEndNanos = nowNanos + (isRoundPaced ? Math.min(transferNanos * PAUSE_PER_TRANSFER_TIME, MAX_PAUSE_NANOS) : 0);
         previousCommandCount = roundCommandCount;
         roundCommandCount = 0;
         isAwaitingPong = false;

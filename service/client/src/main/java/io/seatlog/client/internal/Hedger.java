@@ -45,9 +45,12 @@ final class Hedger {
             if (target == null || capacity == 0) {
                 break;
             }
+            if (source.health.isReady()) {
+                source.recordBacklog(nowNanos);
+            }
             Transmission hedge = supersedeCommands(source, attempt, capacity, nowNanos);
             if (!hedge.isObsolete(nowNanos)) {
-                target.getHedgeWindow().recordHedge(hedge.indexes.cardinality());
+                target.getHedgeWindow().recordHedge(hedge.indexes.cardinality(), source.health.isReady());
                 sendQueue.sendAttempt(hedge, target, nowNanos);
             }
         }
@@ -80,9 +83,10 @@ final class Hedger {
 
     /** The uplink has carried the last second's commands, so a failover under steady load takes one round. */
     private long getCapacity(ReplicaConnection source, ReplicaConnection target, long nowNanos) {
+        long answersPerSecond = (long) computeAnswersPerSecond(nowNanos);
         return source.health.isReady()
-                ? target.getHedgeWindow().getPacedCapacity(nowNanos)
-                : target.getHedgeWindow().getUnpacedCapacity((long) computeAnswersPerSecond(nowNanos), nowNanos);
+                ? target.getHedgeWindow().getPacedCapacity(answersPerSecond, nowNanos)
+                : target.getHedgeWindow().getUnpacedCapacity(answersPerSecond, nowNanos);
     }
 
     private double computeAnswersPerSecond(long nowNanos) {

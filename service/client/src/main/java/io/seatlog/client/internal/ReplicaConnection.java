@@ -64,6 +64,7 @@ public final class ReplicaConnection {
     /** One attempt timeout after the last late pong. */
     private long linkDelayEndNanos;
 
+    private long backlogThroughNanos;
     private long usedCredits;
     private long creditLimit;
     private int unreportedRefusalCount;
@@ -91,6 +92,7 @@ public final class ReplicaConnection {
         originNanos = reconnectNanos - 1;
         deliveredThroughNanos = originNanos;
         linkDelayEndNanos = originNanos;
+        backlogThroughNanos = originNanos;
         hedgeWindow = new HedgeWindow(reconnectNanos);
     }
 
@@ -165,10 +167,16 @@ public final class ReplicaConnection {
         }
     }
 
-    /** Returns true if a hedge is overdue. New commands can go elsewhere, since that adds no bytes to the uplink. */
+    /** Makes the replica backlogged until it has received all that was sent so far. */
+    void recordBacklog(long nowNanos) {
+        backlogThroughNanos = nowNanos;
+    }
+
+    /** New commands avoid a backlogged replica, since that adds no bytes to the uplink. */
     boolean isBacklogged(long nowNanos) {
         Attempt oldest = attempts.findOldestActiveAttempt();
-        return oldest != null && nowNanos - oldest.sentNanos >= attemptTimeoutNanos;
+        return backlogThroughNanos - deliveredThroughNanos > 0
+                || (oldest != null && nowNanos - oldest.sentNanos >= attemptTimeoutNanos);
     }
 
     /** Records the arrival of a ResultBatch, and its state if it has one. */

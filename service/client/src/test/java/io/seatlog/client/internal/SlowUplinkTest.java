@@ -103,6 +103,22 @@ class SlowUplinkTest {
         assertThat(getMaxLatencyMillis()).isLessThan(4_500);
     }
 
+    /** Each of the other links can carry twice the load. */
+    @Test
+    void keepsNewCommandsOffTwoSlowLinksUntilTheirBacklogsAreDelivered() {
+        client.replicas.subList(0, 2).forEach(this::limitConnection);
+        client.replicas.subList(2, 5).forEach(replica -> new FairUplink(client.scheduler, 1).connectReplica(replica));
+
+        for (int index = 0; index < 10_000; index++) {
+            client.sendCommand();
+            client.scheduler.runTasksFor(2);
+        }
+
+        assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
+        assertThat(getMaxLatencyMillis()).isLessThan(4_500);
+        assertThat(client.results.stream().mapToInt(Result::attemptCount).sum()).isLessThan(13_000);
+    }
+
     @Test
     void hedgesBurstOfAnIdleClientWithinAFewRoundTrips() {
         client.first.pauseProcess();
