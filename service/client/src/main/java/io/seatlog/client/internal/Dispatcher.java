@@ -58,7 +58,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
         replicas = new ReplicaSet(options, order, scheduler, channels, this);
         policy = new RetryPolicy(options, replicas, shortages, random);
         sendQueue = new SendQueue(options, replicas, shortages, this::refuseCommands);
-        hedger = new Hedger(replicas, policy, sendQueue, scheduler.getTimeNanos());
+        hedger = new Hedger(replicas, shortages, policy, sendQueue, scheduler.getTimeNanos());
     }
 
     /** Callable from any thread. */

@@ -75,7 +75,8 @@ final class HedgeWindow {
         measuredLimit = Math.min(
                 roundCommandCount * TARGET_TRANSFER_NANOS / transferNanos,
                 (long) roundCommandCount * MAX_GROWTH_FACTOR);
-        pauseEndNanos = nowNanos + (isRoundPaced ? Math.min(transferNanos * PAUSE_PER_TRANSFER_TIME, MAX_PAUSE_NANOS) : 0);
+        pauseEndNanos =
+                nowNanos + (isRoundPaced ? Math.min(transferNanos * PAUSE_PER_TRANSFER_TIME, MAX_PAUSE_NANOS) : 0);
         previousCommandCount = roundCommandCount;
         roundCommandCount = 0;
         isAwaitingPong = false;

@@ -14,13 +14,15 @@ final class Hedger {
     private static final double ANSWER_DECAY_NANOS = (double) TimeUnit.SECONDS.toNanos(1);
 
     private final ReplicaSet replicas;
+    private final ShortageDetector shortages;
     private final RetryPolicy policy;
     private final SendQueue sendQueue;
     private double recentAnswerCount;
     private long lastAnswerNanos;
 
-    Hedger(ReplicaSet replicas, RetryPolicy policy, SendQueue sendQueue, long nowNanos) {
+    Hedger(ReplicaSet replicas, ShortageDetector shortages, RetryPolicy policy, SendQueue sendQueue, long nowNanos) {
         this.replicas = replicas;
+        this.shortages = shortages;
         this.policy = policy;
         this.sendQueue = sendQueue;
         lastAnswerNanos = nowNanos;
@@ -59,10 +61,14 @@ final class Hedger {
         }
     }
 
-    /** While no replica is ready, hedges wait in the {@link SendQueue} for the first that serves. */
+    /**
+     * In an overload, a round would measure the replica's queue instead of the link. While no replica is ready, hedges
+     * wait in the {@link SendQueue} for the first that serves.
+     */
     private boolean requiresWindow(ReplicaConnection source, Attempt attempt, long nowNanos) {
         return source.mayBeDelayedByLink(attempt, nowNanos)
                 && !source.health.isHedgingAdvised()
+                && !shortages.hasShortage(nowNanos)
                 && replicas.hasReadyUntriedReplica(0);
     }
 

@@ -72,6 +72,20 @@ class CreditsTest {
     }
 
     @Test
+    void failoverInAnOverloadSendsAllHedgesAtOnce() {
+        setCredits(100, 0, 0);
+        client.first.pauseProcess();
+        for (int index = 0; index < 200; index++) {
+            client.sendCommand();
+        }
+        client.awaitResults();
+
+        assertThat(client.second.arrivals).hasSize(100);
+        assertThat(client.second.arrivals.stream().map(Arrival::timeMillis).distinct())
+                .hasSize(1);
+    }
+
+    @Test
     void shortStallOrSlownessInAnOverloadCausesNoHedge() {
         setCredits(100, 0, 0);
         client.first.commitMillis = 2_200;
