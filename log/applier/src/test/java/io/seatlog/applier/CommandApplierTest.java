@@ -87,7 +87,7 @@ class CommandApplierTest {
             first = requestsByFingerprint.put(Hashes.computeShortFingerprint(reader, 0), second);
         }
 
-        var batch = new Batch(Request.createBatch(List.of(first)).data(), 1, isFromEarlierRelease);
+        var batch = new Batch(Request.createBatch(List.of(first)).data(), 1, isFromEarlierRelease, 0);
         assertThat(applier.applyBatch(batch, NOW_MICROS, null).getOutcome(0)).isEqualTo(EXECUTED);
         assertThat(applyRequest(NOW_MICROS, second)).isEqualTo(isFromEarlierRelease ? DUPLICATE : REQUEST_ID_CONFLICT);
         assertThat(applyRequest(NOW_MICROS, REQUEST)).isEqualTo(REQUEST_ID_CONFLICT);

@@ -10,13 +10,14 @@ import java.util.List;
  * previous key, payload length (varint), payload. Commands are self-contained, so batches concatenate bytewise.
  *
  * @param isFromEarlierRelease whether a release before 0.4.0 proposed it, whose results it must keep
+ * @param maxLagMillis how far cluster time may have been behind at its proposal, by the replicas' wall clocks
  */
-public record Batch(byte[] data, int commandCount, boolean isFromEarlierRelease) {
+public record Batch(byte[] data, int commandCount, boolean isFromEarlierRelease, long maxLagMillis) {
     /** The largest encoded command, in bytes. */
     public static final int MAX_COMMAND_BYTES = 64 * 1024;
 
     public Batch(byte[] data, int commandCount) {
-        this(data, commandCount, false);
+        this(data, commandCount, false, 0);
     }
 
     public static Batch concatenate(List<Batch> batches) {
@@ -34,6 +35,10 @@ public record Batch(byte[] data, int commandCount, boolean isFromEarlierRelease)
         return new Batch(data, commandCount);
     }
 
+    public Batch withMaxLagMillis(long millis) {
+        return new Batch(data, commandCount, isFromEarlierRelease, millis);
+    }
+
     public int getByteCount() {
         return data.length;
     }
@@ -43,6 +48,7 @@ public record Batch(byte[] data, int commandCount, boolean isFromEarlierRelease)
         return other instanceof Batch batch
                 && commandCount == batch.commandCount
                 && isFromEarlierRelease == batch.isFromEarlierRelease
+                && maxLagMillis == batch.maxLagMillis
                 && Arrays.equals(data, batch.data);
     }
 

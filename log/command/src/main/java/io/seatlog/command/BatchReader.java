@@ -103,8 +103,10 @@ public final class BatchReader implements Command {
     }
 
     @Override
-    public long getRequestMillis() {
-        return batch.isFromEarlierRelease() ? 0 : Command.super.getRequestMillis();
+    public long getStartMillis(long timestampMillis) {
+        return batch.isFromEarlierRelease()
+                ? timestampMillis
+                : Math.max(timestampMillis + batch.maxLagMillis(), Command.decodeRequestMillis(getRequestIdHigh()));
     }
 
     @Override

@@ -13,11 +13,11 @@ public interface Command {
     long getRequestIdLow();
 
     /**
-     * Returns the creation time in the request ID. It is up to 10 s after the command's timestamp while cluster time is
-     * behind the client's clock. Returns 0 for a command that a release before 0.4.0 logged, so that it keeps its result.
+     * Returns the time from which a duration that must not end early counts. It is after the command's timestamp if the
+     * clocks of the client or the replicas show that cluster time may be behind, and so may step forward.
      */
-    default long getRequestMillis() {
-        return decodeRequestMillis(getRequestIdHigh());
+    default long getStartMillis(long timestampMillis) {
+        return timestampMillis;
     }
 
     int getKeyCount();

@@ -155,8 +155,7 @@ public final class SeatInventory implements StateMachine {
 
     private void writeSeats(Command command, Transition transition, long nowMillis, ByteWriter result) {
         long ownership = transition.getNewOwnership(payload.getOwner());
-        // Cluster time can be behind, and its step forward must not shorten the hold.
-        long startMillis = Math.max(nowMillis, command.getRequestMillis());
+        long startMillis = command.getStartMillis(nowMillis);
         // Without a TTL, this is NO_EXPIRY.
         long requestedExpiry = Long.signum(payload.getTtlMillis()) * (startMillis + payload.getTtlMillis());
         long earliestExpiry = Long.MAX_VALUE;

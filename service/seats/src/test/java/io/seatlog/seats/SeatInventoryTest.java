@@ -51,9 +51,9 @@ class SeatInventoryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4000, false, 5100", "8000, false, 8100", "8000, true, 5100"})
+    @CsvSource({"4000, false, 0, 5100", "8000, false, 0, 8100", "4000, false, 2000, 7100", "8000, true, 0, 5100"})
     void holdLastsFromLaterRequestTimeUnlessEarlierReleaseLoggedIt(
-            long requestMillis, boolean isFromEarlierRelease, long expectedExpiry) {
+            long requestMillis, boolean isFromEarlierRelease, long maxLagMillis, long expectedExpiry) {
         var payload = new ByteWriter(8);
         SeatCommands.writePayload(payload, HOLD, 1, 100);
         Batch batch = new BatchBuilder()
@@ -61,7 +61,9 @@ class SeatInventoryTest {
                 .build();
 
         inventory.execute(
-                new BatchReader().load(new Batch(batch.data(), 1, isFromEarlierRelease)), 5_000_000, new ByteWriter(8));
+                new BatchReader().load(new Batch(batch.data(), 1, isFromEarlierRelease, maxLagMillis)),
+                5_000_000,
+                new ByteWriter(8));
 
         assertThat(inventory.getStoredSeat(1)).isEqualTo(new StoredSeat(SeatState.HELD, 1, expectedExpiry));
     }

@@ -244,7 +244,10 @@ public final class EnvelopeDecoder {
         TimestampVector initialDeps = readVector(id.timestamp());
         long previousTimestamp = checkValue(id.timestamp() - readValue(), id.timestamp() - 1);
         int commandCount = input.readCount();
-        var batch = new Batch(input.readBytes(input.readCount()), commandCount, version == 1 || readFlag());
+        byte[] data = input.readBytes(input.readCount());
+        Batch batch = version == 1
+                ? new Batch(data, commandCount, true, 0)
+                : new Batch(data, commandCount, readFlag(), readValue());
         // A malformed batch in the log would stop the executor after every restart.
         batchReader.load(batch);
         return new Proposal(id, previousTimestamp, initialDeps, batch);

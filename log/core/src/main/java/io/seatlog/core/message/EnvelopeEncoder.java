@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes envelopes for the wire and the log. {@link EnvelopeDecoder} mirrors it. Reusable, and not thread-safe. */
 public final class EnvelopeEncoder {
-    /** In version 1, every batch ignores request times, and has no flag for that. */
+    /** In version 1, every batch is from an earlier release, and ends with its data. */
     static final int FORMAT_VERSION = 2;
 
     private final ByteWriter output = new ByteWriter(256);
@@ -217,7 +217,8 @@ public final class EnvelopeEncoder {
                         proposal.id().timestamp() - proposal.previousTimestamp(),
                         proposal.batch().commandCount())
                 .writeBytes(proposal.batch().data())
-                .writeFlag(proposal.batch().isFromEarlierRelease());
+                .writeFlag(proposal.batch().isFromEarlierRelease())
+                .writeValues(proposal.batch().maxLagMillis());
     }
 
     private EnvelopeEncoder writeId(InstanceId id) {

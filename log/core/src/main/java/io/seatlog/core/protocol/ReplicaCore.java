@@ -562,7 +562,8 @@ public final class ReplicaCore {
                 return;
             }
             proposedAt = now;
-            Proposal proposal = allocator.createProposal(timestamp, submissions.takeBatch(timestamp));
+            Proposal proposal = allocator.createProposal(
+                    timestamp, submissions.takeBatch(timestamp).withMaxLagMillis(clock.getMaxLagMicros() / 1000));
             nextProposalAt = now
                     + Math.clamp(
                             proposal.batch().commandCount() * Timeouts.BATCH_INTERVAL_PER_COMMAND,

@@ -74,8 +74,11 @@ class EnvelopeCodecTest {
     private static final TimestampVector OTHER_DEPS = createVector(0, TIME + 70, TIME);
     private static final Interval INTERVAL = new Interval(TIME, TIME + 400);
     private static final List<Interval> INTERVALS = List.of(new Interval(0, 9), INTERVAL);
-    private static final Proposal PROPOSAL =
-            new Proposal(ID, TIME - 1_000, DEPS, Request.createBatch(List.of(new Request("x", TIME, 0, 7, 8))));
+    private static final Proposal PROPOSAL = new Proposal(
+            ID,
+            TIME - 1_000,
+            DEPS,
+            Request.createBatch(List.of(new Request("x", TIME, 0, 7, 8))).withMaxLagMillis(9));
     private static final ResultSums SUMS = new ResultSums(
             250_000, TIME, List.of(new ResultSums.Entry(500_000, -3)), Lineage.ORIGINAL.appendTransfer(1, 9));
     private static final ClockSample CLOCK = new ClockSample(TIME, 9, 10, true, new StoredTime(11, 8), 21, 12, 13, 14);
@@ -211,7 +214,7 @@ class EnvelopeCodecTest {
     @Test
     void batchOfVersionOneIgnoresRequestTimesAlsoOnceEncodedAgain() throws IOException {
         var proposal =
-                new Proposal(ID, TIME - 1_000, DEPS, new Batch(PROPOSAL.batch().data(), 1, true));
+                new Proposal(ID, TIME - 1_000, DEPS, new Batch(PROPOSAL.batch().data(), 1, true, 0));
         List<Message> expected =
                 List.of(new PreAccept(proposal), new Accept(ID, 7, OTHER_DEPS, proposal), new Payload(proposal));
 

@@ -118,7 +118,8 @@ class OfflineExecutionTest extends Scenario {
                                 new Batch(
                                         proposal.batch().data(),
                                         proposal.batch().commandCount(),
-                                        isFromEarlierRelease)))
+                                        isFromEarlierRelease,
+                                        0)))
                         : record)
                 .toList();
         var stateMachine = new HistoryStateMachine();

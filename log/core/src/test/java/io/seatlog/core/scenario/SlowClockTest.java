@@ -10,10 +10,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three replicas are up, and the clocks of R2 set cluster time back. */
 class SlowClockTest extends ClockScenario {
     private static final int[] LIVE = {R0, R1, R2};
+
+    /** One round trip, and the age of a heartbeat. */
+    private static final long MAX_START_LAG = 2 * MAX_ERROR + 100 * MILLISECOND;
 
     @ParameterizedTest(name = "frozen for {0} ms, a fourth replica starts: {1}")
     @CsvSource({"1000, false", "1000, true", "5000, false", "5000, true", "20000, false", "20000, true"})
@@ -65,7 +69,7 @@ class SlowClockTest extends ClockScenario {
     }
 
     @Test
-    void retryStartsNoHoldBeforeItsFirstAttempt() {
+    void oldRequestIdStartsNoHoldBeforeItsSubmission() {
         startThreeReplicas();
         crashReplicas(R2);
         runFor(10 * SECOND);
@@ -73,8 +77,8 @@ class SlowClockTest extends ClockScenario {
         startProcesses(R2);
         runFor(5 * SECOND);
 
-        assertExecutionFromRequestTime(R0, new Request("retry", cluster.getTime() - 4 * SECOND, 0, KEY));
-        assertExecutionFromRequestTime(R0, new Request("late retry", cluster.getTime() - 20 * SECOND, 0, KEY));
+        assertExecutionFromSubmission(R0, new Request("retry", cluster.getTime() - 4 * SECOND, 0, KEY));
+        assertExecutionFromSubmission(R0, new Request("late retry", cluster.getTime() - 20 * SECOND, 0, KEY));
     }
 
     @ParameterizedTest(name = "frozen for {0} ms, the others crash: {1}")
@@ -141,7 +145,19 @@ class SlowClockTest extends ClockScenario {
         startProcesses(R3, R4);
         runFor(6 * SECOND);
 
-        assertExecutionFromRequestTime(R3, createRequest("new", KEY));
+        assertExecutionFromSubmission(R3, createRequest("new", KEY));
+        assertExecutionFromSubmission(R3, new Request("retry", cluster.getTime() - 20 * SECOND, 0, KEY));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing shows the freeze until the next clock sample",
+            withExceptions = AssertionError.class)
+    void replicaThatResumesFromFreezeStartsNoRetryBeforeItsSubmission() {
+        startThreeReplicas();
+        freezeReplica(8 * SECOND);
+
+        assertExecutionFromSubmission(R2, new Request("retry", cluster.getTime() - 20 * SECOND, 0, KEY));
     }
 
     @Test
@@ -153,15 +169,17 @@ class SlowClockTest extends ClockScenario {
         startProcesses(R2);
         runFor(5 * SECOND);
 
-        assertExecutionFromRequestTime(R0, createRequest("new", KEY));
+        assertExecutionFromSubmission(R0, createRequest("new", KEY));
     }
 
-    private void assertExecutionFromRequestTime(int replica, Request request) {
+    private void assertExecutionFromSubmission(int replica, Request request) {
+        long submittedAt = cluster.getTime();
         Attempt attempt = submitRequest(replica, request);
         runFor(2 * SECOND);
 
         assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
-        assertNoStartBeforeRequest(replica, request);
+        assertThat(getReplica(replica).stateMachine.getStartMicros(request.name()))
+                .isGreaterThanOrEqualTo(submittedAt - MAX_START_LAG);
     }
 
     private void assertNoStartBeforeRequest(int replica, Request request) {

@@ -36,7 +36,7 @@ public final class HistoryStateMachine implements StateMachine {
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
         var execution = new Execution(Request.readName(command.readPayload()), timestampMicros);
-        startMicrosByName.put(execution.name, Math.max(timestampMicros, command.getRequestMillis() * 1000));
+        startMicrosByName.put(execution.name, command.getStartMillis(timestampMicros / 1000) * 1000);
         int historyIndex = 0;
         for (int index = 0; index < command.getKeyCount(); index++) {
             List<Execution> history = histories.computeIfAbsent(command.getKey(index), _ -> new ArrayList<>());

@@ -71,6 +71,7 @@ final class HistorySender {
                 .setTimestampMicros(executed.timestampMicros())
                 .setBatch(UnsafeByteOperations.unsafeWrap(executed.batch().data()))
                 .setCommandCount(executed.batch().commandCount())
+                .setMaxLagMs(executed.batch().maxLagMillis())
                 .setResults(ByteString.copyFrom(resultsWriter.getArray(), 0, resultsWriter.getLength()))
                 .build();
     }

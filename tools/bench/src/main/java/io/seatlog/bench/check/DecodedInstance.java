@@ -50,7 +50,7 @@ final class DecodedInstance {
         coordinator = instance.getCoordinator();
         timestampMicros = instance.getTimestampMicros();
         int commandCount = instance.getCommandCount();
-        batch.load(new Batch(instance.getBatch().toByteArray(), commandCount));
+        batch.load(new Batch(instance.getBatch().toByteArray(), commandCount).withMaxLagMillis(instance.getMaxLagMs()));
         if (commandIndexes.length < commandCount) {
             commandIndexes = Arrays.copyOf(commandIndexes, 2 * commandCount);
             resultCodes = Arrays.copyOf(resultCodes, 2 * commandCount);

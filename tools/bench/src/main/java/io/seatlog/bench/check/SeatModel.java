@@ -86,7 +86,7 @@ final class SeatModel {
         return detail;
     }
 
-    Status executeCommand(SeatRequest request, long timestampMicros, long requestMillis) {
+    Status executeCommand(SeatRequest request, long timestampMicros, long startMillis) {
         long nowMillis = timestampMicros / 1000;
         for (int index = 0; index < request.seatCount; index++) {
             int seat = request.seats[index];
@@ -96,7 +96,7 @@ final class SeatModel {
             }
         }
         long owner = request.owner;
-        long expiryMillis = Math.max(nowMillis, requestMillis) + request.ttlMillis;
+        long expiryMillis = startMillis + request.ttlMillis;
         return switch (request.operation) {
             case HOLD ->
                 areAllSeats(request, 0, false) ? setSeats(request, owner, expiryMillis) : Status.SEAT_UNAVAILABLE;

@@ -157,7 +157,7 @@ final class SequentialReplay {
         Status status = model.executeCommand(
                 executedRequest,
                 instance.getTimestampMicros(),
-                instance.getCommand(entry).getRequestMillis());
+                instance.getCommand(entry).getStartMillis(instance.getTimestampMicros() / 1000));
         int resultCode = RequestLedger.encodeResult(status, model.getDetail());
         if (index >= RequestLedger.FIRST_FOREIGN_INDEX) {
             foreignCount++;

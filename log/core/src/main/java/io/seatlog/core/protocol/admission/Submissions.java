@@ -2,6 +2,7 @@ package io.seatlog.core.protocol.admission;
 
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
+import io.seatlog.command.Command;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
@@ -106,7 +107,7 @@ public final class Submissions {
     boolean isBarrier(Batch commands) {
         return commands.commandCount() == 1
                 && reader.load(commands).getTotalKeyCount() == 0
-                && reader.moveTo(0).getRequestMillis() == 0;
+                && Command.decodeRequestMillis(reader.getRequestIdHigh(0)) == 0;
     }
 
     public boolean hasFullBatch() {

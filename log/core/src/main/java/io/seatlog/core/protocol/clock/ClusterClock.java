@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.clock;
 
+import io.seatlog.command.FutureRequestId;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.StoredTime;
@@ -72,6 +73,7 @@ public final class ClusterClock {
     private long lackedMajorityAt;
     private long leadOverMajority;
     private long disagreementCount;
+    private long maxLagMicros;
 
     /** An established offset that this replica has stepped back from, and that the wall clocks may still confirm. */
     private long abandonedOffset = NO_OFFSET;
@@ -116,6 +118,17 @@ public final class ClusterClock {
         Arrays.setAll(arrivalTimes, peer -> reportedMicrosByPeer[peer] + minRoundTripByPeer[peer] / 2);
         long majorityMicros = Math.max(storedTime.clusterMicros(), findMajorityMicros(arrivalTimes));
         return Math.min(getClusterMicros(), majorityMicros + MAX_EXECUTION_LEAD);
+    }
+
+    /**
+     * Returns how far cluster time may be behind if only a minority of the wall clocks is wrong. It is 0 for a lag that slewing
+     * closes, and for one at which no request of a correct clock's last retry window executes.
+     */
+    public long getMaxLagMicros() {
+        return maxLagMicros > ClockReadings.STEP_THRESHOLD
+                        && maxLagMicros <= FutureRequestId.MAX_LEAD_MICROS + retryWindowMicros
+                ? maxLagMicros
+                : 0;
     }
 
     /** Returns the local wall clock minus cluster time. */
@@ -246,6 +259,7 @@ public final class ClusterClock {
         boolean hadAgreed = Math.abs(leadOverMajority) <= ALERT_THRESHOLD;
         leadOverMajority = offset - readings.clampToMajority(offset);
         disagreementCount += hadAgreed && Math.abs(leadOverMajority) > ALERT_THRESHOLD ? 1 : 0;
+        maxLagMicros = readings.getMajorityUpperBound() - offset;
     }
 
     /**
