@@ -12,7 +12,8 @@ determine its predecessors. `BlockedKeys` selects what a coordinator may have ex
 **Cost.** A command that is committed before an idle peer's announcement arrives waits for one more fsync. The backup omits later commands that
 are committed but undetermined, even if a lost replica acknowledged them.
 
-**Limit.** Earlier releases did not log all announcements. In their logs a gap counts as unused, unless a logged proposal names an instance at its end.
+**Limit.** Earlier releases did not log all announcements. In their logs a gap counts as unused, unless a logged proposal names an instance at its end. A tester showed
+invented sales through that, so it now ends after 1 s for d081118, which logged longer ones. For 0.3.0 no fix is possible: an idle peer and a missed one leave the same log.
 
 **A failed version.** Blocking on all keys of the coordinator's own earlier instances omitted an acknowledged command, since part of those had executed early too.
 

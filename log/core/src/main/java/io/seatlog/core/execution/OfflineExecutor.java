@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A replica executes a command only once its log does that, so this includes all that those replicas acknowledged.
  */
 public final class OfflineExecutor {
+    /** The build d081118 logged announcements in steps of this length. */
+    private static final long MAX_UNLOGGED_MICROS = 1_000_000;
+
     private final List<IntervalSet> decidedByCoordinator;
     private final NavigableMap<InstanceId, Proposal> proposals = new TreeMap<>();
     private final NavigableMap<InstanceId, TimestampVector> committedDeps = new TreeMap<>();
@@ -67,6 +70,9 @@ public final class OfflineExecutor {
             }
         }
         long assumedThrough = end;
+        // Release 0.3.0 has no sums, and logged no announcements at all.
+        long maxGapMicros =
+                latestSnapshot != null && latestSnapshot.resultSums().entries().size() > 1 ? MAX_UNLOGGED_MICROS : end;
         return TimestampVector.create(decidedByCoordinator.size(), coordinator -> {
             var known = new IntervalSet();
             decidedByCoordinator.get(coordinator).listIntervals().forEach(known::add);
@@ -75,7 +81,7 @@ public final class OfflineExecutor {
                     .forEach(id -> known.add(Interval.createSingleton(id.timestamp())));
             known.listGaps(new Interval(0, Long.MAX_VALUE)).stream()
                     .filter(gap -> !previousIds.contains(new InstanceId(coordinator, gap.through())))
-                    .forEach(gap -> known.add(gap.intersect(0, assumedThrough)));
+                    .forEach(gap -> known.add(gap.intersect(0, Math.min(assumedThrough, gap.after() + maxGapMicros))));
             return known.getPrefixEnd();
         });
     }
