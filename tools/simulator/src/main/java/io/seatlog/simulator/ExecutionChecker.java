@@ -169,7 +169,7 @@ final class ExecutionChecker {
             }
             state.lastPosition = executions.size();
         }
-        Reply reply = model.executeRequest(request, id.instance.timestamp());
+        Reply reply = model.executeRequest(request, id.instance.timestamp(), batch.maxLagMillis());
         history.onExecuted(id.instance.coordinator(), request, reply);
         executions.add(new Execution(id, request, reply, executions.size(), predecessors));
         return executions.getLast();
