@@ -27,7 +27,7 @@ Commit e778db7 withheld a command whose ID led its timestamp, and refused it whi
 | Replicas that started beside a frozen one took its time as final, and shortened holds when a partition healed. | The same tester |
 
 Commit 7c3f6c6 used only the request ID, and dropped the test of an old ID as no bug. Another independent tester (a model) objected, and showed a retried hold of 20 s
-that ended after 11 s.
+that ended after 11 s. The next version dropped the whole lag if any clock was too far ahead; now it ignores only that clock.
 
 ## Rejected
 

@@ -27,3 +27,6 @@ only three peers, so the other four replicas could have been the only quorum. Th
 **Fix.** The check lets a stuck replica's excess grow by exactly such proposals (`TrailingPeers`). The protocol is unchanged.
 
 **Test.** `TrailingPeersTest` has the times of that seed, and three cases that the check still rejects.
+
+**The reserve.** Seed 1004768 failed at df47a83: a full replica stored four proposals from a peer that had requested its reserve, which the check did not know.
+`ReserveUsage` now allows exactly such proposals.

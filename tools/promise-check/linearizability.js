@@ -70,9 +70,10 @@ function applyRequest(before, { requestId, command, reply, startMs, endMs }, tol
     } else if (operation === 'purchase') {
       after[index] = { owner, isSold: true, minExpiryMs: 0, maxExpiryMs: 0 };
     } else {
-      const requestedExpiryMs = getRequestTimeMs(requestId) + ttlMs;
+      const isTimeIgnored = toleranceMs === Number.MAX_SAFE_INTEGER;
+      const requestedExpiryMs = isTimeIgnored ? 0 : getRequestTimeMs(requestId) + ttlMs;
       // An extend always names all seats of its hold, so they share one expiry.
-      const minExpiryMs = Math.max(minTimeMs + ttlMs, requestedExpiryMs - toleranceMs, after[index]?.minExpiryMs ?? 0);
+      const minExpiryMs = Math.max(minTimeMs + ttlMs, requestedExpiryMs, after[index]?.minExpiryMs ?? 0);
       const maxExpiryMs = Math.max(maxTimeMs + ttlMs, requestedExpiryMs, after[index]?.maxExpiryMs ?? 0);
       const expiryMs = reply && Number(reply.expiresAtMs);
       if (expiryMs !== undefined && !(minExpiryMs <= expiryMs && expiryMs <= maxExpiryMs)) return undefined;

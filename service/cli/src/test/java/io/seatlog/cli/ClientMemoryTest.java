@@ -62,7 +62,8 @@ class ClientMemoryTest extends SmallReplicaFixture {
         StallingClient client = connectClient();
         client.setStreamWindow(0);
 
-        for (int index = 0; index < 6000; index++) {
+        // Each ping ends a read turn. A long one would get short refusals in place of the errors.
+        for (int index = 0; index < 6000 && (index % 200 != 199 || client.isConnected()); index++) {
             client.startCall(SeatLogGrpc.getSubmitStreamMethod());
             client.writeMessage(batch, true);
         }

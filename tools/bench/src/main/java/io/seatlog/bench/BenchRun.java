@@ -124,6 +124,8 @@ final class BenchRun {
                 config.getSeatCount(),
                 config.getRetryWindow(),
                 ownsCluster,
+                ownsCluster
+                        && faults.getFaults().stream().noneMatch(fault -> fault.action() == Fault.Action.CLOCK_OFFSET),
                 index -> workload instanceof GeneratedWorkload generated && !isOwnRegion(generated.getRegion(index)));
         List<RegionLoad> loads = new ArrayList<>();
         ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()

@@ -82,6 +82,11 @@ final class ClusterTimeChecker {
     private long maxLagMicros;
     private long slewedAt;
 
+    /** The extremes so far of all wall clocks and cluster times, relative to the true time. */
+    private long highestErrorMicros;
+
+    private long lowestErrorMicros;
+
     /** The part of {@link #maxRoundTripMicros} that recent samples, or a lead that they have left, justify. */
     private long excusedRoundTripMicros;
 
@@ -135,6 +140,7 @@ final class ClusterTimeChecker {
     void onWallOffset(int replica, long offsetMicros) {
         applySlew();
         wallOffsets[replica] = offsetMicros;
+        highestErrorMicros = Math.max(highestErrorMicros, offsetMicros);
         minWallOffsets[replica] = Math.min(minWallOffsets[replica], offsetMicros);
         refutedMask &= ~(1 << replica);
         boolean hadWrongMajority = hasWrongMajority();
@@ -148,6 +154,7 @@ final class ClusterTimeChecker {
         applySlew();
         maxLeadMicros += majoritySize == 1 ? jumpMicros : 0;
         jumpedUntil[replica] = UNBOUNDED;
+        highestErrorMicros += jumpMicros;
         minLagByReplica[replica] = UNBOUNDED;
     }
 
@@ -164,6 +171,7 @@ final class ClusterTimeChecker {
     /** Cluster time loses the suspension if no replica in contact has measured it. */
     void onSuspension(int replica, long durationMicros) {
         maxLagMicros += durationMicros;
+        lowestErrorMicros -= durationMicros;
         minLagByReplica[replica] = UNBOUNDED;
         startWindow();
     }
@@ -220,6 +228,7 @@ final class ClusterTimeChecker {
         for (ExecutorInput input : output.executorInputs()) {
             if (input instanceof ExecutorInput.Proposed proposed) {
                 checkExecution(replica, proposed.proposal().id().timestamp());
+                checkHoldExtension(replica, proposed.proposal().batch().maxLagMillis() * MILLISECOND);
             }
         }
     }
@@ -234,9 +243,19 @@ final class ClusterTimeChecker {
                 getLeadBoundMicros() + MAX_EXECUTION_LEAD);
     }
 
+    /** Only a difference between clocks may lengthen a hold. */
+    void checkHoldExtension(int replica, long extensionMicros) {
+        requireAtMost(
+                replica,
+                "hold is lengthened",
+                extensionMicros,
+                highestErrorMicros - lowestErrorMicros + baseErrorMicros);
+    }
+
     void checkHeartbeat(int replica, Heartbeat heartbeat) {
         ClockSample sample = heartbeat.clock();
         long errorMicros = sample.clusterMicros() - getTrueMicros();
+        lowestErrorMicros = Math.min(lowestErrorMicros, errorMicros);
         updateExpiry(startingUntil, replica, !sample.isEstablished());
         widenBounds(replica, sample);
         applySlew();

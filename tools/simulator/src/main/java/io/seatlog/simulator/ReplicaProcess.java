@@ -48,6 +48,7 @@ final class ReplicaProcess implements Environment, History.Target {
     private final List<SimulatedThread<?>> threads = new ArrayList<>();
     private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
     private final RoundTripMeter roundTripMeter = new RoundTripMeter();
+    final ReserveUsage reserveUsage = new ReserveUsage();
     private long monotonicOriginMicros;
     private long suspendedAt = Long.MAX_VALUE;
     private boolean isStopped;
@@ -138,6 +139,7 @@ final class ReplicaProcess implements Environment, History.Target {
     private void receiveEnvelope(int sender, Envelope envelope, int byteCount) {
         context.trace().printMessages(() -> "R" + sender + "->R" + machine.index, envelope.messages());
         roundTripMeter.onEnvelope(envelope);
+        envelope.messages().forEach(message -> reserveUsage.onMessage(sender, message));
         pipeline.receiveEnvelope(sender, envelope, byteCount);
     }
 

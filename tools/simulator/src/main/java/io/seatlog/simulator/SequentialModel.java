@@ -44,7 +44,8 @@ final class SequentialModel {
             new FutureRequestId(requestMillis, timestampMicros / MILLISECOND).encodeResult(output);
             return new Reply(Outcome.REQUEST_ID_IN_FUTURE, HexFormat.of().formatHex(output.toByteArray()));
         }
-        inventory.execute(reader.load(request.command.withMaxLagMillis(maxLagMillis)).moveTo(0), timestampMicros, output);
+        inventory.execute(
+                reader.load(request.command.withMaxLagMillis(maxLagMillis)).moveTo(0), timestampMicros, output);
         String result = HexFormat.of().formatHex(output.toByteArray());
         firstExecutions.put(request.id, new FirstExecution(request, result));
         return new Reply(Outcome.EXECUTED, result);

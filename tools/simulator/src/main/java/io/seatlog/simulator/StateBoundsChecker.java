@@ -10,12 +10,13 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.simulator.Violation.Property;
 import io.seatlog.storage.WriteAheadLog;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,11 @@ final class StateBoundsChecker {
         if (cluster.checkers.diskLosses.isLost(host.index)) {
             restartBytes = rollbackBytes;
         }
+        long reserveBytes = process == null
+                ? 0
+                : process.reserveUsage.takeProposals().stream()
+                        .mapToLong(StateBoundsChecker::getMaxBytes)
+                        .sum();
         if (process != null && retainedBytes > maxBytes) {
             cluster.checkers.coverage.addCount(Coverage.Event.FULL_STORE, 1);
             // A stuck replica cannot drop an earlier excess, but only instances that are exempt now may add to it.
@@ -87,7 +93,8 @@ final class StateBoundsChecker {
                     host,
                     retainedBytes,
                     Math.max(
-                            inheritedBytes + countRequiredBytes(cluster, process, peers),
+                            peers.updateAllowedBytes(inheritedBytes, findRequiredBytes(cluster, process, peers))
+                                    + reserveBytes,
                             maxBytes + countExemptBytes(cluster, process, previous)));
         }
         long highestWatermark = cluster.hosts.stream()
@@ -133,9 +140,12 @@ final class StateBoundsChecker {
                                 && timestamp <= previous.watermark));
     }
 
-    private static long countRequiredBytes(Cluster cluster, ReplicaProcess process, TrailingPeers peers) {
+    private static Map<InstanceId, Long> findRequiredBytes(
+            Cluster cluster, ReplicaProcess process, TrailingPeers peers) {
         long decided = process.getMetric(Metric.DECIDED_WATERMARK_MICROS);
-        return countInstanceBytes(cluster, id -> peers.isStorageRequired(id, decided));
+        return cluster.checkers.consensus.getProposals().stream()
+                .filter(proposal -> peers.isStorageRequired(proposal.id(), decided))
+                .collect(Collectors.toMap(Proposal::id, StateBoundsChecker::getMaxBytes));
     }
 
     private static long getWatermark(Host host) {
@@ -186,15 +196,14 @@ final class StateBoundsChecker {
     }
 
     private static long countBytes(Cluster cluster, LongPredicate isTimestampCounted) {
-        return countInstanceBytes(cluster, id -> isTimestampCounted.test(id.timestamp()));
+        return cluster.checkers.consensus.getProposals().stream()
+                .filter(proposal -> isTimestampCounted.test(proposal.id().timestamp()))
+                .mapToLong(StateBoundsChecker::getMaxBytes)
+                .sum();
     }
 
-    private static long countInstanceBytes(Cluster cluster, Predicate<InstanceId> isCounted) {
-        return cluster.checkers.consensus.getProposals().stream()
-                .filter(proposal -> isCounted.test(proposal.id()))
-                .mapToLong(proposal ->
-                        MAX_INSTANCE_OVERHEAD_BYTES + proposal.batch().getByteCount())
-                .sum();
+    private static long getMaxBytes(Proposal proposal) {
+        return MAX_INSTANCE_OVERHEAD_BYTES + proposal.batch().getByteCount();
     }
 
     private static long getRetainedBytes(Host host) {

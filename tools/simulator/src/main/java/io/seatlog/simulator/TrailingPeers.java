@@ -3,6 +3,9 @@ package io.seatlog.simulator;
 import com.google.common.primitives.Longs;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Identifies the proposals that a stuck replica stores however full it is: new ones of peers that cannot yet have truncated
@@ -17,6 +20,8 @@ final class TrailingPeers {
     private long[] earlierWatermarks;
 
     private long sampleMicros;
+    private Set<InstanceId> creditedIds = Set.of();
+    private long allowedBytes;
 
     TrailingPeers(int replicaCount, long arrivalMicros) {
         this.arrivalMicros = arrivalMicros;
@@ -28,6 +33,20 @@ final class TrailingPeers {
         sampleMicros = clusterMicros;
         earlierWatermarks = watermarks;
         watermarks = executedWatermarks;
+    }
+
+    /** Returns {@code previousBytes} plus the required proposals. One that spans several samples counts once. */
+    long updateAllowedBytes(long previousBytes, Map<InstanceId, Long> requiredBytesById) {
+        if (Collections.disjoint(creditedIds, requiredBytesById.keySet())) {
+            allowedBytes = previousBytes;
+        }
+        allowedBytes = Math.max(allowedBytes, previousBytes)
+                + requiredBytesById.entrySet().stream()
+                        .filter(entry -> !creditedIds.contains(entry.getKey()))
+                        .mapToLong(Map.Entry::getValue)
+                        .sum();
+        creditedIds = requiredBytesById.keySet();
+        return allowedBytes;
     }
 
     /** Whether a replica with {@code decidedWatermark} had to store the proposal if it arrived since the last sample. */

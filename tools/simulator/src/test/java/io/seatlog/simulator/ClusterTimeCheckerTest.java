@@ -97,6 +97,15 @@ class ClusterTimeCheckerTest {
     }
 
     @Test
+    void allowsLongerHoldOnlyByErrorOfClock() {
+        assertThatThrownBy(() -> checker.checkHoldExtension(0, ERROR)).isInstanceOf(Violation.class);
+
+        checker.onWallOffset(1, ERROR);
+        checker.checkHoldExtension(0, ERROR);
+        assertThatThrownBy(() -> checker.checkHoldExtension(0, 2 * ERROR)).isInstanceOf(Violation.class);
+    }
+
+    @Test
     void excusesJumpOnlyOnItsReplicaAndNeverInExecution() {
         checker.onMonotonicJump(0, ERROR);
         reportTime(0, 1500 * MILLISECOND, true);

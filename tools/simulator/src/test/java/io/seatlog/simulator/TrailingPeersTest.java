@@ -3,6 +3,7 @@ package io.seatlog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.core.model.InstanceId;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,14 @@ class TrailingPeersTest {
     void rejectsBacklogOfTrailingPeer() {
         assertThat(peers.isStorageRequired(new InstanceId(2, 48_734_152), STUCK_WATERMARK))
                 .isFalse();
+    }
+
+    @Test
+    void creditsEachProposalOnce() {
+        var required = Map.of(new InstanceId(0, 50_449_511), 500L);
+
+        assertThat(peers.updateAllowedBytes(1_000, required)).isEqualTo(1_500);
+        assertThat(peers.updateAllowedBytes(1_500, required)).isEqualTo(1_500);
     }
 
     @Test

@@ -6,7 +6,6 @@ import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.InstanceId;
-import io.seatlog.core.model.Lineage;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.TimestampVector;
@@ -49,11 +48,8 @@ class OfflineExecutorTest {
 
     @Test
     void takesOnlyShortGapOfPreviousReleaseAsUnused() {
-        var sums = new ResultSums(
-                0, 250_000, List.of(new ResultSums.Entry(0, 0), new ResultSums.Entry(250_000, 1)), Lineage.ORIGINAL);
-
-        assertThat(executeAfterGap(sums, 900_000)).containsExactly("later");
-        assertThat(executeAfterGap(sums, 35_000_000)).isEmpty();
+        assertThat(executeAfterGap(createSums(), 900_000)).containsExactly("later");
+        assertThat(executeAfterGap(createSums(), 35_000_000)).isEmpty();
     }
 
     @Test
@@ -62,6 +58,18 @@ class OfflineExecutorTest {
             withExceptions = AssertionError.class)
     void omitsCommandAfterGapInLogOfReleaseWithoutSums() {
         assertThat(executeAfterGap(ResultSums.createEmpty(250_000), 35_000_000)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the build d081118 leaves the same log after an announcement",
+            withExceptions = AssertionError.class)
+    void omitsCommandAfterInstanceThatPreviousReleaseMissedInItsLastSecond() {
+        assertThat(executeAfterGap(createSums(), 900_000)).isEmpty();
+    }
+
+    private static ResultSums createSums() {
+        return new ResultSums(0, 250_000, List.of(new ResultSums.Entry(0, 0), new ResultSums.Entry(250_000, 1)));
     }
 
     /** The log has nothing of coordinator 1 after the snapshot. */

@@ -232,6 +232,24 @@ class EnvelopeCodecTest {
     }
 
     @Test
+    void readsVersionOneOfMessagesWithoutBatch() throws IOException {
+        String batchHex = HexFormat.of().formatHex(PROPOSAL.batch().data());
+        List<String> lines =
+                Resources.readLines(Resources.getResource(getClass(), "envelope-v2.txt"), StandardCharsets.UTF_8);
+
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index);
+            if (!line.contains(batchHex)) {
+                byte[] data = HexFormat.of().parseHex(line.substring(line.indexOf(' ') + 1));
+                data[0] = 1;
+                assertThat(decoder.decode(data).messages())
+                        .usingRecursiveComparison()
+                        .isEqualTo(List.of(MESSAGES.get(index)));
+            }
+        }
+    }
+
+    @Test
     void readsLimitsOfEarlierReleasesAsInheritedLimit() {
         byte[] data = HexFormat.of()
                 .parseHex("0103040119feffffffffffffffff01018080e2c4f2a29903020406"

@@ -68,9 +68,11 @@ class SlowClockTest extends ClockScenario {
         assertNoEarlyStarts();
     }
 
-    @Test
-    void oldRequestIdStartsNoHoldBeforeItsSubmission() {
+    @ParameterizedTest(name = "another clock is fast by {0} s")
+    @ValueSource(longs = {0, 120})
+    void oldRequestIdStartsNoHoldBeforeItsSubmission(long leadSeconds) {
         startThreeReplicas();
+        setClockOffsets(leadSeconds * SECOND, R1);
         crashReplicas(R2);
         runFor(10 * SECOND);
         setClockOffsets(-9 * SECOND, R2);

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** All streams share one FIFO uplink, on which each batch takes a fixed time. */
 class SlowUplinkTest {
@@ -73,8 +72,8 @@ class SlowUplinkTest {
      * command of a burst takes 6,000 ms on the link and 200 ms to commit.
      */
     @ParameterizedTest
-    @ValueSource(ints = {0, 10})
-    void leavesAFairlySharedUplinkToTheOriginals(int earlierBurstCount) {
+    @CsvSource({"0, 3300, 6820", "10, 3230, 6650"})
+    void leavesAFairlySharedUplinkToTheOriginals(int earlierBurstCount, int maxAttemptCount, int maxLatencyMillis) {
         sendBursts(300, 1, 500, earlierBurstCount);
         client.replicas.forEach(new FairUplink(client.scheduler, 20)::connectReplica);
 
@@ -84,9 +83,8 @@ class SlowUplinkTest {
         }
 
         assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
-        assertThat(client.results.stream().mapToInt(Result::attemptCount).sum())
-                .isLessThan(client.results.size() * 11 / 10);
-        assertThat(getMaxLatencyMillis()).isLessThan(6_200 * 11 / 10);
+        assertThat(client.results.stream().mapToInt(Result::attemptCount).sum()).isLessThan(maxAttemptCount);
+        assertThat(getMaxLatencyMillis()).isLessThan(maxLatencyMillis);
     }
 
     /** Until it sends a hedge, the client sees the same as on a fairly shared uplink. */

@@ -19,4 +19,5 @@ public record CheckedRun(
         int seatCount,
         Duration retryWindow,
         boolean isExclusive,
+        boolean hasCorrectClocks,
         LongPredicate isSentElsewhere) {}

@@ -6,6 +6,7 @@ import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
 import io.seatlog.command.BatchReader;
+import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
 import java.util.HashMap;
 import java.util.Map;
@@ -154,10 +155,14 @@ final class SequentialReplay {
             ledger.recordExecution(index, position, siteHash, instance.getResultCode(entry));
             return;
         }
+        long lagMillis =
+                run.hasCorrectClocks() ? 0 : instance.getBatch().getBatch().maxLagMillis();
         Status status = model.executeCommand(
                 executedRequest,
                 instance.getTimestampMicros(),
-                instance.getCommand(entry).getStartMillis(instance.getTimestampMicros() / 1000));
+                Math.max(
+                        instance.getTimestampMicros() / 1000 + lagMillis,
+                        Command.decodeRequestMillis(instance.getCommand(entry).getRequestIdHigh())));
         int resultCode = RequestLedger.encodeResult(status, model.getDetail());
         if (index >= RequestLedger.FIRST_FOREIGN_INDEX) {
             foreignCount++;

@@ -82,8 +82,8 @@ final class CheckerBenchmark {
     }
 
     private void checkHistories() throws InterruptedException {
-        var checker =
-                new HistoryChecker(new CheckedRun(workload, IDS, NAMES, SEAT_COUNT, RETRY_WINDOW, true, _ -> false));
+        var checker = new HistoryChecker(
+                new CheckedRun(workload, IDS, NAMES, SEAT_COUNT, RETRY_WINDOW, true, true, _ -> false));
         checker.replay.setStartUnixMillis(START_MICROS / 1_000);
         Arrays.stream(indexes).forEach(checker.ledger::recordSubmission);
         checker.histories.getFirst().expectInitialState();

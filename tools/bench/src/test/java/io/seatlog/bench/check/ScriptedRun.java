@@ -106,8 +106,8 @@ final class ScriptedRun implements Workload {
     }
 
     ScriptedRun(boolean isExclusive) {
-        checker = new HistoryChecker(
-                new CheckedRun(this, IDS, List.of("a", "b", "c"), SEAT_COUNT, RETRY_WINDOW, isExclusive, _ -> false));
+        checker = new HistoryChecker(new CheckedRun(
+                this, IDS, List.of("a", "b", "c"), SEAT_COUNT, RETRY_WINDOW, isExclusive, true, _ -> false));
         checker.replay.setStartUnixMillis(START_MILLIS);
         checker.histories.getFirst().expectInitialState();
         replicas.forEach(Replica::reportGap);

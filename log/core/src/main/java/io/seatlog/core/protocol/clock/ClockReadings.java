@@ -1,5 +1,6 @@
 package io.seatlog.core.protocol.clock;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -37,6 +38,13 @@ final class ClockReadings {
     /** Returns the earliest time that a majority of all wall clocks has not passed. */
     long getMajorityUpperBound() {
         return estimates[majoritySize - 1];
+    }
+
+    /** Like {@link #getMajorityUpperBound}, if the clocks after {@code maxOffset} are wrong. */
+    long findMajorityUpperBound(long minOffset, long maxOffset) {
+        return Arrays.stream(estimates, 0, majoritySize)
+                .filter(estimate -> estimate <= maxOffset)
+                .reduce(minOffset, Math::max);
     }
 
     /** Returns the value nearest to {@code offset} that has no majority of all wall clocks on one side. */

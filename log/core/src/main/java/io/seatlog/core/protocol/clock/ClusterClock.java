@@ -122,13 +122,10 @@ public final class ClusterClock {
 
     /**
      * Returns how far cluster time may be behind if only a minority of the wall clocks is wrong. It is 0 for a lag that slewing
-     * closes, and for one at which no request of a correct clock's last retry window executes.
+     * closes. A clock is ignored if no request of its last retry window could execute.
      */
     public long getMaxLagMicros() {
-        return maxLagMicros > ClockReadings.STEP_THRESHOLD
-                        && maxLagMicros <= FutureRequestId.MAX_LEAD_MICROS + retryWindowMicros
-                ? maxLagMicros
-                : 0;
+        return maxLagMicros > ClockReadings.STEP_THRESHOLD ? maxLagMicros : 0;
     }
 
     /** Returns the local wall clock minus cluster time. */
@@ -259,7 +256,9 @@ public final class ClusterClock {
         boolean hadAgreed = Math.abs(leadOverMajority) <= ALERT_THRESHOLD;
         leadOverMajority = offset - readings.clampToMajority(offset);
         disagreementCount += hadAgreed && Math.abs(leadOverMajority) > ALERT_THRESHOLD ? 1 : 0;
-        maxLagMicros = readings.getMajorityUpperBound() - offset;
+        maxLagMicros =
+                readings.findMajorityUpperBound(offset, offset + FutureRequestId.MAX_LEAD_MICROS + retryWindowMicros)
+                        - offset;
     }
 
     /**
