@@ -3,6 +3,7 @@ package io.seatlog.simulator;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
+import com.google.common.primitives.Longs;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.ClockSample;
@@ -223,6 +224,7 @@ final class ClusterTimeChecker {
         }
         if (lastHeartbeat != null) {
             limitBounds.onPeersHeard(replica, heardMask);
+            excuseAmbiguousStart(replica, heardMask, lastHeartbeat.clock());
             checkHeartbeat(replica, lastHeartbeat);
         }
         for (ExecutorInput input : output.executorInputs()) {
@@ -230,6 +232,21 @@ final class ClusterTimeChecker {
                 checkExecution(replica, proposed.proposal().id().timestamp());
                 checkHoldExtension(replica, proposed.proposal().batch().maxLagMillis() * MILLISECOND);
             }
+        }
+    }
+
+    /** A replica takes a running time only up to the supported time, which a slow clock among too few peers lowers. */
+    void excuseAmbiguousStart(int replica, int heardMask, ClockSample sample) {
+        if (!sample.isEstablished() || startingUntil[replica] != UNBOUNDED) {
+            return;
+        }
+        long lagMicros = Longs.min(
+                baseErrorMicros + getTrueMicros() - sample.clusterMicros(),
+                findAmbiguousLagMicros(heardMask | 1 << replica),
+                maxLagMicros + MAX_UNCONFIRMED_LEAD);
+        if (lagMicros > maxLagMicros) {
+            maxLagMicros = lagMicros;
+            startWindow();
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterTimeCheckerTest {
@@ -159,6 +160,29 @@ class ClusterTimeCheckerTest {
 
         assertThat(checker.getClientMicros(Trace.EPOCH_MICROS - 5 * SECOND, 0b00111))
                 .isEqualTo(Trace.EPOCH_MICROS);
+    }
+
+    @ParameterizedTest(name = "slow by {0} ms, heard mask {1}, behind by {2} ms")
+    @CsvSource({
+        "3600, 6, 1760, true",
+        "3600, 14, 1760, false",
+        "0, 6, 1760, false",
+        "300, 6, 1760, false",
+        "3600, 6, 3600, false"
+    })
+    void excusesLagAtStartOnlyBesideSlowClockInBareMajority(
+            long slowMillis, int heardMask, long lagMillis, boolean isExcused) {
+        checker.onWallOffset(0, -slowMillis * MILLISECOND);
+        reportTime(0, -slowMillis * MILLISECOND, false);
+        long micros = Trace.EPOCH_MICROS - lagMillis * MILLISECOND;
+        checker.excuseAmbiguousStart(0, heardMask, new ClockSample(micros, 0, micros, true, storedTime, 0, 1, 0, 0));
+
+        if (isExcused) {
+            reportTime(0, -lagMillis * MILLISECOND, true);
+        } else {
+            assertThatThrownBy(() -> reportTime(0, -lagMillis * MILLISECOND, true))
+                    .hasMessageContaining("cluster time is behind");
+        }
     }
 
     @Test

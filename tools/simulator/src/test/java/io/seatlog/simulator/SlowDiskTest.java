@@ -76,6 +76,27 @@ class SlowDiskTest {
         });
     }
 
+    /** The limits still lead by over 20 s when the clock jumps. */
+    @Test
+    void replicaServesAfterMonotonicJumpWithinExtendedLimit() {
+        LoadedCluster.runScript(script -> {
+            script.setSyncDelay(ALL, 10 * SECOND);
+            script.scheduler.advanceTime(50 * SECOND);
+            script.setSyncDelay(ALL, 0);
+            script.scheduler.advanceTime(12 * SECOND);
+            script.runLoad(ALL, 20, 20, 3 * SECOND);
+            requireNonNull(script.cluster.hosts.getFirst().getProcess()).advanceMonotonicClock(12 * SECOND);
+            script.cluster.checkers.times.onMonotonicJump(0, 12 * SECOND);
+            script.scheduler.advanceTime(SECOND);
+            long startMicros = script.scheduler.getTime();
+            script.runLoad(ALL, 20, 20, 2 * SECOND);
+            script.scheduler.advanceTime(4 * SECOND);
+
+            assertThat(script.computeExecutedRatio(startMicros, LoadedCluster.FOREVER, 4 * SECOND))
+                    .isEqualTo(1);
+        });
+    }
+
     @Test
     void shortPauseCausesNoRefusal() {
         LoadedCluster.runScript(script -> {

@@ -52,6 +52,15 @@ class AmbiguousClocksTest extends ClockScenario {
                 R2);
     }
 
+    @Test
+    void slowClockAtStartEqualsJumpOfRunningReplicaBesideFastClock() {
+        long error = 1500 * MILLISECOND;
+        assertThat(startBesideRunningReplica(0, error)).isBetween(-MAX_ERROR, MAX_ERROR);
+        checkInvariants();
+
+        assertThat(startBesideRunningReplica(-error, 0)).isBetween(-error - MAX_ERROR, -error + MAX_ERROR);
+    }
+
     /** Here the later time must win, or no three replicas could serve after a downtime. */
     @Test
     void startAfterDowntimeEqualsStartAfterStepWhileRunningReplicasArePaused() {
@@ -69,6 +78,19 @@ class AmbiguousClocksTest extends ClockScenario {
             startProcesses(live);
         };
         assertThat(runHistory(stepHistory, live)).isEqualTo(readings);
+    }
+
+    /** Starts R1 and R2 beside R0, 5 s after the stored time by the clock of R2. Returns the time error of R2. */
+    private long startBesideRunningReplica(long ownErrorMicros, long peerErrorMicros) {
+        startWideAreaCluster();
+        crashReplicas(R1, R2, R3, R4);
+        runFor(5 * SECOND - ownErrorMicros);
+        getReplica(R0).monotonicOffsetMicros = peerErrorMicros;
+        setClockOffsets(peerErrorMicros, R0, R1);
+        setClockOffsets(ownErrorMicros, R2);
+        startProcesses(R1, R2);
+        runFor(3 * SECOND);
+        return getTimeError(R2);
     }
 
     /** Cluster time is correct after {@code fastHistory}, so it must be behind after {@code slowHistory}. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Outcome;
 import io.seatlog.core.testing.Request;
+import io.seatlog.core.message.Message.Heartbeat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -172,6 +173,51 @@ class SlowClockTest extends ClockScenario {
         runFor(5 * SECOND);
 
         assertExecutionFromSubmission(R0, createRequest("new", KEY));
+    }
+
+    /** Time continues from the stored time, so the timestamps that R0 has given up since then must pass again. */
+    @ParameterizedTest(name = "R0 restarts: {0}")
+    @ValueSource(booleans = {false, true})
+    void quorumServesAfterStepBackToStoredTime(boolean restartsAll) {
+        startThreeReplicas();
+        crashReplicas(R1);
+        // R2 stores the limits that R0 requests until its time is no longer synchronized.
+        runFor(2 * SECOND);
+        crashReplicas(R2);
+        runFor(SECOND);
+        // R1 confirms them, but no majority is in contact that could advance the stored time.
+        setClockOffsets(-9 * SECOND, R1);
+        startProcesses(R1);
+        runFor(3 * SECOND);
+        startProcesses(restartsAll ? LIVE : new int[] {R1, R2});
+
+        requireProgress(LIVE);
+        assertThat(getTimeError(R0)).isLessThan(-4 * SECOND);
+    }
+
+    @ParameterizedTest(name = "the running replica crashes: {0}")
+    @ValueSource(booleans = {false, true})
+    void replicaThatStartsWithSlowClockTakesRunningTimeOnceMajorityConfirmsIt(boolean crashesRunningReplica) {
+        startThreeReplicas();
+        crashReplicas(R1, R2);
+        runFor(5 * SECOND);
+        setClockOffsets(-1500 * MILLISECOND, R2);
+        cluster.addDropRule(packet -> packet.sender() != R2 && packet.receiver() != R2);
+        startProcesses(R1, R2);
+        runFor(3 * SECOND);
+        assertThat(listSent(Heartbeat.class, R2).getLast().clock().isEstablished())
+                .isTrue();
+        assertThat(getTimeError(R2)).isLessThan(-SECOND);
+
+        if (crashesRunningReplica) {
+            crashReplicas(R0);
+            runFor(SECOND);
+        }
+        cluster.clearDropRules();
+        startProcesses(R3, R4);
+        runFor(3 * SECOND);
+        assertThat(getTimeError(R2)).isBetween(-MAX_ERROR, MAX_ERROR);
+        requireProgressAtTrueTime(R1, R2, R3, R4);
     }
 
     private void assertExecutionFromSubmission(int replica, Request request) {

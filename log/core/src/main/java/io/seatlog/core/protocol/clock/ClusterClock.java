@@ -75,7 +75,7 @@ public final class ClusterClock {
     private long disagreementCount;
     private long maxLagMicros;
 
-    /** An established offset that this replica has stepped back from, and that the wall clocks may still confirm. */
+    /** An established offset that this replica has left or not fully adopted. The wall clocks may still confirm it. */
     private long abandonedOffset = NO_OFFSET;
 
     public ClusterClock(CoreConfig config) {
@@ -141,6 +141,11 @@ public final class ClusterClock {
     /** Returns how often {@link #getLeadOverMajorityMicros} has passed {@link #ALERT_THRESHOLD}, with either sign. */
     public long getDisagreementCount() {
         return disagreementCount;
+    }
+
+    /** Returns the latest cluster time that a majority has reported. It never decreases. */
+    public long getStoredMicros() {
+        return storedTime.clusterMicros();
     }
 
     /** Notes a cluster time that a majority has reached, as derived from durable state. */
@@ -324,6 +329,7 @@ public final class ClusterClock {
             if (phase != Phase.ESTABLISHED) {
                 phase = Phase.ESTABLISHED;
                 offset = Math.min(peer.estimateOffset(wallOffset), Math.max(median, supported));
+                abandonedOffset = Math.max(abandonedOffset, peer.lower());
             } else if (Math.abs(nearest - median) < Math.abs(offset - median) && !peer.agreesWith(offset)) {
                 offset = peer.agreesWith(median) ? median : nearest;
             }

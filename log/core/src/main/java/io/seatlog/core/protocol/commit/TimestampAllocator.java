@@ -182,10 +182,10 @@ public final class TimestampAllocator {
         }
         if (policy.isOn()) {
             leaseThrough =
-                    Math.max(leaseThrough, Math.min(clock.getClusterMicros() + Timeouts.LEASE_LEAD, rejoin.getLimit()));
+                    Math.max(leaseThrough, Math.min(clock.getClusterMicros() + Timeouts.LEASE_LEAD, rejoin.getLeaseLimit()));
         }
         return new Announcement(
-                unused, Math.max(leaseFrom, rejoin.getRejoinThrough()), Math.min(leaseThrough, rejoin.getLimit()));
+                unused, Math.max(leaseFrom, rejoin.getRejoinThrough()), Math.min(leaseThrough, rejoin.getLeaseLimit()));
     }
 
     /**

@@ -183,7 +183,13 @@ public final class Rejoin {
         return isVerified() && incarnations.equals(records.getIncarnations());
     }
 
+    /** Cluster time can step back to the stored time, and commands then wait until the used timestamps have passed. */
     public long getLimit() {
+        return Math.min(records.getConfirmedLimit(), clock.getStoredMicros() + Timeouts.MAX_LEAD_OVER_STORED_TIME);
+    }
+
+    /** A lease uses up no timestamps, so only the confirmed limit bounds it. */
+    public long getLeaseLimit() {
         return records.getConfirmedLimit();
     }
 

@@ -87,6 +87,9 @@ public final class Timeouts {
 
     public static final long MAX_ABSTENTION_LEAD = Proposal.STALENESS_BOUND_MICROS + 500_000;
 
+    /** How far beyond the stored time a replica uses timestamps: an abstention, and the age of a majority's reports. */
+    public static final long MAX_LEAD_OVER_STORED_TIME = MAX_ABSTENTION_LEAD + CONTACT;
+
     /** How far ahead of the clock a lease ends. It outlasts a failure until abstentions replace it. */
     public static final long LEASE_LEAD = 2_000_000;
 
