@@ -36,6 +36,7 @@ import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.message.Message.Waiting;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.catchup.BacklogLimit;
 import io.seatlog.core.protocol.catchup.CatchUp;
@@ -81,7 +82,7 @@ record MessageDispatcher(
         boolean isCurrent = rejoin.onEnvelope(sender, envelope);
         for (Message message : envelope.messages()) {
             if (isCurrent ? backlogLimit.canHandle(sender, message) : message.isProbeTraffic()) {
-                handleMessage(sender, message);
+                handleMessage(sender, message, envelope.position());
                 finishStep();
             }
         }
@@ -100,11 +101,11 @@ record MessageDispatcher(
             if (message == null) {
                 return;
             }
-            handleMessage(self, message);
+            handleMessage(self, message, outbox.getPosition());
         }
     }
 
-    private void handleMessage(int sender, Message message) {
+    private void handleMessage(int sender, Message message, long senderPosition) {
         switch (message) {
             case PreAccept(Proposal proposal) -> {
                 policy.onProposal(proposal);
@@ -175,7 +176,7 @@ record MessageDispatcher(
                     onSnapshotFetched.accept(snapshot.recordTransfer(sender));
                 }
             }
-            case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
+            case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat, senderPosition);
             case Message.ClockReport report -> detector.onClockReport(sender, report);
             case Unused(Interval interval) -> {
                 store.markUnused(sender, interval);
@@ -225,14 +226,15 @@ record MessageDispatcher(
         recovery.onRecoverOk(sender, reply);
     }
 
-    private void onHeartbeat(int sender, Heartbeat heartbeat) {
+    private void onHeartbeat(int sender, Heartbeat heartbeat, long senderPosition) {
+        var position = new LogPosition(rejoin.getRecords().getIncarnation(sender), senderPosition);
         if (backlogLimit.isIgnored(sender)) {
             rejoin.rejoinIfSuperseded(heartbeat.incarnations());
-            detector.onHeartbeat(sender, heartbeat);
+            detector.onHeartbeat(sender, heartbeat, position);
             return;
         }
         rejoin.onHeartbeat(sender, heartbeat);
-        detector.onHeartbeat(sender, heartbeat);
+        detector.onHeartbeat(sender, heartbeat, position);
         Announcement announcement = heartbeat.announcement();
         if (announcement != null) {
             store.markUnused(sender, announcement.unused());

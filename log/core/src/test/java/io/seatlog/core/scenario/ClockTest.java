@@ -213,6 +213,27 @@ class ClockTest extends ClockScenario {
     }
 
     @Test
+    void lateHeartbeatsDoNotDisplaceThoseOfProcessWithLowerMonotonicTime() {
+        startWideAreaCluster();
+        crashReplicas(R3, R4);
+        runFor(3 * SECOND);
+        List<Packet> latePackets = cluster.sentPackets.reversed().stream()
+                .filter(packet -> packet.sender() == R0 && packet.receiver() <= R2 && packet.hasType(Heartbeat.class))
+                .limit(2)
+                .toList();
+        getReplica(R0).monotonicOffsetMicros = -HOUR;
+        startProcesses(R0);
+        Request request = createRequest("x", KEY);
+        for (int step = 0; step < 1_000 && !hasExecuted(R0, request); step++) {
+            latePackets.forEach(cluster::deliverPacket);
+            submitRequest(R0, request);
+            runFor(5 * MILLISECOND);
+        }
+
+        assertThat(hasExecuted(R0, request)).isTrue();
+    }
+
+    @Test
     void ignoresHeartbeatsThatAnswerPreviousProcess() {
         startWideAreaCluster();
         List<Packet> latePackets = cluster.sentPackets.stream()

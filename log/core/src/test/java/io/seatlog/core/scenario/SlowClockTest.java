@@ -3,8 +3,8 @@ package io.seatlog.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Outcome;
-import io.seatlog.core.testing.Request;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.testing.Request;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -181,8 +181,8 @@ public final class TimestampAllocator {
             earlyMessages.sendUnused(unused);
         }
         if (policy.isOn()) {
-            leaseThrough =
-                    Math.max(leaseThrough, Math.min(clock.getClusterMicros() + Timeouts.LEASE_LEAD, rejoin.getLeaseLimit()));
+            leaseThrough = Math.max(
+                    leaseThrough, Math.min(clock.getClusterMicros() + Timeouts.LEASE_LEAD, rejoin.getLeaseLimit()));
         }
         return new Announcement(
                 unused, Math.max(leaseFrom, rejoin.getRejoinThrough()), Math.min(leaseThrough, rejoin.getLeaseLimit()));

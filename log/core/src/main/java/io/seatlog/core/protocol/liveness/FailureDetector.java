@@ -6,6 +6,7 @@ import io.seatlog.core.message.Message.ClockReport;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.Timeouts;
@@ -65,17 +66,16 @@ public final class FailureDetector {
         peers.forEach(peer -> peer.syncDelayMicros = delayMicros);
     }
 
-    public void onHeartbeat(int sender, Heartbeat heartbeat) {
+    public void onHeartbeat(int sender, Heartbeat heartbeat, LogPosition position) {
         long now = clock.getMonotonicMicros();
         Peer peer = getPeer(sender);
-        // Ignores an overtaken heartbeat, but only briefly: after a restart the peer's monotonic time may be lower.
-        if (peer.heartbeat != null
-                && heartbeat.clock().monotonicMicros() < peer.heartbeat.clock().monotonicMicros()
-                && now - peer.heartbeatReceivedAt < Timeouts.MIN_SUSPICION) {
+        // Ignores overtaken heartbeats only briefly, since they still show that the peer is alive.
+        if (isOvertaken(peer, heartbeat, position) && now - peer.heartbeatReceivedAt < Timeouts.MIN_SUSPICION) {
             return;
         }
         Announcement previous = peer.heartbeat == null ? null : peer.heartbeat.announcement();
         peer.heartbeat = heartbeat;
+        peer.heartbeatPosition = position;
         peer.heartbeatReceivedAt = now;
         peer.truncatedThrough = heartbeat.truncatedThrough();
         ClockSample sample = heartbeat.clock();
@@ -95,6 +95,13 @@ public final class FailureDetector {
                         || !previous.unused().equals(announcement.unused()))) {
             onTimestampAnnounced(sender, announcement.unused().through());
         }
+    }
+
+    /** A restart can lower the peer's monotonic time, but it raises the log position. */
+    private static boolean isOvertaken(Peer peer, Heartbeat heartbeat, LogPosition position) {
+        return (peer.heartbeat != null && position.equals(peer.heartbeatPosition))
+                ? heartbeat.clock().monotonicMicros() < peer.heartbeat.clock().monotonicMicros()
+                : position.isBefore(peer.heartbeatPosition);
     }
 
     public void onClockReport(int sender, ClockReport report) {

@@ -3,6 +3,7 @@ package io.seatlog.core.protocol.liveness;
 import io.seatlog.core.message.Message.ClockReport;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.stream.IntStream;
@@ -21,6 +22,9 @@ public final class Peer {
     public @Nullable Heartbeat heartbeat;
 
     public long heartbeatReceivedAt;
+
+    /** The end of the peer's log when it sent {@link #heartbeat}. */
+    LogPosition heartbeatPosition = new LogPosition(0, 0);
 
     /** When the latest heartbeat of this replica that the peer has echoed was sent. */
     long echoSentAt;
