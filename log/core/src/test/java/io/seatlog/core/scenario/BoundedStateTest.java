@@ -133,6 +133,21 @@ class BoundedStateTest extends Scenario {
         settleCluster();
     }
 
+    /** R3 reports that it has truncated nothing, but R4 ignores more than f peers, and so sends no pull. */
+    @Test
+    void fullLaggardFetchesSnapshotAlthoughOnePeerRetainsItsInstances() {
+        startLaggard(createSettings());
+        cluster.addDropRule(BoundedStateTest::isPack);
+        runLoad(8 * SECOND, _ -> false);
+        cluster.setRewriteRule(packet -> packet.sender() == R3 && packet.message() instanceof Heartbeat heartbeat
+                ? new Packet(R3, packet.receiver(), packet.incarnation(), packet.position(), clearTruncation(heartbeat))
+                : packet);
+        runFor(6 * SECOND);
+
+        cluster.clearDropRules();
+        runUntil(() -> getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) > 0);
+    }
+
     /** HTTP and unary callers cannot mark a retry. */
     @Test
     void onlyRequestsFromBeforeTheQuorumLossUseTheReserveWithoutAMark() {
@@ -458,6 +473,25 @@ class BoundedStateTest extends Scenario {
         runLoad(18 * SECOND, _ -> false);
         assertThat(getReplica(R4).getMetric(Metric.EXECUTION_LAG_MICROS)).isBetween(2 * SECOND, 4 * SECOND);
         settleCluster();
+    }
+
+    private static Heartbeat clearTruncation(Heartbeat heartbeat) {
+        return new Heartbeat(
+                heartbeat.clock(),
+                heartbeat.announcement(),
+                heartbeat.hasQuorum(),
+                heartbeat.stuckMask(),
+                heartbeat.load(),
+                heartbeat.table(),
+                heartbeat.backlog(),
+                0,
+                heartbeat.knownThrough(),
+                heartbeat.decidedThrough(),
+                heartbeat.requestedLimit(),
+                heartbeat.storedLimit(),
+                heartbeat.incarnations(),
+                heartbeat.diskState(),
+                heartbeat.isWarm());
     }
 
     private static boolean isPack(Packet packet) {

@@ -112,13 +112,15 @@ public final class BacklogLimit {
      * so they continue near the watermark, where instances execute and are dropped.
      */
     long getPullLimit() {
-        int ignoredCount = Integer.bitCount(getIgnoredMask());
-        if (ignoredCount == 0) {
+        if (getIgnoredMask() == 0) {
             return Long.MAX_VALUE;
         }
-        return ignoredCount > config.thresholds().maxFailures()
-                ? Long.MIN_VALUE
-                : store.getDecidedWatermark() + Proposal.STALENESS_BOUND_MICROS;
+        return needsSnapshot() ? Long.MIN_VALUE : store.getDecidedWatermark() + Proposal.STALENESS_BOUND_MICROS;
+    }
+
+    /** Whether {@link #getPullLimit} allows no pull, even from a peer that retains the missing instances. */
+    boolean needsSnapshot() {
+        return Integer.bitCount(getIgnoredMask()) > config.thresholds().maxFailures();
     }
 
     /** Of an ignored peer, only the messages that add no state are handled. Its heartbeat may only show contact. */

@@ -245,7 +245,7 @@ public final class CatchUp {
             pullNextSlice(coordinator, new Interval(decidedThrough, reportedKnown), retainingMask, getDecided);
             return;
         }
-        Peer source = chooseSource(retainingMask);
+        Peer source = backlogLimit.needsSnapshot() ? null : chooseSource(retainingMask);
         Peer snapshotSource = chooseSource(aheadMask & ~retainingMask);
         // The only peers that still retain the instances may be unable to deliver them.
         if (snapshotSource != null
