@@ -18,6 +18,7 @@ import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.model.Proposal;
 import io.seatlog.simulator.Network.BandwidthLimit;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
@@ -56,11 +57,11 @@ class FaultyMinorityTest {
 
     /**
      * The first step of both seeds' failure: a snapshot, which makes the outcomes of all pending commands unknown. If the
-     * pulls of R0 are lost for 2.2 s, its peers still have the decisions only because of {@code PullRetention}.
+     * pulls of R0 are lost, that lasts until its peers still have the decisions only because of {@code PullRetention}.
      */
     @ParameterizedTest
-    @CsvSource({"0.6, 0", "0.7, 0", "0.6, 2200", "0.7, 2200"})
-    void quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas(double lossProbability, int pullOutageMillis) {
+    @CsvSource({"0.6, false", "0.7, false", "0.6, true", "0.7, true"})
+    void quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas(double lossProbability, boolean losesPulls) {
         ScriptedCluster script = startCluster();
         List.of(
                         Accept.class,
@@ -76,7 +77,9 @@ class FaultyMinorityTest {
                 .forEach(type -> script.dropMessages(0b10100, 0b00001, type, FOREVER));
         script.cluster.network.addImpairment(
                 new Impairment(Effect.DROP, 0b10100, ALL_MASK, Message.class, lossProbability, 0), FOREVER);
-        script.dropMessages(0b00001, ALL_MASK, Message.Pull.class, pullOutageMillis * MILLISECOND);
+        if (losesPulls) {
+            dropPullsUntilRetentionEnds(script);
+        }
         script.assertProgress(0b01011);
         assertThat(script.cluster.listHosts(0b01011))
                 .map(host -> host.getProcess().getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL))
@@ -124,6 +127,17 @@ class FaultyMinorityTest {
     @Test
     void proposedCommandsAreDecidedWhileTheQuorumNeedsAFullLaggard() {
         assertOutcomesInTime(crashTwoBesideFullLaggard());
+    }
+
+    /** Drops the pulls of R0 until R1 and R3 have executed more than the staleness bound beyond its decided watermark. */
+    private static void dropPullsUntilRetentionEnds(ScriptedCluster script) {
+        long retainedUntil = script.getHost(0).getProcess().getMetric(Metric.DECIDED_WATERMARK_MICROS)
+                + Proposal.STALENESS_BOUND_MICROS;
+        if (!script.cluster.allProcessesMatch(
+                0b01010, process -> process.getMetric(Metric.EXECUTED_WATERMARK_MICROS) > retainedUntil)) {
+            script.dropMessages(0b00001, ALL_MASK, Message.Pull.class, 20 * MILLISECOND);
+            script.scheduler.schedule(10 * MILLISECOND, () -> dropPullsUntilRetentionEnds(script));
+        }
     }
 
     /** A probe throws a {@link Violation} unless its command executes or is refused within 5 s. */
