@@ -65,6 +65,9 @@ final class ClusterTimeChecker {
     /** The same for a time that a jump of the monotonic clock has advanced. */
     private final long[] jumpedUntil;
 
+    /** Per replica, until when it can hold samples whose round trip spans its suspension. */
+    private final long[] resumingUntil;
+
     /** Per replica, the lowest lag of its established time since its last start or suspension. */
     private final long[] minLagByReplica;
 
@@ -119,6 +122,7 @@ final class ClusterTimeChecker {
         wrongUntil = new long[scenario.getReplicaCount()];
         slowUntil = new long[scenario.getReplicaCount()];
         jumpedUntil = new long[scenario.getReplicaCount()];
+        resumingUntil = new long[scenario.getReplicaCount()];
         minLagByReplica = new long[scenario.getReplicaCount()];
         Arrays.fill(minLagByReplica, UNBOUNDED);
     }
@@ -172,6 +176,7 @@ final class ClusterTimeChecker {
     /** Cluster time loses the suspension if no replica in contact has measured it. */
     void onSuspension(int replica, long durationMicros) {
         maxLagMicros += durationMicros;
+        resumingUntil[replica] = context.getTime() + durationMicros + MAX_SAMPLE_AGE;
         lowestErrorMicros -= durationMicros;
         minLagByReplica[replica] = UNBOUNDED;
         startWindow();
@@ -314,7 +319,7 @@ final class ClusterTimeChecker {
 
     /** A peer's suspension excuses no loss of time here, unless a slow wall clock confirms it. */
     private void checkNoTimeLost(int replica, long lagMicros) {
-        if (findMask(slowUntil) != 0 || findMask(jumpedUntil) != 0) {
+        if (findMask(slowUntil) != 0 || findMask(jumpedUntil) != 0 || resumingUntil[replica] > context.getTime()) {
             minLagByReplica[replica] = UNBOUNDED;
             return;
         }

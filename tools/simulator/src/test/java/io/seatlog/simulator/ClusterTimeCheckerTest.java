@@ -117,6 +117,18 @@ class ClusterTimeCheckerTest {
     }
 
     @Test
+    void allowsResumedReplicaToStepBackOnlyWhileItHoldsStaleSamples() {
+        checker.onSuspension(0, ERROR);
+        scheduler.advanceTime(ERROR);
+        reportTime(0, 0, true);
+        reportTime(0, -ERROR, true);
+
+        scheduler.advanceTime(600 * MILLISECOND);
+        reportTime(0, 0, true);
+        assertThatThrownBy(() -> reportTime(0, -ERROR, true)).hasMessageContaining("has fallen behind");
+    }
+
+    @Test
     void rejectsRunningReplicaThatFollowsSuspendedOne() {
         reportFromAll(0, true);
         checker.onSuspension(0, ERROR);
