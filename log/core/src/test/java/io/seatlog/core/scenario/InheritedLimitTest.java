@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first start on logs of an earlier release, which have a limit that a wrong clock has requested. */
 class InheritedLimitTest extends ClockScenario {
@@ -114,20 +115,29 @@ class InheritedLimitTest extends ClockScenario {
     @ParameterizedTest(name = "its disk is lost: {0}")
     @ValueSource(booleans = {false, true})
     void othersServeBesideReplicaThatHasAnnouncedUpToLimit(boolean isDiskLost) {
-        stopWithInheritedLimit(false);
-        long through = cluster.getTime() + LEAD - 3 * SECOND;
-        ProposerState state = getReplica(R4).listRecords(ProposerState.class).getLast();
-        appendRecord(R4, new ProposerState(state.previousTimestamp(), state.previousDeps(), through));
-        appendRecord(R4, new Promise(R0, Ballots.NOP_ONLY, through));
-        appendRecord(R3, new CommitNop(R4, List.of(new Interval(state.previousTimestamp(), through))));
-        if (isDiskLost) {
-            getReplica(R4).eraseDisk();
-        }
-        startProcesses(ALL);
+        upgradeAfterAnnouncementUpToLimit(isDiskLost);
 
         runUntilServing(R0, R1, R2, R3);
         requireProgressAtTrueTime(R0, R1, R2, R3);
         assertThat(getReplica(R4).getState()).isEqualTo(LogStatus.State.CATCHING_UP);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its timestamps are decided up to the limit", withExceptions = AssertionError.class)
+    void replicaThatHasAnnouncedUpToLimitServesAfterUpgrade() {
+        upgradeAfterAnnouncementUpToLimit(/* isDiskLost= */ false);
+
+        runUntilServing(ALL);
+        requireProgressAtTrueTime(ALL);
+    }
+
+    @Test
+    @ExpectedToFail(value = "its timestamps are decided up to the limit", withExceptions = AssertionError.class)
+    void replicaThatHasAnnouncedUpToLimitServesOnEmptyDisk() {
+        upgradeAfterAnnouncementUpToLimit(/* isDiskLost= */ true);
+
+        runUntilServing(ALL);
+        requireProgressAtTrueTime(ALL);
     }
 
     @Test
@@ -151,6 +161,20 @@ class InheritedLimitTest extends ClockScenario {
         assertThat(getReplica(R0).getState()).isEqualTo(LogStatus.State.REJOINING);
         runUntilServing(ALL);
         requireProgressAtTrueTime(ALL);
+    }
+
+    /** R4 has announced its timestamps as unused almost up to the limit, and R3 has logged them as decided. */
+    private void upgradeAfterAnnouncementUpToLimit(boolean isDiskLost) {
+        stopWithInheritedLimit(false);
+        long through = cluster.getTime() + LEAD - 3 * SECOND;
+        ProposerState state = getReplica(R4).listRecords(ProposerState.class).getLast();
+        appendRecord(R4, new ProposerState(state.previousTimestamp(), state.previousDeps(), through));
+        appendRecord(R4, new Promise(R0, Ballots.NOP_ONLY, through));
+        appendRecord(R3, new CommitNop(R4, List.of(new Interval(state.previousTimestamp(), through))));
+        if (isDiskLost) {
+            getReplica(R4).eraseDisk();
+        }
+        startProcesses(ALL);
     }
 
     private void stopWithInheritedLimit(boolean hasMarkers) {

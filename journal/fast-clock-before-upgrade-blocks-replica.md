@@ -1,0 +1,17 @@
+# A replica that had a fast clock under 0.3.0 stays CATCHING_UP
+
+**Open. Found by** an independent tester (a model). Under 0.3.0, one replica was down, one clock stepped 1 h ahead, and another replica
+restarted with a clock 1 h ahead. After the upgrade, with five correct clocks, that replica stayed `CATCHING_UP` with a lag under 0.4 s and no
+notice (4 of 4 runs, watched for 50 to 60 s). It did the same on an empty directory, and under 0.3.0 without the upgrade. It votes, and the
+other four serve. With d081118 as the old release, all five serve.
+
+**Cause.** 0.3.0 decided the replica's timestamps as unused up to 1 h ahead. `TimestampAllocator.getNextTimestamp` starts above them, and
+`Readiness.canPropose` refuses a timestamp that far ahead of cluster time. A rejoin learns the decisions again from the peers. A script with
+such logs gives the same symptom; the tester's logs were not inspected.
+
+**No fix was tried.** A decided timestamp cannot take a command, and a command stamped above the decided ones would not execute for an hour.
+Moving cluster time there would [expire all holds](upgrade-moves-cluster-time-ahead.md). By the code, the replica serves again when cluster
+time nears the end of the decided range. Until then, clients have to use the other replicas.
+
+**Tests,** expected to fail: `InheritedLimitTest.replicaThatHasAnnouncedUpToLimitServesAfterUpgrade` and
+`replicaThatHasAnnouncedUpToLimitServesOnEmptyDisk`. `othersServeBesideReplicaThatHasAnnouncedUpToLimit` passes with the same setup.
