@@ -14,6 +14,9 @@ restore nothing.
 
 **Test.** `SlowClockTest.timeReturnsOnceMajorityOfClocksConfirmsIt`; all six cases failed before.
 
+**A regression,** found by the simulator. A replica also remembered the time of its own monotonic jump. A later step of a majority of the clocks "proved" part of it, and moved
+cluster time 2.7 s ahead. The wall clocks must now be within 1.8 s on both sides (`stepOfAllClocksRestoresNoPartOfJumpedTimeWhileTimeIsBehind`).
+
 **Rejected.** Keeping the two provisional is not enough: a starting replica takes the frozen one's established time. Making all three provisional
 lets any two fast clocks among three end an established time.
 

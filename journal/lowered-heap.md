@@ -15,3 +15,11 @@ the table at all times could stop every replica at once.
 A short log is executed after the first heartbeats, so the peers may apply the low limit until the replica returns.
 
 **Tests.** `TableLimitTest.replicaPullsNoCommandsFarAboveItsLimit`, and the three tests of a table or snapshot that does not fit in `HeapLimitTest`.
+
+## The refusal stopped an upgrade
+
+An independent tester (a model) upgraded from d081118 with an unchanged heap and a table of 1.8 times the new limit. All five replicas migrated their directories and
+then refused to start, although the table fitted. The refusal now starts at 3 times the limit, above the half of the heap that earlier releases allowed on the default heap
+(`HeapBudgetTest.startsWithTableThatEarlierReleaseAdmittedOnSameHeap`). In return, a table just below that may exhaust the heap instead of being refused; that was not measured.
+
+The same tester showed that an idle replica keeps an expired table in its snapshot. The remedy in docs/sizing.md now includes the read that causes a new one.

@@ -62,8 +62,8 @@ public record HeapBudget(
     /** Commands in flight and the granularity of the index take a table beyond its limit by up to the limit divided by this. */
     private static final int TABLE_EXCESS_DIVISOR = 8;
 
-    /** A table from the data directory may exceed its limit by the limit divided by this, which is about the collector's share. */
-    private static final int STORED_TABLE_EXCESS_DIVISOR = 2;
+    /** A table from the data directory may exceed its limit by this multiple of it. Earlier releases allowed half of the heap. */
+    private static final int STORED_TABLE_EXCESS_FACTOR = 2;
 
     /** Creates a budget with the reserve for the reference load. */
     public HeapBudget(
@@ -159,10 +159,11 @@ public record HeapBudget(
     }
 
     private void checkStoredBytes(String subject, long byteCount, long shareBytes) {
-        long maxBytes = LongMath.saturatedAdd(shareBytes, maxDeduplicationBytes / STORED_TABLE_EXCESS_DIVISOR);
+        long maxBytes = LongMath.saturatedAdd(
+                shareBytes, LongMath.saturatedMultiply(maxDeduplicationBytes, STORED_TABLE_EXCESS_FACTOR));
         checkArgument(
                 byteCount <= maxBytes,
-                "the %s in the data directory needs at least %s MiB, but the maximum heap allows %s MiB: start with a larger -Xmx, such as the previous one",
+                "the %s in the data directory needs at least %s MiB, but the maximum heap allows %s MiB: start with a larger -Xmx",
                 subject,
                 Math.ceilDiv(byteCount, 1 << 20),
                 maxBytes >> 20);

@@ -2,6 +2,7 @@ package io.seatlog.core.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,15 @@ class HeapBudgetTest {
         long retryIndexMib = 8;
         long collectorMib = (heapMib - fixedMib - listenerMib) / 9;
         assertThat((totalBytes >> 20) + fixedMib + retryIndexMib + collectorMib).isLessThanOrEqualTo(heapMib);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"350, 64, 65", "2048, 384, 1024", "4096, 512, 2048"})
+    void startsWithTableThatEarlierReleaseAdmittedOnSameHeap(long heapMib, long listenerMib, long tableMib) {
+        var budget = HeapBudget.divideHeap(heapMib << 20, 1 << 20, 0, listenerMib << 20, 17);
+
+        assertThatNoException().isThrownBy(() -> budget.checkStoredTable(tableMib << 20));
+        assertThatIllegalArgumentException().isThrownBy(() -> budget.checkStoredTable((heapMib * 3 / 4) << 20));
     }
 
     @Test

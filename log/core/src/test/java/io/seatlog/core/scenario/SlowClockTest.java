@@ -53,6 +53,23 @@ class SlowClockTest extends ClockScenario {
         requireProgressAtTrueTime(LIVE);
     }
 
+    @Test
+    void stepOfAllClocksRestoresNoPartOfJumpedTimeWhileTimeIsBehind() {
+        startWideAreaCluster();
+        suspendMachines(3 * SECOND, ALL);
+        setClockOffsets(-3 * SECOND, R2);
+        runFor(2 * SECOND);
+        getReplica(R4).monotonicOffsetMicros += DAY;
+        runFor(3 * SECOND);
+        crashReplicas(R1);
+        setClockOffsets(3 * SECOND, R0, R1, R3, R4);
+
+        for (int step = 0; step < 100; step++) {
+            runFor(30 * MILLISECOND);
+            assertThat(getTimeError(R4)).isLessThanOrEqualTo(MAX_ERROR);
+        }
+    }
+
     /** An earlier start would shorten the hold when cluster time steps forward. */
     @ParameterizedTest(name = "slow by {0} ms, frozen: {1}")
     @CsvSource({"1000, false", "3000, false", "9000, false", "1000, true", "3000, true", "9000, true"})

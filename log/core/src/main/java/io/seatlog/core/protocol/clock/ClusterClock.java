@@ -268,7 +268,7 @@ public final class ClusterClock {
 
     /**
      * Among a bare majority, one frozen replica looks like a jump of the others' clocks, and they step back to its time.
-     * They return as far as the wall clocks later prove. Wall clocks far beyond the abandoned time have stepped.
+     * They return as far as the wall clocks later prove. Wall clocks far from the abandoned time have stepped.
      *
      * @param establishedOffset the offset before this adjustment, or {@link #NO_OFFSET} if it was not established
      */
@@ -281,7 +281,8 @@ public final class ClusterClock {
         }
         long proven = readings.findProvenOffset(getWrongClockThreshold());
         long target = Math.min(abandonedOffset, proven);
-        if (target > offset + ClockReadings.STEP_THRESHOLD && proven <= abandonedOffset + MAX_UNCONFIRMED_LEAD) {
+        if (target > offset + ClockReadings.STEP_THRESHOLD
+                && Math.abs(proven - abandonedOffset) <= MAX_UNCONFIRMED_LEAD) {
             offset = target;
         }
         if (Math.min(abandonedOffset, readings.getMajorityUpperBound()) <= offset + OffsetBounds.TOLERANCE) {
