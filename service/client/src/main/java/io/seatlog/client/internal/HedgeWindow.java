@@ -4,7 +4,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the hedges on one stream to what its link has been measured to deliver. They are sent in rounds, each followed
- * by a ping. The pong's delay beyond the round trip is the round's transfer time. It reads no clock.
+ * by a ping. The pong's delay beyond the round trip is the round's transfer time. A paced round also starts with a
+ * ping, since a delay that both pongs have is not caused by the round. It reads no clock.
  */
 final class HedgeWindow {
     /** The first message of a round can have this many commands, about 8 KB, whatever was measured. */
@@ -12,6 +13,8 @@ final class HedgeWindow {
 
     private static final long TARGET_TRANSFER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_GROWTH_FACTOR = 32;
+    /** A retransmission can deliver both pings at once on a slow link, so their spacing justifies only fourfold growth. */
+    private static final long MIN_PONG_SPACING_NANOS = TARGET_TRANSFER_NANOS / 4;
     /** Paced rounds occupy the link for a sixteenth of the time. */
     private static final int PAUSE_PER_TRANSFER_TIME = 15;
 
@@ -22,6 +25,9 @@ final class HedgeWindow {
     private boolean isRoundPaced;
     private boolean isAwaitingPong;
     private long pingNanos;
+    private long startPingNanos;
+    private boolean isAwaitingStartPong;
+    private long startPongNanos;
     private int previousCommandCount;
     private long measuredCommandsPerSecond;
     private long measuredLimit;
@@ -39,7 +45,9 @@ final class HedgeWindow {
         if (nowNanos - pauseEndNanos < 0 && measuredCommandsPerSecond <= 2 * answersPerSecond) {
             return 0;
         }
-        return getCapacity(hasMeasurement(nowNanos) ? measuredLimit : 0);
+        // The uplink carries at least the answered rate, and a smaller round would measure mostly jitter.
+        long minLimit = answersPerSecond * TARGET_TRANSFER_NANOS / TimeUnit.SECONDS.toNanos(1);
+        return getCapacity(Math.max(hasMeasurement(nowNanos) ? measuredLimit : 0, minLimit));
     }
 
     /**
@@ -51,8 +59,17 @@ final class HedgeWindow {
         return getCapacity(Math.max(limit, minLimit));
     }
 
-    void recordHedge(int commandCount, boolean isPaced) {
-        isRoundPaced = isPaced;
+    boolean isRoundEmpty() {
+        return roundCommandCount == 0;
+    }
+
+    void startPacedRound(long sentNanos) {
+        isRoundPaced = true;
+        isAwaitingStartPong = true;
+        startPingNanos = sentNanos;
+    }
+
+    void recordHedge(int commandCount) {
         roundCommandCount += commandCount;
     }
 
@@ -65,12 +82,20 @@ final class HedgeWindow {
         pingNanos = sentNanos;
     }
 
-    /** Returns true if the ping of {@code sentNanos} was the one that ends the round. */
+    /** Returns true if the ping of {@code sentNanos} started or ended the round. */
     boolean recordPong(long sentNanos, long roundTripNanos, long nowNanos) {
+        if (isAwaitingStartPong && sentNanos == startPingNanos) {
+            isAwaitingStartPong = false;
+            startPongNanos = nowNanos;
+            return true;
+        }
         if (!isAwaitingPong || sentNanos != pingNanos) {
             return false;
         }
         long transferNanos = Math.max(1, nowNanos - sentNanos - roundTripNanos);
+        if (isRoundPaced) {
+            transferNanos = Math.min(transferNanos, Math.max(nowNanos - startPongNanos, MIN_PONG_SPACING_NANOS));
+        }
         measuredCommandsPerSecond = TimeUnit.SECONDS.toNanos(roundCommandCount) / transferNanos;
         measuredLimit = Math.min(
                 roundCommandCount * TARGET_TRANSFER_NANOS / transferNanos,
@@ -79,6 +104,7 @@ final class HedgeWindow {
                 nowNanos + (isRoundPaced ? Math.min(transferNanos * PAUSE_PER_TRANSFER_TIME, MAX_PAUSE_NANOS) : 0);
         previousCommandCount = roundCommandCount;
         roundCommandCount = 0;
+        isRoundPaced = false;
         isAwaitingPong = false;
         return true;
     }

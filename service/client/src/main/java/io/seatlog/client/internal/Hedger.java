@@ -52,7 +52,7 @@ final class Hedger {
             }
             Transmission hedge = supersedeCommands(source, attempt, capacity, nowNanos);
             if (!hedge.isObsolete(nowNanos)) {
-                target.getHedgeWindow().recordHedge(hedge.indexes.cardinality(), source.health.isReady());
+                target.prepareHedge(hedge.indexes.cardinality(), source.health.isReady(), nowNanos);
                 sendQueue.sendAttempt(hedge, target, nowNanos);
             }
         }

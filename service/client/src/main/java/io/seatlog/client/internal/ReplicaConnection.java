@@ -158,6 +158,15 @@ public final class ReplicaConnection {
         return hedgeWindow;
     }
 
+    /** Counts a hedge that is about to be sent, and sends the ping that starts a paced round. */
+    void prepareHedge(int commandCount, boolean isPaced, long nowNanos) {
+        if (isPaced && hedgeWindow.isRoundEmpty()) {
+            hedgeWindow.startPacedRound(nowNanos);
+            writePing(nowNanos);
+        }
+        hedgeWindow.recordHedge(commandCount);
+    }
+
     /** Sends the ping that measures the hedges since the last call, if there were any. */
     void endHedgeRound(long nowNanos) {
         if (hedgeWindow.isPingDue()) {
