@@ -38,7 +38,7 @@ the same step, before a peer that had missed the decision could even hear of it.
 
 **Tests.** `CompactionTest.peerThatMissesTheDecisionAtTheEndOfAStallPullsIt` fails without the fix. So do the two cases of
 `FaultyMinorityTest.quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas` in which a replica's pulls are lost: it installs a snapshot.
-That loss lasts until the peers' ordinary retention ends. With 70% loss, 0 of 60 schedules then fail, and 56 without the fix. An earlier version lost the
+That loss lasts until the peers' ordinary retention ends. With 70% loss, 0 of 60 schedules then fail, and 56 without the fix. With 60% loss, a reviewer found that 2 of 20 still install a snapshot, within 5 s. An earlier version lost the
 pulls for a fixed 2.2 s, which could use up most of the extra second too, and failed in 9 of 60 schedules with the fix.
 The other two cases failed before the fix, with one and two snapshots and 34 and 67 unknown commands, but a review found that they now pass
 with `PullRetention` disabled. These tests show the removal of this step, not that no other schedule can miss the bound.

@@ -319,12 +319,15 @@ final class ClusterTimeChecker {
 
     /** A peer's suspension excuses no loss of time here, unless a slow wall clock confirms it. */
     private void checkNoTimeLost(int replica, long lagMicros) {
-        if (findMask(slowUntil) != 0 || findMask(jumpedUntil) != 0 || resumingUntil[replica] > context.getTime()) {
+        if (findMask(slowUntil) != 0 || findMask(jumpedUntil) != 0) {
             minLagByReplica[replica] = UNBOUNDED;
             return;
         }
         minLagByReplica[replica] = Math.min(minLagByReplica[replica], lagMicros);
-        requireAtMost(replica, "cluster time has fallen behind", lagMicros, baseErrorMicros + minLagByReplica[replica]);
+        if (resumingUntil[replica] <= context.getTime()) {
+            requireAtMost(
+                    replica, "cluster time has fallen behind", lagMicros, baseErrorMicros + minLagByReplica[replica]);
+        }
     }
 
     /** A start under a wrong majority can set any time. The bounds then move to that time, and apply again from there. */

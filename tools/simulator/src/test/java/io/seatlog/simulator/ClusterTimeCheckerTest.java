@@ -124,7 +124,6 @@ class ClusterTimeCheckerTest {
         reportTime(0, -ERROR, true);
 
         scheduler.advanceTime(600 * MILLISECOND);
-        reportTime(0, 0, true);
         assertThatThrownBy(() -> reportTime(0, -ERROR, true)).hasMessageContaining("has fallen behind");
     }
 

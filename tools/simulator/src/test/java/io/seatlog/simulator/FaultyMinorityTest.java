@@ -62,21 +62,7 @@ class FaultyMinorityTest {
     @ParameterizedTest
     @CsvSource({"0.6, false", "0.7, false", "0.6, true", "0.7, true"})
     void quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas(double lossProbability, boolean losesPulls) {
-        ScriptedCluster script = startCluster();
-        List.of(
-                        Accept.class,
-                        AcceptOk.class,
-                        AcceptNop.class,
-                        AcceptNopOk.class,
-                        Commit.class,
-                        CommitNop.class,
-                        Recover.class,
-                        RecoverOk.class,
-                        PullDone.class,
-                        SnapshotPart.class)
-                .forEach(type -> script.dropMessages(0b10100, 0b00001, type, FOREVER));
-        script.cluster.network.addImpairment(
-                new Impairment(Effect.DROP, 0b10100, ALL_MASK, Message.class, lossProbability, 0), FOREVER);
+        ScriptedCluster script = startBesideLossyReplicas(lossProbability);
         if (losesPulls) {
             dropPullsUntilRetentionEnds(script);
         }
@@ -127,6 +113,33 @@ class FaultyMinorityTest {
     @Test
     void proposedCommandsAreDecidedWhileTheQuorumNeedsAFullLaggard() {
         assertOutcomesInTime(crashTwoBesideFullLaggard());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.6", "0.7"})
+    void quorumExecutesBesideLossyReplicasAfterLongLossOfPulls(double lossProbability) {
+        ScriptedCluster script = startBesideLossyReplicas(lossProbability);
+        script.dropMessages(0b00001, ALL_MASK, Message.Pull.class, 2200 * MILLISECOND);
+        script.assertProgress(0b01011);
+    }
+
+    private static ScriptedCluster startBesideLossyReplicas(double lossProbability) {
+        ScriptedCluster script = startCluster();
+        List.of(
+                        Accept.class,
+                        AcceptOk.class,
+                        AcceptNop.class,
+                        AcceptNopOk.class,
+                        Commit.class,
+                        CommitNop.class,
+                        Recover.class,
+                        RecoverOk.class,
+                        PullDone.class,
+                        SnapshotPart.class)
+                .forEach(type -> script.dropMessages(0b10100, 0b00001, type, FOREVER));
+        script.cluster.network.addImpairment(
+                new Impairment(Effect.DROP, 0b10100, ALL_MASK, Message.class, lossProbability, 0), FOREVER);
+        return script;
     }
 
     /** Drops the pulls of R0 until R1 and R3 have executed more than the staleness bound beyond its decided watermark. */
