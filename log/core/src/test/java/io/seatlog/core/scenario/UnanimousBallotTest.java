@@ -201,6 +201,26 @@ class UnanimousBallotTest extends Scenario {
         assertBranchTaken(R0, RecoveryBranch.TOO_FEW_FORGOTTEN_MATCHES);
     }
 
+    /** Only R0 starts unanimous ballots, and the ordinary ballot of R3 has lost its quorum (seed 6011518). */
+    @ParameterizedTest(name = "own ballot preempted: {0}")
+    @ValueSource(booleans = {false, true})
+    void finishedSlowSyncDoesNotDelayUnanimousBallot(boolean isPreempted) {
+        getReplica(R0).isDiskStalled = true;
+        Proposed x = proposeWithVotes(R0, R2);
+        runFor(4 * SECOND, ALL_BUT_LIVENESS);
+        if (isPreempted) {
+            getReplica(R0).runStep(core -> core.startRecovery(R1, x.getTimestamp()));
+        }
+        startBallot(R3, R1, x.getTimestamp());
+        startBallot(R3, R1, x.getTimestamp());
+        deliverMessages(Recover.class, R3, R0);
+        getReplica(R0).isDiskStalled = false;
+
+        rebootReplicas(R1, R2, R4);
+
+        finishRejoins();
+    }
+
     /** The coordinator receives none of the votes. */
     private Proposed proposeWithVotes(int... acceptors) {
         Proposed instance = propose(R1, "x", KEY);

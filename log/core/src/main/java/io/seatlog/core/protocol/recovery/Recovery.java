@@ -51,7 +51,14 @@ public final class Recovery {
         /** The highest timestamp for which any ballot has requested promises. */
         long requestedThrough;
 
+        /** Scaled on each use, like {@link #yieldMicros}, so that a slow sync extends it only while it lasts. */
         long backoffMicros;
+
+        /** When a rival last preempted the own ballot. */
+        long preemptedAt;
+
+        /** For how long after {@link #preemptedAt} this replica starts no ballot. */
+        long yieldMicros;
 
         /** When the own ballot last got a reply or sent new requests. */
         long progressAt;
@@ -150,11 +157,11 @@ public final class Recovery {
                     && Ballots.getOwner(ballot, slots.size()) == Ballots.getOwner(slot.highestBallot, slots.size());
             slot.decidedThrough = decidedThrough;
             slot.highestBallot = ballot;
-            long backoffMicros =
-                    detector.scaleTimeout(Timeouts.RECOVERY_BACKOFF + random.nextLong(Timeouts.RECOVERY_BACKOFF / 2));
+            long backoffMicros = Timeouts.RECOVERY_BACKOFF + random.nextLong(Timeouts.RECOVERY_BACKOFF / 2);
             if (slot.ballot != null) {
                 // Two recoverers that each regard the other as failed would otherwise preempt each other forever.
-                slot.pausedUntil = clock.getMonotonicMicros() + backoffMicros / 2;
+                slot.preemptedAt = clock.getMonotonicMicros();
+                slot.yieldMicros = backoffMicros / 2;
             }
             slot.ballot = null;
             slot.backoffMicros = hasRivalFailed ? 0 : backoffMicros;
@@ -242,7 +249,7 @@ public final class Recovery {
                     && slot.ballot == null
                     && (store.getDecidedThrough(coordinator) >= slot.requestedThrough
                             || !isRivalActive(slot, trigger.getLaggingMask()))
-                    && clock.getMonotonicMicros() >= slot.pausedUntil) {
+                    && !isPaused(slot)) {
                 startBallot(coordinator, Math.max(through, slot.requestedThrough), isUnanimous);
             }
         }
@@ -364,6 +371,11 @@ public final class Recovery {
         slot.retransmissionCount = 0;
     }
 
+    private boolean isPaused(Slot slot) {
+        long now = clock.getMonotonicMicros();
+        return now < slot.pausedUntil || now - slot.preemptedAt < detector.scaleTimeout(slot.yieldMicros);
+    }
+
     private boolean isRivalActive(Slot slot, int laggingMask) {
         int owner = Ballots.getOwner(slot.highestBallot, config.getReplicaCount());
         if (owner == config.self() || ((detector.getSuspectedMask() | laggingMask) >> owner & 1) != 0) {
@@ -371,7 +383,7 @@ public final class Recovery {
         }
         long now = clock.getMonotonicMicros();
         boolean hasJustFailed = now - detector.getPeer(owner).failedAt < Timeouts.RECOVERY_BALLOT;
-        return now - slot.rivalSeenAt < slot.backoffMicros / (hasJustFailed ? 2 : 1);
+        return now - slot.rivalSeenAt < detector.scaleTimeout(slot.backoffMicros) / (hasJustFailed ? 2 : 1);
     }
 
     private @Nullable RecoveryBallot findBallot(int coordinator, long number) {
