@@ -39,5 +39,6 @@ that ended after 11 s. The next version dropped the whole lag if any clock was t
 
 ## Still open
 
-A replica that was frozen with its clocks knows no lag until its next samples, and an old request ID shows none.
+A replica that was frozen with its clocks knows no lag until its next samples, and an old request ID shows none. An independent tester (a model)
+showed it on processes, with two of four frozen for 1.5 s: a hold of 12 s ended after 10.7 s.
 `replicaThatResumesFromFreezeStartsNoRetryBeforeItsSubmission` is expected to fail. Making every command wait for new samples would close this, at a round trip each; it was not tried.

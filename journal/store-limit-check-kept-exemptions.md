@@ -29,4 +29,4 @@ only three peers, so the other four replicas could have been the only quorum. Th
 **Test.** `TrailingPeersTest` has the times of that seed, and three cases that the check still rejects.
 
 **The reserve.** Seed 1004768 failed at df47a83: a full replica stored four proposals from a peer that had requested its reserve, which the check did not know.
-`ReserveUsage` now allows exactly such proposals.
+`ReserveUsage` now allows exactly such proposals. A reviewer (a model) noted that this credit has no cap, so only `BoundedStateTest` checks the size of the reserve.
