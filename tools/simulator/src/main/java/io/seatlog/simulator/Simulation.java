@@ -37,7 +37,7 @@ final class Simulation {
     private static final long REJOIN_TIMEOUT = 30 * SECOND;
 
     /** A rejoin waits up to 5 s for the old limits to pass, and then the usual 5 s apply. */
-    private static final long UNAIDED_RESTART_TIMEOUT = 10 * SECOND;
+    static final long UNAIDED_RESTART_TIMEOUT = 10 * SECOND;
 
     private final Context context;
     private final Scheduler scheduler;

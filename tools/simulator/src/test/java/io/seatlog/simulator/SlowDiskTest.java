@@ -76,6 +76,27 @@ class SlowDiskTest {
         });
     }
 
+    /** The bound is that of the random runs for a restart without an operator. */
+    @Test
+    @ExpectedToFail(
+            value = "a rejoin waits for the limit that slow syncs have raised",
+            withExceptions = AssertionError.class)
+    void quorumRejoinsInTimeAfterSlowSyncs() {
+        LoadedCluster.runScript(script -> {
+            script.setSyncDelay(ALL, 1_500 * MILLISECOND);
+            script.runLoad(ALL, 5, 20, 15 * SECOND);
+            script.setSyncDelay(ALL, 0);
+            script.cluster.listHosts(0b00111).forEach(Host::cutPower);
+            script.cluster.listHosts(0b00111).forEach(Host::startProcess);
+
+            assertThat(script.scheduler.runUntil(
+                            () -> Integer.bitCount(script.cluster.getServingMask()) >= 3,
+                            Simulation.UNAIDED_RESTART_TIMEOUT))
+                    .as(script.cluster::describeReplicas)
+                    .isTrue();
+        });
+    }
+
     /** The limits still lead by over 20 s when the clock jumps. */
     @Test
     void replicaServesAfterMonotonicJumpWithinExtendedLimit() {

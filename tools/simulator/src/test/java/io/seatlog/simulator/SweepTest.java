@@ -40,16 +40,6 @@ class SweepTest {
                 .isEmpty();
     }
 
-    /** Like the previous seed, this one needs a script if a change gives it another schedule. */
-    @Test
-    @ExpectedToFail(
-            value = "a rejoin waits for the limit that slow syncs have raised",
-            withExceptions = AssertionError.class)
-    void quorumRejoinsInTimeAfterSlowSyncs() {
-        assertThat(Sweep.runSeeds(8_006_118, 1, PlantedBug.NONE, 1, 1).getFailures())
-                .isEmpty();
-    }
-
     /** Seeds that have failed. A change to the core can give them another schedule, so the others have scripts. */
     @ParameterizedTest
     @ValueSource(
