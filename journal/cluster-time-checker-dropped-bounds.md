@@ -30,7 +30,4 @@ The remaining lag [cannot be told](cluster-time.md#cost-in-availability) from ot
 
 ## Still open
 
-Seed 8006378 executes a timestamp 861 ms ahead, where the bound is 794 ms, just after all replicas have started with four fast clocks. Cluster time had led by 460 ms
-before. Whether the check or the product is wrong is not known; `SweepTest` has the seed as an expected failure.
-
 A reviewer (a model) found that the lag excused for an ambiguous start never expires, and applies to every replica.

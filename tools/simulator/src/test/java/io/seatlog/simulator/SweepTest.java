@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SweepTest {
     /** The other branches need hundreds to thousands of seeds. */
@@ -31,14 +30,6 @@ class SweepTest {
             Coverage.Event.RELAYED_ROUTE,
             Coverage.Event.PARTIAL_PARTITION,
             Coverage.Event.LEASED_PROPOSAL);
-
-    /** A change to the core can give this seed another schedule. It then needs a script, since it is not fixed. */
-    @Test
-    @ExpectedToFail(value = "a timestamp is 68 ms beyond the bound; not traced", withExceptions = AssertionError.class)
-    void restartWithFourFastClocksExecutesNothingAheadOfItsBound() {
-        assertThat(Sweep.runSeeds(8_006_378, 1, PlantedBug.NONE, 1, 1).getFailures())
-                .isEmpty();
-    }
 
     /** Seeds that have failed. A change to the core can give them another schedule, so the others have scripts. */
     @ParameterizedTest

@@ -110,13 +110,7 @@ class ClockEvidenceTest extends ClockScenario {
             runFor(5 * MILLISECOND);
         }
 
-        assertThat(getReplica(R0)
-                        .stateMachine
-                        .getHistories()
-                        .get(KEY)
-                        .getFirst()
-                        .timestamp())
-                .isLessThan(cluster.getTime() + MAX_ERROR);
+        assertNoEarlyExecution(R0);
     }
 
     @ParameterizedTest(name = "jump of {0} ms")
@@ -147,13 +141,7 @@ class ClockEvidenceTest extends ClockScenario {
         startProcesses(R1);
         runUntil(() -> hasExecuted(R1, request));
 
-        assertThat(getReplica(R1)
-                        .stateMachine
-                        .getHistories()
-                        .get(KEY)
-                        .getFirst()
-                        .timestamp())
-                .isLessThan(cluster.getTime() + MAX_ERROR);
+        assertNoEarlyExecution(R1);
     }
 
     @Test
@@ -169,6 +157,31 @@ class ClockEvidenceTest extends ClockScenario {
         cluster.clearDropRules();
 
         requireProgressAtTrueTime(ALL);
+    }
+
+    /** Until the running replicas are heard, the heartbeats of the others carry only their wall clocks. */
+    @Test
+    void restartedMajorityWithFastClocksExecutesNothingBeforeItHasClusterTime() {
+        startCluster(new Settings().setLookahead(Lookahead.OFF));
+        runFor(4 * SECOND);
+        getReplica(R0).monotonicOffsetMicros = 500 * MILLISECOND;
+        Request request = createRequest("x", KEY);
+        submitRequest(R0, request);
+        runFor(100 * MILLISECOND);
+        setClockOffsets(HOUR, ALL);
+        cluster.replicas.forEach(replica -> replica.connectMicros = Timeouts.CONNECT);
+        partitionReplicas(R0, R1);
+        startProcesses(R2, R3, R4);
+        runFor(150 * MILLISECOND);
+        cluster.clearDropRules();
+        runUntil(() -> hasExecuted(R2, request));
+
+        assertNoEarlyExecution(R2);
+    }
+
+    private void assertNoEarlyExecution(int replica) {
+        var executions = getReplica(replica).stateMachine.getHistories().get(KEY);
+        assertThat(executions.getFirst().timestamp()).isLessThan(cluster.getTime() + MAX_ERROR);
     }
 
     private void assertTimeErrors(long minError, long maxError, int... replicas) {

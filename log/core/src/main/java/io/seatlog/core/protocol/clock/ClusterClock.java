@@ -116,7 +116,9 @@ public final class ClusterClock {
     public long getExecutableMicros() {
         long[] arrivalTimes = new long[replicaCount];
         Arrays.setAll(arrivalTimes, peer -> reportedMicrosByPeer[peer] + minRoundTripByPeer[peer] / 2);
-        long majorityMicros = Math.max(storedTime.clusterMicros(), findMajorityMicros(arrivalTimes));
+        // Before the offset is set, this replica and its starting peers would only confirm each other's wall clocks.
+        long reportedMicros = phase == Phase.UNSET ? 0 : findMajorityMicros(arrivalTimes);
+        long majorityMicros = Math.max(storedTime.clusterMicros(), reportedMicros);
         return Math.min(getClusterMicros(), majorityMicros + MAX_EXECUTION_LEAD);
     }
 
