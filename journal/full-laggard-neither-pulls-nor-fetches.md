@@ -10,3 +10,6 @@ peer and started no snapshot transfer. The pull was never sent, so it never fail
 **Cost.** None.
 
 **Test.** `BoundedStateTest.fullLaggardFetchesSnapshotAlthoughOnePeerRetainsItsInstances`. The seed passes with the fix.
+
+Seeds 8005440 and 8010547 failed `CONVERGENCE` at 1130776 for the same reason. In both, a laggard restarted just after it had installed a snapshot, whose source
+still retained the following instances. With only this fix applied to that commit, both keep their schedule until the laggard requests another snapshot, and pass.

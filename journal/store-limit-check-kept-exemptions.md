@@ -24,9 +24,32 @@ The check was loosened for exempt instances that arrive late or are pulled from 
 for all. Within 0.2 s, R3 stored one new proposal each of R0 and R2, which had truncated nothing that it lacked. It must vote on those: it ignored
 only three peers, so the other four replicas could have been the only quorum. The check allowed no growth of an earlier excess at all.
 
-**Fix.** The check lets a stuck replica's excess grow by exactly such proposals (`TrailingPeers`). The protocol is unchanged.
+**Fix.** The check lets a stuck replica's excess grow by exactly such proposals. The protocol is unchanged.
 
-**Test.** `TrailingPeersTest` has the times of that seed, and three cases that the check still rejects.
+## The check guessed when a laggard learns of a truncation
 
-**The reserve.** Seed 1004768 failed at df47a83: a full replica stored four proposals from a peer that had requested its reserve, which the check did not know.
-`ReserveUsage` now allows exactly such proposals. A reviewer (a model) noted that this credit has no cap, so only `BoundedStateTest` checks the size of the reserve.
+**Found by** a developer (a model): seeds 9006742 and 9019995 exceeded the bound by one proposal of 422 bytes at 14383a1.
+
+**Cause.** The check assumed that a laggard knows of a peer's truncation within 250 to 500 ms of that peer's execution. In the first seed, the peer's
+heartbeats were lost for 0.53 s, and it counts as heard for 0.6 s. In the second, a congested link delivered the proposal right after
+a heartbeat that reported no such truncation. Both laggards had to vote, so the check was wrong, and the protocol is unchanged.
+
+**Fix.** `StoreCredit` follows the heartbeats that each process has received. It credits a new proposal only if the process stored it, and if its
+sender's last heartbeat is recent and reports no truncation of what the process lacks. The earlier check also credited proposals that never
+arrived, and those that followed the report.
+
+**Cost.** While heartbeats are lost, the credit lasts up to 0.65 s after the last one, or 3.65 s in a scenario with slow syncs, stalls or pauses.
+
+**Tests.** `FullLaggardSimulationTest.fullLaggardVotesUntilTruncationReportsArrive` fails with the earlier check. `StoreCreditTest` has the cases that are rejected.
+
+## The credit for the reserve had no limit
+
+**Found by** a reviewer (a model), after seed 1004768 had shown at df47a83 that the check did not know the reserve.
+
+**Cause.** Every proposal from a peer whose last heartbeat requested the reserve gave credit: without a cap, for any duration, and for each copy.
+
+**Fix.** Only stored proposals count, up to the size of the reserve, and its last third only for instances from before the request.
+The credit ends 5 s after the sender's first request (`ReserveRequests`), and when the sender is no longer heard.
+
+**Tests.** `StoreCreditTest`. If `ReserveRequest` lasts 7 s instead of 5 s, `FullLaggardSimulationTest.storeGrowsOnlyWhileTheReserveIsRequested` fails, which it did not with the earlier check.
+The simulator's load never fills the reserve of 16 MiB, so only `BoundedStateTest` takes the protocol to the cap.

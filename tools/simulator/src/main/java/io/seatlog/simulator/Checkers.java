@@ -8,6 +8,7 @@ import java.util.List;
 /** Shows the checkers everything that a replica makes durable or reveals. */
 final class Checkers {
     final Coverage coverage = new Coverage();
+    final ReserveRequests reserveRequests = new ReserveRequests();
     final History history;
     final ConsensusChecker consensus;
     final ExecutionChecker executions;

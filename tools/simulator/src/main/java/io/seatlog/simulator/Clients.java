@@ -179,7 +179,7 @@ final class Clients {
         }
     }
 
-    private Request createRequest() {
+    Request createRequest() {
         UUID id = !openRequests.isEmpty() && random.drawBoolean(0.02)
                 ? openRequests.getLast().id
                 : new UUID(

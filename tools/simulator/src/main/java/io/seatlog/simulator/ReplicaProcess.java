@@ -10,6 +10,7 @@ import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
+import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.Disputes;
 import io.seatlog.core.message.Message.Diverged;
 import io.seatlog.core.model.CoreConfig;
@@ -48,7 +49,7 @@ final class ReplicaProcess implements Environment, History.Target {
     private final List<SimulatedThread<?>> threads = new ArrayList<>();
     private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
     private final RoundTripMeter roundTripMeter = new RoundTripMeter();
-    final ReserveUsage reserveUsage = new ReserveUsage();
+    final StoreCredit storeCredit;
     private long monotonicOriginMicros;
     private long suspendedAt = Long.MAX_VALUE;
     private boolean isStopped;
@@ -63,6 +64,8 @@ final class ReplicaProcess implements Environment, History.Target {
         SeededRandom random = context.random();
         CoreConfig config = scenario.createConfig(machine.index, random.chooseElement(scenario.lookaheads()));
         machine.printEvent("starts with lookahead " + config.lookahead());
+        storeCredit =
+                new StoreCredit(machine.index, config.heap(), scenario.getMaxContactMicros(), checkers.reserveRequests);
         inventory = new SeatInventory(scenario.seatCount());
         ReplicaStorage storage = ReplicaStorage.open(
                 machine.disk,
@@ -139,7 +142,7 @@ final class ReplicaProcess implements Environment, History.Target {
     private void receiveEnvelope(int sender, Envelope envelope, int byteCount) {
         context.trace().printMessages(() -> "R" + sender + "->R" + machine.index, envelope.messages());
         roundTripMeter.onEnvelope(envelope);
-        envelope.messages().forEach(message -> reserveUsage.onMessage(sender, message));
+        storeCredit.onEnvelopeReceived(sender, envelope, readMonotonicMicros());
         pipeline.receiveEnvelope(sender, envelope, byteCount);
     }
 
@@ -200,10 +203,14 @@ final class ReplicaProcess implements Environment, History.Target {
         checkers.times.onSyncDelay(machine.index, machine.extraSyncMicros);
         checkers.times.onRoundTrip(roundTripMeter.takeMaxMicros(readMonotonicMicros()));
         checkers.times.checkOutput(machine.index, output);
-        // By the time the status is published, a dispute may be over, and a diverged replica has no further output.
-        boolean hasAlarm = output.records().stream()
+        checkers.reserveRequests.onOutput(machine.index, output);
+        List<Message> records = output.records().stream()
                 .flatMap(record -> record.envelope().messages().stream())
-                .anyMatch(record -> record instanceof Diverged || record instanceof Disputes);
+                .toList();
+        storeCredit.onOutput(records);
+        // By the time the status is published, a dispute may be over, and a diverged replica has no further output.
+        boolean hasAlarm =
+                records.stream().anyMatch(record -> record instanceof Diverged || record instanceof Disputes);
         ResultComparisonChecker.checkNoAlarm(machine.index, hasAlarm ? core.getStatus() : pipeline.getStatus());
     }
 

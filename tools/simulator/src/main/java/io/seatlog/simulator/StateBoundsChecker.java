@@ -5,18 +5,15 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.command.Metric;
 import io.seatlog.core.message.EnvelopeDecoder;
-import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.simulator.Violation.Property;
 import io.seatlog.storage.WriteAheadLog;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +44,7 @@ final class StateBoundsChecker {
      */
     private record Sample(
             @Nullable ReplicaProcess process,
+            long clusterMicros,
             long retainedBytes,
             long watermark,
             long highestWatermark,
@@ -60,16 +58,10 @@ final class StateBoundsChecker {
     }
 
     static void startSampling(Cluster cluster, ToLongFunction<Host> getStoreBytes) {
-        cluster.hosts.forEach(host -> sampleStore(
-                cluster,
-                host,
-                new TrailingPeers(cluster.hosts.size(), ARRIVAL_MICROS),
-                new Sample(null, 0, 0, 0, 0, 0),
-                getStoreBytes));
+        cluster.hosts.forEach(host -> sampleStore(cluster, host, new Sample(null, 0, 0, 0, 0, 0, 0), getStoreBytes));
     }
 
-    private static void sampleStore(
-            Cluster cluster, Host host, TrailingPeers peers, Sample previous, ToLongFunction<Host> getStoreBytes) {
+    private static void sampleStore(Cluster cluster, Host host, Sample previous, ToLongFunction<Host> getStoreBytes) {
         long maxBytes = cluster.context.scenario().getMaxStoreBytes();
         ReplicaProcess process = host.getProcess();
         long retainedBytes = process == null ? 0 : getStoreBytes.applyAsLong(host);
@@ -80,39 +72,36 @@ final class StateBoundsChecker {
         if (cluster.checkers.diskLosses.isLost(host.index)) {
             restartBytes = rollbackBytes;
         }
-        long reserveBytes = process == null
-                ? 0
-                : process.reserveUsage.takeProposals().stream()
-                        .mapToLong(StateBoundsChecker::getMaxBytes)
-                        .sum();
-        if (process != null && retainedBytes > maxBytes) {
-            cluster.checkers.coverage.addCount(Coverage.Event.FULL_STORE, 1);
+        if (process != null) {
             // A stuck replica cannot drop an earlier excess, but only instances that are exempt now may add to it.
             long inheritedBytes = process.equals(previous.process) ? previous.retainedBytes : restartBytes;
-            requireAtMost(
-                    host,
-                    retainedBytes,
-                    Math.max(
-                            peers.updateAllowedBytes(inheritedBytes, findRequiredBytes(cluster, process, peers))
-                                    + reserveBytes,
-                            maxBytes + countExemptBytes(cluster, process, previous)));
+            long allowedBytes = takeAllowedBytes(process, inheritedBytes, previous);
+            if (retainedBytes > maxBytes) {
+                cluster.checkers.coverage.addCount(Coverage.Event.FULL_STORE, 1);
+                requireAtMost(
+                        host,
+                        retainedBytes,
+                        Math.max(allowedBytes, maxBytes + countExemptBytes(cluster, process, previous)));
+            }
         }
         long highestWatermark = cluster.hosts.stream()
                 .mapToLong(StateBoundsChecker::getWatermark)
                 .filter(other -> other != 0)
                 .max()
                 .orElse(previous.highestWatermark);
-        peers.recordSample(
-                cluster.getClusterMicros(),
-                cluster.hosts.stream()
-                        .mapToLong(StateBoundsChecker::getWatermark)
-                        .toArray());
         // A stopped or starting process has no watermark, and 0 would exempt every instance.
         long watermark = getWatermark(host) == 0 ? previous.watermark : getWatermark(host);
-        var sample = new Sample(process, retainedBytes, watermark, highestWatermark, restartBytes, rollbackBytes);
+        var sample = new Sample(
+                process,
+                cluster.getClusterMicros(),
+                retainedBytes,
+                watermark,
+                highestWatermark,
+                restartBytes,
+                rollbackBytes);
         cluster.context
                 .scheduler()
-                .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleStore(cluster, host, peers, sample, getStoreBytes));
+                .schedule(SAMPLE_INTERVAL_MICROS, () -> sampleStore(cluster, host, sample, getStoreBytes));
     }
 
     /**
@@ -140,12 +129,12 @@ final class StateBoundsChecker {
                                 && timestamp <= previous.watermark));
     }
 
-    private static Map<InstanceId, Long> findRequiredBytes(
-            Cluster cluster, ReplicaProcess process, TrailingPeers peers) {
+    /** A stuck replica must vote on the new proposals of peers that have not reported a truncation: they may be the only quorum. */
+    private static long takeAllowedBytes(ReplicaProcess process, long inheritedBytes, Sample previous) {
         long decided = process.getMetric(Metric.DECIDED_WATERMARK_MICROS);
-        return cluster.checkers.consensus.getProposals().stream()
-                .filter(proposal -> peers.isStorageRequired(proposal.id(), decided))
-                .collect(Collectors.toMap(Proposal::id, StateBoundsChecker::getMaxBytes));
+        boolean isStuck = previous.highestWatermark > decided + Proposal.STALENESS_BOUND_MICROS;
+        return process.storeCredit.takeAllowedBytes(
+                inheritedBytes, decided, isStuck ? previous.clusterMicros - ARRIVAL_MICROS : Long.MAX_VALUE);
     }
 
     private static long getWatermark(Host host) {

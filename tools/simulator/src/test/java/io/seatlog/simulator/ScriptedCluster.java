@@ -79,6 +79,12 @@ final class ScriptedCluster {
                 new Impairment(Effect.DROP, senderMask, receiverMask, type, 1, 0), durationMicros);
     }
 
+    /** Submits a new request that is marked as a retry. */
+    void submitRetry(int replica) {
+        cluster.checkers.history.submitBatch(
+                replica, getHost(replica).getProcess(), List.of(clients.createRequest()), /* isRetry= */ true, _ -> {});
+    }
+
     /** See {@link Clients#startProbes}. */
     void startProbes(int replicaMask, long executionTimeoutMicros) {
         clients.startProbes(cluster.listHosts(replicaMask), executionTimeoutMicros);
