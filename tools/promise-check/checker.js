@@ -5,6 +5,7 @@ import { checkFeed } from './feed-checker.js';
 import {
   ANSWER_BOUND_MS,
   CLOCK_TOLERANCE_MS,
+  FAST_CLOCK_LEAD_MS,
   createViolation,
   filterSuccessful,
   formatRequest,
@@ -26,6 +27,14 @@ import { GROUP_SIZE } from './workload.js';
 /** @typedef {Generator<Violation>} Violations */
 
 const MIN_SENT_RATIO = 0.9;
+
+/** @param {Request} request @param {History['intervals']} intervals @returns {Request} */
+function addMaxLag(request, intervals) {
+  const hasFastClock = intervals.some(
+    ({ kind, startMs, endMs }) => kind === 'fast-clock' && request.startMs < endMs && startMs < request.endMs,
+  );
+  return hasFastClock ? { ...request, maxLagMs: FAST_CLOCK_LEAD_MS } : request;
+}
 
 /** @param {Request[]} requests @returns {Violations} */
 function* checkLinearizability(requests) {
@@ -300,7 +309,7 @@ function* checkHttpStatuses(calls) {
 export function checkHistory(history) {
   const requests = mergeCalls(history.calls);
   return [
-    ...checkLinearizability(requests),
+    ...checkLinearizability(requests.map((request) => addMaxLag(request, history.intervals))),
     ...checkSingleSale(requests),
     ...checkDurability(requests),
     ...checkRequestIds(requests),

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { createBackup } from './backup.js';
 import { createOutdatedCopy, emptyDirectory, expectService, flipBits, recordInterval } from './fault-steps.js';
-import { ANSWER_BOUND_MS } from './history.js';
+import { ANSWER_BOUND_MS, FAST_CLOCK_LEAD_MS } from './history.js';
 import { REBOOT_FAULTS } from './reboot-faults.js';
 import { throttleLaggard } from './slow-laggard.js';
 
@@ -176,15 +176,21 @@ export const SHORT_FAULTS = {
     await sleep(6000);
   },
   async 'wrong-clock'({ cluster }, [a]) {
-    for (const clockOffsetMs of [HOUR_MS, -HOUR_MS, 2500]) {
+    for (const clockOffsetMs of [HOUR_MS, -HOUR_MS, FAST_CLOCK_LEAD_MS]) {
       await cluster.setFaults([a], { clockOffsetMs });
       await sleep(2500);
     }
   },
-  async 'wrong-clock-and-two-down'({ cluster, random }, [a, b, c]) {
+  async 'wrong-clock-and-two-down'({ cluster, random, intervals }, [a, b, c]) {
     await cluster.stopReplicas([b, c]);
     await cluster.setFaults([a], { clockOffsetMs: random.drawItem([HOUR_MS, -HOUR_MS]) });
     await sleep(3000);
+    await recordInterval(intervals, 'fast-clock', 'wrong-clock-and-two-down', [a], async () => {
+      await cluster.setFaults([a], { clockOffsetMs: FAST_CLOCK_LEAD_MS });
+      await sleep(3000);
+      await cluster.setFaults([a], {});
+      await sleep(SETTLING_TIME_MS);
+    });
     cluster.startReplicas([b, c]);
   },
   async 'two-wrong-clocks'(context, [a, b, c, d, e]) {

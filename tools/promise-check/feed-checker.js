@@ -1,6 +1,13 @@
 // The guarantees of the change feed in docs/feed.md.
 import { isDeepStrictEqual } from 'node:util';
-import { CLOCK_TOLERANCE_MS, createViolation, formatRequest, groupByKeys, isConflict } from './history.js';
+import {
+  CLOCK_TOLERANCE_MS,
+  createViolation,
+  formatRequest,
+  getRequestTimeMs,
+  groupByKeys,
+  isConflict,
+} from './history.js';
 
 /** @import {Violations} from './checker.js' */
 /** @import {Change, FeedSegment, History, Interval, Request} from './history.js' */
@@ -24,6 +31,16 @@ function* checkChanges(segment, submissions) {
   }
   for (const [first, second] of groupByKeys(segment.changes, ({ requestId }) => [requestId]).values()) {
     if (second) yield createFeedViolation('FEED_DUPLICATE', segment, second, first);
+  }
+}
+
+/** The feed has the exact time of each execution, so a TTL may not be short by even 1 ms. @param {FeedSegment} segment @returns {Violations} */
+function* checkHoldDurations(segment) {
+  for (const change of segment.changes) {
+    const { requestId, command, status, detail, timestampMs } = change;
+    if (status !== 'OK' || !command.ttlMs) continue;
+    const minExpiryMs = Math.max(Math.floor(timestampMs), getRequestTimeMs(requestId)) + command.ttlMs;
+    if (detail < minExpiryMs) yield createFeedViolation('WRONG_EXPIRY', segment, change, { minExpiryMs });
   }
 }
 
@@ -105,6 +122,7 @@ export function* checkFeed(requests, { feedSegments = [], intervals }) {
   for (const segment of feedSegments) {
     const submissions = new Map(segment.changes.map((change) => [change, findRequest(change)]));
     yield* checkChanges(segment, submissions);
+    yield* checkHoldDurations(segment);
     yield* checkCompleteness(segment, requests);
     yield* checkSeatOrder(segment, submissions);
     yield* checkExpiry(segment, intervals);

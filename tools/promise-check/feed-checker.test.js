@@ -12,7 +12,7 @@ const createChange = ({ requestId, command, attempts: [{ reply, sentMs }] }) => 
   requestId,
   command,
   status: reply?.status ?? 'OK',
-  detail: reply?.expiresAtMs ?? reply?.failedSeat ?? 0,
+  detail: reply?.expiresAtMs ?? reply?.failedSeat ?? (command.ttlMs ? sentMs + command.ttlMs : 0),
   timestampMs: sentMs,
   replica: 'tokyo',
 });

@@ -34,8 +34,8 @@
  * @property {Attempt[]} attempts
  *
  * @typedef {object} Interval
- * @property {'fault' | 'no-quorum' | 'minority' | 'quorum' | 'slow-link' | 'catch-up' | 'restarts' | 'final-reads'} kind `minority`: the replicas
- *   must acknowledge no new command. `quorum`: each must.
+ * @property {'fault' | 'no-quorum' | 'minority' | 'quorum' | 'slow-link' | 'catch-up' | 'restarts' | 'fast-clock' | 'final-reads'} kind `minority`: the replicas
+ *   must acknowledge no new command. `quorum`: each must. `fast-clock`: one of only three running replicas is FAST_CLOCK_LEAD_MS ahead.
  * @property {string} name
  * @property {string[]} replicas
  * @property {number} startMs
@@ -115,6 +115,7 @@
  * @property {number} startMs The first attempt that may have executed; infinite if there is none.
  * @property {number} endMs The first result; infinite if there is none.
  * @property {Reply} [reply] The first result.
+ * @property {number} [maxLagMs] How much a fast clock may lengthen its TTL.
  */
 
 export const ANSWER_BOUND_MS = 5000;
@@ -123,6 +124,9 @@ export const RETRY_WINDOW_MS = 60_000;
 export const MAX_ID_LEAD_MS = 10_000;
 /** How far a replica's timestamp may lie outside the time from a request to its response. */
 export const CLOCK_TOLERANCE_MS = 500;
+
+/** A clock error within the retry window, which can lengthen holds. */
+export const FAST_CLOCK_LEAD_MS = 2500;
 
 export const getTimeMs = () => performance.timeOrigin + performance.now();
 

@@ -1,6 +1,6 @@
 // Searches for a sequential execution of the seat rules in docs/api.md that explains every reply.
 
-import { getRequestTimeMs } from './history.js';
+import { RETRY_WINDOW_MS, getRequestTimeMs } from './history.js';
 
 /** @import {Request} from './history.js' */
 /**
@@ -24,7 +24,7 @@ const FAILURE_STATUSES = {
  * @param {Seats} before @param {Request} request @param {number} toleranceMs
  * @returns {Seats | undefined}
  */
-function applyRequest(before, { requestId, command, reply, startMs, endMs }, toleranceMs) {
+function applyRequest(before, { requestId, command, reply, startMs, endMs, maxLagMs = 0 }, toleranceMs) {
   const { operation, seats, owner = 0, ttlMs = 0 } = command;
   const [minTimeMs, maxTimeMs] = [startMs - toleranceMs, endMs + toleranceMs];
   const after = { ...before };
@@ -74,7 +74,9 @@ function applyRequest(before, { requestId, command, reply, startMs, endMs }, tol
       const requestedExpiryMs = isTimeIgnored ? 0 : getRequestTimeMs(requestId) + ttlMs;
       // An extend always names all seats of its hold, so they share one expiry.
       const minExpiryMs = Math.max(minTimeMs + ttlMs, requestedExpiryMs, after[index]?.minExpiryMs ?? 0);
-      const maxExpiryMs = Math.max(maxTimeMs + ttlMs, requestedExpiryMs, after[index]?.maxExpiryMs ?? 0);
+      // Even without a reply, a command executes only while its ID is in the retry window.
+      const maxStartMs = Math.min(maxTimeMs, getRequestTimeMs(requestId) + RETRY_WINDOW_MS + toleranceMs) + maxLagMs;
+      const maxExpiryMs = Math.max(maxStartMs + ttlMs, requestedExpiryMs, after[index]?.maxExpiryMs ?? 0);
       const expiryMs = reply && Number(reply.expiresAtMs);
       if (expiryMs !== undefined && !(minExpiryMs <= expiryMs && expiryMs <= maxExpiryMs)) return undefined;
       after[index] = {

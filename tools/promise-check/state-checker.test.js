@@ -39,8 +39,9 @@ const SEAT_MAP_CASES = [
 for (const [name, expectedKinds, fields] of SEAT_MAP_CASES)
   testHistory(name, expectedKinds, { calls: SALE, seatMaps: [createSeatMap(...fields)] });
 
+const LATE_HOLD = createCall(createHold(1, [SEAT]), 1000, { status: 'OK', expiresAtMs: 11_100 });
 testHistory('a seat map that lacks a hold by its timestamp in the feed', ['WRONG_SEAT_MAP'], {
-  calls: [SALE[0]],
+  calls: [LATE_HOLD],
   seatMaps: [createSeatMap(FREE, 1300, 1101, 200)],
   feedSegments: [
     {
@@ -49,7 +50,7 @@ testHistory('a seat map that lacks a hold by its timestamp in the feed', ['WRONG
       lastCursorMs: 2000,
       ending: 'drained',
       streamCount: 1,
-      changes: [{ ...SALE[0], status: 'OK', detail: 11_000, timestampMs: 1100, replica: 'tokyo' }],
+      changes: [{ ...LATE_HOLD, status: 'OK', detail: 11_100, timestampMs: 1100, replica: 'tokyo' }],
     },
   ],
 });
