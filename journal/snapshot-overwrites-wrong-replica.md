@@ -22,3 +22,7 @@ would lose them in a transfer. Keeping the files whenever the sums do not overla
 **Limit.** Only complete checkpoints can be compared. A replica that is cut off within 250 ms of its first wrong result, or crashes within
 about a second of it and before any dispute, has none that includes it. If it then needs a snapshot, that corrects its state with no
 report. `replicaThatCrashesBeforeTheCheckpointOfItsWrongResultStops` is expected to fail. Peers would have to keep a hash per command.
+
+A developer (a model) found no small fix, and built none. The replica has only part of that checkpoint's commands, and its peers have only the sum of all, so neither
+side can compute the other's value. Shorter checkpoints or logged announcements only narrow the window. Closing it takes a hash per instance in the
+snapshots, or a peer's confirmation before each answer.
