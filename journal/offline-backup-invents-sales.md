@@ -12,12 +12,25 @@ determine its predecessors. `BlockedKeys` selects what a coordinator may have ex
 **Cost.** A command that is committed before an idle peer's announcement arrives waits for one more fsync. The backup omits later commands that
 are committed but undetermined, even if a lost replica acknowledged them.
 
-**Limit.** Earlier releases did not log all announcements. In their logs a gap counts as unused, unless a logged proposal names an instance at its end. A tester showed
-invented sales through that, so it now ends after 1 s for d081118, which logged longer ones. For 0.3.0 no fix is possible: an idle peer and a missed one leave the same log.
+**Logs of earlier releases** lack up to 1 s of announcements, so an idle peer and a missed one leave the same log. Two versions took such a gap as unused, and a tester
+showed invented sales. The second had no limit for 0.3.0, in the mistaken belief that it logged no announcements. Now:
+
+| Evidence | The commands behind the gap |
+|---|---|
+| The gap is over 1 s long before them | Were not acknowledged, and are omitted. |
+| Every replica's directory is given, and a majority had all its votes when it reached them | Execute: a committed instance would be in one of the logs. |
+| Otherwise | Are omitted with exit code 1. `--assume-idle-peers` executes and lists them. Without that option, a sale in the last second could not be recovered. |
+
+A quorum of directories is no evidence, since the runbook asks for old copies too. A coordinator's own log is none for the same reason, and d081118 sent proposals
+before it synced them. Neither release logs a clean stop. The cost is that exit code for most incomplete sets of old directories that stopped under load.
+The second row is wrong only if three disks were rolled back, one of them to a moment at which the missing instance was in flight.
+
+Five processes of each release were stopped, killed at once and killed in turn, under load. All five directories always gave every acknowledged sale with exit code 0.
+One to three lacked up to 74, always with exit code 1, and the option listed and recovered each.
 
 **A failed version.** Blocking on all keys of the coordinator's own earlier instances omitted an acknowledged command, since part of those had executed early too.
 
 **A regression,** found by another independent tester (a model): up to 120 acknowledged purchases were missing after staggered kills. The whole log
 looks like a backlog, so the graph deferred instances behind an undecided one. All that remain are now searched.
 
-**Test.** `OfflineExecutionTest` now also compares every offline state with the final order. Eight cases failed before.
+**Test.** `OfflineExecutionTest` now also compares every offline state with the final order. Eight cases failed before. `OfflineExecutorTest` has the rules for earlier releases, and `OfflineBackupTest` a directory of 0.3.0.

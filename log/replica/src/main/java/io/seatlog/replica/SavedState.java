@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.StateMachine;
+import io.seatlog.command.UndeterminedCommand;
 import io.seatlog.core.execution.OfflineExecutor;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.execution.StoredHistory;
@@ -27,6 +28,9 @@ import java.util.stream.IntStream;
 public final class SavedState {
     private SavedState() {}
 
+    /** @param undeterminedCommands by timestamp; empty for logs of release 0.4.0 or later */
+    public record ReplayedState(Backup backup, List<UndeterminedCommand> undeterminedCommands) {}
+
     /**
      * Returns the last snapshot in {@code dataDirectory}, without the later commands in the log.
      *
@@ -43,13 +47,15 @@ public final class SavedState {
 
     /**
      * Executes the committed commands in the directories on an empty {@code stateMachine}, and returns its state. That has
-     * every command that these replicas acknowledged, and each command with its predecessors.
+     * every command that these replicas acknowledged, except the undetermined ones, and each command with its predecessors.
      *
      * @param options those of any replica of the cluster; its directory is read only if it is in {@code dataDirectories}
+     * @param assumesIdlePeers whether to execute the undetermined commands too, which can give them other results than the cluster did
      * @throws IllegalArgumentException if a directory belongs to another cluster, or may have another history
      * @throws CorruptedStorageException if a directory is empty, damaged or incomplete
      */
-    public static Backup replayLogs(ReplicaOptions options, List<Path> dataDirectories, StateMachine stateMachine) {
+    public static ReplayedState replayLogs(
+            ReplicaOptions options, List<Path> dataDirectories, StateMachine stateMachine, boolean assumesIdlePeers) {
         List<StoredHistory> histories = new ArrayList<>();
         for (Path dataDirectory : dataDirectories) {
             try (var disk = openDisk(dataDirectory)) {
@@ -58,9 +64,10 @@ public final class SavedState {
         }
         var applier =
                 new CommandApplier(stateMachine, options.createCoreConfig().retryWindowMicros());
-        long watermark = new OfflineExecutor(histories).executeInstances(applier);
+        var executor = new OfflineExecutor(histories);
+        long watermark = executor.executeInstances(applier, assumesIdlePeers);
         checkArgument(watermark > Proposal.STALENESS_BOUND_MICROS, "no replica has served from %s", dataDirectories);
-        return new Backup(watermark, applier.captureSnapshot());
+        return new ReplayedState(new Backup(watermark, applier.captureSnapshot()), executor.listUndeterminedCommands());
     }
 
     private static FileDisk openDisk(Path dataDirectory) {

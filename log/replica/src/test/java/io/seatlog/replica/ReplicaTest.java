@@ -222,7 +222,7 @@ class ReplicaTest {
         replicas[1].close();
 
         var counter = new Counter();
-        SavedState.replayLogs(createOptions(0, "unused"), List.of(directory.resolve("replica-1")), counter);
+        SavedState.replayLogs(createOptions(0, "unused"), List.of(directory.resolve("replica-1")), counter, false);
 
         assertThat(counter.value).isEqualTo(12);
     }

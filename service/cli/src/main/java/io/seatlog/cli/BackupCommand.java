@@ -7,6 +7,7 @@ import io.grpc.StatusRuntimeException;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.client.ClientCredentials;
+import io.seatlog.command.UndeterminedCommand;
 import io.seatlog.config.FileErrors;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.backup.BackupFile;
@@ -48,16 +49,20 @@ final class BackupCommand extends ClientCommand {
                     + " acknowledged. Repeat it to merge several.")
     private List<Path> dataDirectories = new ArrayList<>();
 
+    @Option(
+            names = "--assume-idle-peers",
+            description =
+                    "With --data-dir: also execute and list the commands whose results a log of a release before 0.4.0"
+                            + " does not determine. This can invent or undo sales.")
+    private boolean assumesIdlePeers;
+
     @Override
     public Integer call() throws IOException {
         checkOutputFile(file);
         if (!dataDirectories.isEmpty()) {
-            BackupFile backup = OfflineBackup.writeFile(connection.loadConfig(), dataDirectories, file);
-            output.printResult(
-                    "Wrote %s from %s: %s".formatted(file, dataDirectories, VerifyBackupCommand.formatText(backup)),
-                    VerifyBackupCommand.formatJson(backup));
-            return ExitCode.OK;
+            return writeOfflineBackup();
         }
+        checkArgument(!assumesIdlePeers, "--assume-idle-peers requires --data-dir");
         ClientCredentials credentials = connection.loadCredentials();
         List<ReplicaProbe> probes = new ArrayList<>();
         for (ReplicaConfig replica : connection.loadReplicas()) {
@@ -78,6 +83,22 @@ final class BackupCommand extends ClientCommand {
             output.printError("to read a replica's files instead, stop it and pass --data-dir");
         }
         return ReplicaProbe.selectExitCode(probes);
+    }
+
+    private int writeOfflineBackup() throws IOException {
+        OfflineBackup backup =
+                OfflineBackup.writeFile(connection.loadConfig(), dataDirectories, file, assumesIdlePeers);
+        output.printResult(
+                "Wrote %s from %s: %s".formatted(file, dataDirectories, VerifyBackupCommand.formatText(backup.file())),
+                VerifyBackupCommand.formatJson(backup.file()));
+        List<UndeterminedCommand> commands = backup.undeterminedCommands();
+        if (!assumesIdlePeers && !commands.isEmpty()) {
+            output.printError(OfflineBackup.describeOmission(file.toString(), commands));
+            return ExitCode.ERROR;
+        }
+        commands.forEach(command -> output.printError("assumed the result of request %s at %s on seats %s"
+                .formatted(command.requestId(), command.timestamp(), command.keys())));
+        return ExitCode.OK;
     }
 
     private void printFailure(ReplicaConfig replica, String reason) {

@@ -10,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +78,53 @@ class OfflineBackupTest {
             assertThat(partial.errors()).contains("the export lacks the commands after");
             assertThat(partial.output()).isEqualTo(HEADER + "0,SOLD,7,\n1,SOLD,7,\n2,SOLD,7,\n");
         }
+    }
+
+    /** Release 0.3.0 sold seat 1, and seat 2 just before its three replicas were killed. */
+    @Test
+    void recoversLastSaleOfEarlierReleaseOnlyWithEvidenceOrOnRequest() throws IOException {
+        try (var archive =
+                new ZipInputStream(Objects.requireNonNull(getClass().getResourceAsStream("9333c9f-killed.zip")))) {
+            for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+                Path file = directory.resolve(entry.getName());
+                Files.createDirectories(Objects.requireNonNull(file.getParent()));
+                Files.copy(archive, file);
+            }
+        }
+        String tokyo = "--data-dir=" + directory.resolve("tokyo");
+
+        CliResult single = writeBackup("single", tokyo);
+        assertThat(single.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(single.errors()).contains("lacks 2 committed command(s) from 20", "--assume-idle-peers");
+        assertThat(exportBackup("single")).isEqualTo(HEADER + "1,SOLD,7,\n");
+
+        CliResult export = CliResult.runCommand("export-snapshot", "--config", directory, tokyo);
+        assertThat(export.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(export.errors()).contains("the export lacks 2 committed command(s)");
+        assertThat(export.output()).isEqualTo(HEADER + "1,SOLD,7,\n");
+
+        CliResult assumed = writeBackup("assumed", tokyo, "--assume-idle-peers");
+        requireSuccess(assumed);
+        assertThat(assumed.errors().lines()).hasSize(2).allMatch(line -> line.endsWith("on seats [2]"));
+        assertThat(exportBackup("assumed")).isEqualTo(HEADER + "1,SOLD,7,\n2,SOLD,8,\n");
+
+        requireSuccess(writeBackup(
+                "all",
+                tokyo,
+                "--data-dir=" + directory.resolve("sydney"),
+                "--data-dir=" + directory.resolve("frankfurt")));
+        assertThat(exportBackup("all")).isEqualTo(exportBackup("assumed"));
+    }
+
+    private CliResult writeBackup(String fileName, String... options) {
+        return CliResult.runCommand(Stream.concat(
+                        Stream.of("backup", directory.resolve(fileName), "--config", directory), Stream.of(options))
+                .toArray());
+    }
+
+    private String exportBackup(String fileName) {
+        return CliResult.runCommand("export-backup", directory.resolve(fileName))
+                .output();
     }
 
     /** Leaves each replica stopped, with a log that records the loss. */

@@ -2,20 +2,31 @@ package io.seatlog.core.execution;
 
 import com.google.common.primitives.Longs;
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.Command;
+import io.seatlog.command.UndeterminedCommand;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.TimestampVector;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,15 +36,28 @@ import org.jspecify.annotations.Nullable;
  * Executes each command whose predecessors the logs of stopped replicas determine, and so with the cluster's result.
  *
  * <p>A replica executes a command only once its log does that, so this includes all that those replicas acknowledged.
+ * Releases before 0.4.0 also executed on announcements that they had not logged yet; see {@link #listUndeterminedCommands}.
  */
 public final class OfflineExecutor {
-    /** The build d081118 logged announcements in steps of this length. */
+    /** Release 0.3.0 and the build d081118 logged announcements in steps of this length. */
     private static final long MAX_UNLOGGED_MICROS = 1_000_000;
+
+    /**
+     * @param indexesByInstance the commands to execute, in execution order
+     * @param watermark every instance through this timestamp is selected whole
+     */
+    private record Selection(Map<InstanceId, BitSet> indexesByInstance, long watermark) {}
 
     private final List<IntervalSet> decidedByCoordinator;
     private final NavigableMap<InstanceId, Proposal> proposals = new TreeMap<>();
     private final NavigableMap<InstanceId, TimestampVector> committedDeps = new TreeMap<>();
     private final @Nullable Snapshot latestSnapshot;
+
+    /** The commands whose results the logs determine. */
+    private final Selection determined;
+
+    /** The same if each gap that an earlier release can have left unlogged is unused. */
+    private final Selection assumed;
 
     /** @throws IllegalArgumentException if {@code histories} have forked, or one is too old to tell */
     public OfflineExecutor(List<StoredHistory> histories) {
@@ -56,44 +80,108 @@ public final class OfflineExecutor {
                         .forEach(decidedByCoordinator.get(coordinator)::add);
             }
         }
+        long earlierReleaseEnd = findEarlierReleaseEnd();
+        TimestampVector determinedThrough =
+                findKnownThrough(Math.min(earlierReleaseEnd, findCompleteThrough(histories)));
+        TimestampVector assumedThrough = findKnownThrough(earlierReleaseEnd);
+        determined = selectCommands(determinedThrough);
+        assumed = assumedThrough.equals(determinedThrough) ? determined : selectCommands(assumedThrough);
     }
 
-    /** Earlier releases executed on announcements that they did not log. Only a successor shows that a gap has an instance. */
-    private TimestampVector findKnownThrough() {
+    /** Returns the commands that {@link #executeInstances} executes only with {@code assumesIdlePeers}, by timestamp. */
+    public List<UndeterminedCommand> listUndeterminedCommands() {
+        List<UndeterminedCommand> commands = new ArrayList<>();
+        var reader = new BatchReader();
+        new TreeMap<>(assumed.indexesByInstance).forEach((id, assumedIndexes) -> {
+            var indexes = (BitSet) assumedIndexes.clone();
+            indexes.andNot(determined.indexesByInstance.getOrDefault(id, new BitSet()));
+            reader.load(getBatch(id));
+            indexes.stream().forEach(index -> {
+                Command command = reader.moveTo(index);
+                commands.add(new UndeterminedCommand(
+                        Instant.ofEpochMilli(id.timestamp() / 1000),
+                        new UUID(command.getRequestIdHigh(), command.getRequestIdLow()),
+                        IntStream.range(0, command.getKeyCount())
+                                .mapToObj(command::getKey)
+                                .toList()));
+            });
+        });
+        return commands;
+    }
+
+    /**
+     * Returns the timestamp through which the new {@code applier} then has every command.
+     *
+     * @param assumesIdlePeers whether to execute the undetermined commands too, which can give them other results than the cluster did
+     */
+    public long executeInstances(CommandApplier applier, boolean assumesIdlePeers) {
+        if (latestSnapshot != null) {
+            applier.restoreSnapshot(latestSnapshot.applierParts());
+        }
+        (assumesIdlePeers ? assumed : determined)
+                .indexesByInstance.forEach(
+                        (id, selection) -> applier.applyBatch(getBatch(id), id.timestamp(), selection));
+        // A decided instance can wait for a later, undecided one.
+        long watermark = decidedByCoordinator.stream()
+                .mapToLong(IntervalSet::getPrefixEnd)
+                .reduce(determined.watermark, Math::min);
+        applier.expireResults(watermark);
+        return watermark;
+    }
+
+    /** Returns the latest timestamp for which a committed instance of an earlier release waits, or 0. */
+    private long findEarlierReleaseEnd() {
         long end = 0;
-        Set<InstanceId> previousIds = new HashSet<>();
         for (Proposal proposal : proposals.values()) {
-            previousIds.add(new InstanceId(proposal.id().coordinator(), proposal.previousTimestamp()));
             TimestampVector deps = committedDeps.get(proposal.id());
             if (deps != null && proposal.batch().isFromEarlierRelease()) {
                 end = Longs.max(end, proposal.id().timestamp(), deps.getMaximum());
             }
         }
-        long assumedThrough = end;
-        // Release 0.3.0 has no sums, and logged no announcements at all.
-        long maxGapMicros =
-                latestSnapshot != null && latestSnapshot.resultSums().entries().size() > 1 ? MAX_UNLOGGED_MICROS : end;
+        return end;
+    }
+
+    /**
+     * Returns the timestamp through which an instance that no history has was never committed, or 0. As in a unanimous
+     * ballot, that takes every replica, since any of a mere quorum can be an old copy. A majority must reach the
+     * timestamp, which a majority of old copies does not.
+     */
+    private long findCompleteThrough(List<StoredHistory> histories) {
+        Map<Long, Long> endsByIdentity = new HashMap<>();
+        for (StoredHistory history : histories) {
+            history.getVotedThrough().ifPresent(end -> endsByIdentity.merge(history.getIdentity(), end, Math::max));
+        }
+        int replicaCount = decidedByCoordinator.size();
+        return endsByIdentity.size() < replicaCount
+                ? 0
+                : endsByIdentity.values().stream().sorted().toList().get((replicaCount - 1) / 2);
+    }
+
+    /** Takes the start of each gap as unused, as far as it can have been announced and up to {@code unusedThrough}. */
+    private TimestampVector findKnownThrough(long unusedThrough) {
+        Set<InstanceId> previousIds = new HashSet<>();
+        for (Proposal proposal : proposals.values()) {
+            previousIds.add(new InstanceId(proposal.id().coordinator(), proposal.previousTimestamp()));
+        }
         return TimestampVector.create(decidedByCoordinator.size(), coordinator -> {
             var known = new IntervalSet();
             decidedByCoordinator.get(coordinator).listIntervals().forEach(known::add);
             proposals.keySet().stream()
                     .filter(id -> id.coordinator() == coordinator)
                     .forEach(id -> known.add(Interval.createSingleton(id.timestamp())));
-            known.listGaps(new Interval(0, Long.MAX_VALUE)).stream()
-                    .filter(gap -> !previousIds.contains(new InstanceId(coordinator, gap.through())))
-                    .forEach(gap -> known.add(gap.intersect(0, Math.min(assumedThrough, gap.after() + maxGapMicros))));
+            for (Interval gap : known.listGaps(new Interval(0, Long.MAX_VALUE))) {
+                boolean endsWithInstance = previousIds.contains(new InstanceId(coordinator, gap.through()));
+                long through = endsWithInstance ? gap.through() - 1 : gap.through();
+                known.add(new Interval(
+                        gap.after(), Longs.min(through, unusedThrough, gap.after() + MAX_UNLOGGED_MICROS)));
+            }
             return known.getPrefixEnd();
         });
     }
 
-    /** Returns the timestamp through which the new {@code applier} then has every command. */
-    public long executeInstances(CommandApplier applier) {
+    private Selection selectCommands(TimestampVector knownThrough) {
         long snapshotWatermark = latestSnapshot == null ? 0 : latestSnapshot.watermark();
-        if (latestSnapshot != null) {
-            applier.restoreSnapshot(latestSnapshot.applierParts());
-        }
         var graph = new DependencyGraph(decidedByCoordinator.size(), snapshotWatermark);
-        TimestampVector knownThrough = findKnownThrough();
         List<Node> nodes = new ArrayList<>();
         proposals.tailMap(new InstanceId(0, snapshotWatermark + 1)).forEach((id, proposal) -> {
             TimestampVector deps = committedDeps.get(id);
@@ -106,23 +194,21 @@ public final class OfflineExecutor {
                 }
             }
         });
+        Map<InstanceId, BitSet> selections = new LinkedHashMap<>();
+        Consumer<Node> selectAll = node -> selections.put(node.id, createSelection(node, _ -> true));
         graph.advanceKnown(knownThrough);
-        graph.executeReadyNodes(node -> applyCommands(applier, node, _ -> true));
+        graph.executeReadyNodes(selectAll);
         // In a long log, the graph defers instances that a running replica has executed past an undecided one.
         nodes.stream().filter(node -> !node.isRemoved && node.deps != null).forEach(graph::activateNode);
-        graph.executeReadyNodes(node -> applyCommands(applier, node, _ -> true));
+        graph.executeReadyNodes(selectAll);
         nodes.removeIf(node -> node.isRemoved);
         var blockedKeys = new BlockedKeys(graph, nodes);
-        nodes.forEach(node -> applyCommands(applier, node, blockedKeys.selectIndependentCommands(node)::get));
-        long watermark = decidedByCoordinator.stream()
-                .mapToLong(IntervalSet::getPrefixEnd)
-                .min()
-                .orElseThrow();
-        applier.expireResults(watermark);
-        return watermark;
+        nodes.forEach(node ->
+                selections.put(node.id, createSelection(node, blockedKeys.selectIndependentCommands(node)::get)));
+        return new Selection(selections, graph.getWatermark());
     }
 
-    private void applyCommands(CommandApplier applier, Node node, IntPredicate isSelected) {
+    private BitSet createSelection(Node node, IntPredicate isSelected) {
         var selection = new BitSet();
         IntStream.range(0, node.proposal.batch().commandCount())
                 .filter(isSelected)
@@ -130,6 +216,10 @@ public final class OfflineExecutor {
         if (latestSnapshot != null) {
             selection.andNot(latestSnapshot.executedCommands().getOrDefault(node.id, new BitSet()));
         }
-        applier.applyBatch(node.proposal.batch(), node.timestamp, selection);
+        return selection;
+    }
+
+    private Batch getBatch(InstanceId id) {
+        return Objects.requireNonNull(proposals.get(id)).batch();
     }
 }

@@ -5,20 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.testing.HistoryStateMachine;
 import io.seatlog.core.testing.Request;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfflineExecutorTest {
+    private static final int REPLICA_COUNT = 5;
+    private static final long WATERMARK = 250_000;
+    private static final Request LATER = new Request("later", 0, 0, 7);
+
     @Test
     void includesCommandThatOvertookUndecidedInstanceAtEndOfLongLog() {
         List<Message> records = new ArrayList<>();
@@ -40,51 +49,153 @@ class OfflineExecutorTest {
         var stateMachine = new HistoryStateMachine();
 
         new OfflineExecutor(List.of(new StoredHistory("replica", 2, null, records)))
-                .executeInstances(new CommandApplier(stateMachine, 60_000_000));
+                .executeInstances(new CommandApplier(stateMachine, 60_000_000), false);
 
         assertThat(stateMachine.listNames(20_100)).isEmpty();
         assertThat(stateMachine.listNames(20_200)).containsExactly("r20200");
     }
 
     @Test
-    void takesOnlyShortGapOfPreviousReleaseAsUnused() {
-        assertThat(executeAfterGap(createSums(), 900_000)).containsExactly("later");
-        assertThat(executeAfterGap(createSums(), 35_000_000)).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "release 0.3.0 leaves the same log beside an idle peer",
-            withExceptions = AssertionError.class)
-    void omitsCommandAfterGapInLogOfReleaseWithoutSums() {
-        assertThat(executeAfterGap(ResultSums.createEmpty(250_000), 35_000_000)).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the build d081118 leaves the same log after an announcement",
-            withExceptions = AssertionError.class)
-    void omitsCommandAfterInstanceThatPreviousReleaseMissedInItsLastSecond() {
-        assertThat(executeAfterGap(createSums(), 900_000)).isEmpty();
-    }
-
-    private static ResultSums createSums() {
-        return new ResultSums(0, 250_000, List.of(new ResultSums.Entry(0, 0), new ResultSums.Entry(250_000, 1)));
-    }
-
-    /** The log has nothing of coordinator 1 after the snapshot. */
-    private static List<String> executeAfterGap(ResultSums sums, long gapMicros) {
+    void watermarkPrecedesDecidedInstanceThatWaitsForLaterUndecidedOne() {
+        var blocked = new InstanceId(0, 1000);
+        var undecided = new InstanceId(1, 3000);
+        var batch = Request.createBatch(List.of(LATER));
+        List<Message> records = List.of(
+                new Message.Payload(
+                        new Proposal(blocked, 0, TimestampVector.create(2, index -> index == 0 ? 1000 : 0), batch)),
+                new Message.Payload(
+                        new Proposal(undecided, 0, TimestampVector.create(2, index -> index == 0 ? 0 : 3000), batch)),
+                new Message.Commit(blocked, TimestampVector.create(2, index -> index == 0 ? 1000 : 3000)),
+                new Message.CommitNop(0, List.of(new Interval(1000, 5000))));
         var stateMachine = new HistoryStateMachine();
-        var applier = new CommandApplier(stateMachine, 60_000_000);
-        var snapshot = new Snapshot(250_000, new TreeMap<>(), sums, new TreeMap<>(), applier.captureSnapshot());
-        var id = new InstanceId(0, snapshot.watermark() + gapMicros);
-        var deps = TimestampVector.create(2, _ -> id.timestamp());
-        var batch = new Batch(
-                Request.createBatch(List.of(new Request("later", 0, 0, 7))).data(), 1, true, 0);
-        List<Message> records =
-                List.of(new Message.Payload(new Proposal(id, 0, deps, batch)), new Message.Commit(id, deps));
 
-        new OfflineExecutor(List.of(new StoredHistory("replica", 2, snapshot, records))).executeInstances(applier);
+        long watermark = new OfflineExecutor(List.of(new StoredHistory("replica", 2, null, records)))
+                .executeInstances(new CommandApplier(stateMachine, 60_000_000), false);
+
+        assertThat(stateMachine.listNames(7)).isEmpty();
+        assertThat(watermark).isEqualTo(blocked.timestamp() - 1);
+    }
+
+    @Test
+    void omitsCommandAfterGapThatIsTooLongToBeUnlogged() {
+        var executor = new OfflineExecutor(List.of(createHistory(0, createCommit(35_000_000))));
+
+        assertThat(executor.listUndeterminedCommands()).isEmpty();
+        assertThat(executeCommands(executor, true)).isEmpty();
+    }
+
+    @Test
+    void executesCommandAfterUnloggedSecondOnlyOnRequest() {
+        var executor = new OfflineExecutor(List.of(createHistory(0, createCommit(900_000))));
+
+        assertThat(executor.listUndeterminedCommands()).singleElement().satisfies(command -> {
+            assertThat(command.timestamp()).isEqualTo(Instant.ofEpochMilli(1150));
+            assertThat(command.keys()).containsExactly(7L);
+        });
+        requireUndeterminedCommand(executor);
+    }
+
+    @Test
+    void reportsCommandThatPrecedesMissingInstanceAtEndOfGap() {
+        var id = new InstanceId(1, 3_000_000);
+        var successor = new Proposal(id, 2_000_000, createDeps(id), Request.createBatch(List.of(LATER)));
+
+        requireUndeterminedCommand(new OfflineExecutor(
+                List.of(createHistory(0, createCommit(900_000), List.of(new Message.Payload(successor))))));
+    }
+
+    @Test
+    void directoriesOfAllReplicasDetermineUnloggedSecond() {
+        var executor = createExecutor(3, createHistory(3), createHistory(4));
+
+        assertThat(executor.listUndeterminedCommands()).isEmpty();
+        assertThat(executeCommands(executor, false)).containsExactly("later");
+    }
+
+    @Test
+    void directoriesThatCanLackVotesDetermineNothing() {
+        requireUndeterminedCommand(createExecutor(4));
+        // Two copies of one directory.
+        requireUndeterminedCommand(createExecutor(4, createHistory(3, createCommit(900_000))));
+        // A majority of old copies.
+        requireUndeterminedCommand(createExecutor(2, createHistory(2), createHistory(3), createHistory(4)));
+        for (Message state : List.of(createState(4, DiskState.LOST, 0), createState(4, DiskState.CURRENT, 4_000_000))) {
+            List<Message> records = new ArrayList<>(List.of(state));
+            records.addAll(createCommit(900_000));
+            requireUndeterminedCommand(
+                    createExecutor(4, new StoredHistory("rejoining", REPLICA_COUNT, createSnapshot(), records)));
+        }
+    }
+
+    @Test
+    void directoryCountsOnlyUntilItsRollbackWasDetected() {
+        List<Message> loss = List.of(createState(2, DiskState.LOST, 0));
+
+        assertThat(executeCommands(
+                        createExecutor(
+                                2, createHistory(2, createCommit(900_000), loss), createHistory(3), createHistory(4)),
+                        false))
+                .containsExactly("later");
+        requireUndeterminedCommand(
+                createExecutor(2, createHistory(2, loss, createCommit(900_000)), createHistory(3), createHistory(4)));
+    }
+
+    private static void requireUndeterminedCommand(OfflineExecutor executor) {
+        assertThat(executor.listUndeterminedCommands()).hasSize(1);
+        assertThat(executeCommands(executor, false)).isEmpty();
+        assertThat(executeCommands(executor, true)).containsExactly("later");
+    }
+
+    /** The first {@code voterCount} replicas have logged the commit. */
+    private static OfflineExecutor createExecutor(int voterCount, StoredHistory... others) {
+        return new OfflineExecutor(Stream.concat(
+                        IntStream.range(0, voterCount)
+                                .mapToObj(replica -> createHistory(replica, createCommit(900_000))),
+                        Stream.of(others))
+                .toList());
+    }
+
+    @SafeVarargs
+    private static StoredHistory createHistory(int replica, List<Message>... recordLists) {
+        List<Message> records = new ArrayList<>(List.of(createState(replica, DiskState.CURRENT, 0)));
+        for (List<Message> recordList : recordLists) {
+            records.addAll(recordList);
+        }
+        return new StoredHistory("replica " + replica, REPLICA_COUNT, createSnapshot(), records);
+    }
+
+    private static Message createState(long identity, DiskState diskState, long rejoinThrough) {
+        var zero = TimestampVector.createZero(REPLICA_COUNT);
+        return new Message.MembershipState(
+                identity, diskState, rejoinThrough, zero, zero, zero, zero, 0, StoredTime.UNKNOWN);
+    }
+
+    private static Snapshot createSnapshot() {
+        var applier = new CommandApplier(new HistoryStateMachine(), 60_000_000);
+        return new Snapshot(
+                WATERMARK,
+                new TreeMap<>(),
+                ResultSums.createEmpty(WATERMARK),
+                new TreeMap<>(),
+                applier.captureSnapshot());
+    }
+
+    /** An instance of an earlier release, {@code gapMicros} after the snapshot. It waits for every coordinator. */
+    private static List<Message> createCommit(long gapMicros) {
+        var id = new InstanceId(0, WATERMARK + gapMicros);
+        var batch = new Batch(Request.createBatch(List.of(LATER)).data(), 1, true, 0);
+        return List.of(
+                new Message.Payload(new Proposal(id, 0, createDeps(id), batch)),
+                new Message.Commit(id, createDeps(id)));
+    }
+
+    private static TimestampVector createDeps(InstanceId id) {
+        return TimestampVector.create(REPLICA_COUNT, _ -> id.timestamp());
+    }
+
+    private static List<String> executeCommands(OfflineExecutor executor, boolean assumesIdlePeers) {
+        var stateMachine = new HistoryStateMachine();
+        executor.executeInstances(new CommandApplier(stateMachine, 60_000_000), assumesIdlePeers);
         return stateMachine.listNames(7);
     }
 }

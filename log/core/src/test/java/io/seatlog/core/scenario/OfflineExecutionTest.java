@@ -8,6 +8,7 @@ import io.seatlog.command.Batch;
 import io.seatlog.core.execution.OfflineExecutor;
 import io.seatlog.core.execution.StoredHistory;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.testing.HistoryStateMachine;
@@ -89,10 +90,12 @@ class OfflineExecutionTest extends Scenario {
         runFor(SECOND);
         assertThat(listRecords(getReplica(R4))).hasAtLeastOneElementOfType(Message.Commit.class);
 
-        HistoryStateMachine offlineState = executeRecords(getReplica(R4), isFromEarlierRelease);
-
         assertThat(getReplica(R0).stateMachine.listNames(0)).containsExactly("missed", "logged");
-        assertThat(offlineState.listNames(0)).isEmpty();
+        for (boolean assumesIdlePeers : List.of(false, true)) {
+            assertThat(executeRecords(List.of(getReplica(R4)), isFromEarlierRelease, assumesIdlePeers)
+                            .listNames(0))
+                    .isEmpty();
+        }
     }
 
     @ParameterizedTest
@@ -102,14 +105,45 @@ class OfflineExecutionTest extends Scenario {
         runFor(2500 * MILLISECOND);
         runUntil(submitRequest(R0, createRequest("last", 0))::isAcknowledged);
 
-        assertThat(executeRecords(getReplica(R0), isFromEarlierRelease).listNames(0))
+        assertThat(executeRecords(List.of(getReplica(R0)), isFromEarlierRelease, isFromEarlierRelease)
+                        .listNames(0))
+                .containsExactly("last");
+        assertThat(executeRecords(cluster.replicas, isFromEarlierRelease, false).listNames(0))
                 .containsExactly("last");
     }
 
-    /** Release 0.3.0 logged no announcements, and these runs have no other Nops. */
-    private HistoryStateMachine executeRecords(ScriptedReplica replica, boolean isFromEarlierRelease) {
-        List<Message> records = listRecords(replica).stream()
-                .filter(record -> !(isFromEarlierRelease && record instanceof Message.CommitNop))
+    private HistoryStateMachine executeRecords(
+            List<ScriptedReplica> replicas, boolean isFromEarlierRelease, boolean assumesIdlePeers) {
+        var stateMachine = new HistoryStateMachine();
+        new OfflineExecutor(replicas.stream()
+                        .map(replica -> new StoredHistory(
+                                "replica",
+                                cluster.replicas.size(),
+                                null,
+                                convertRecords(replica, isFromEarlierRelease)))
+                        .toList())
+                .executeInstances(
+                        new CommandApplier(
+                                stateMachine, replicas.getFirst().config.retryWindowMicros()),
+                        assumesIdlePeers);
+        return stateMachine;
+    }
+
+    /** Earlier releases logged announcements only once per second, and these runs have no other Nops. */
+    private List<Message> convertRecords(ScriptedReplica replica, boolean isFromEarlierRelease) {
+        long[] loggedThrough = new long[cluster.replicas.size()];
+        return listRecords(replica).stream()
+                .filter(record -> {
+                    if (isFromEarlierRelease
+                            && record instanceof Message.CommitNop(int coordinator, List<Interval> intervals)) {
+                        Interval interval = intervals.getLast();
+                        if (interval.through() - Math.max(interval.after(), loggedThrough[coordinator]) < SECOND) {
+                            return false;
+                        }
+                        loggedThrough[coordinator] = interval.through();
+                    }
+                    return true;
+                })
                 .map(record -> record instanceof Message.Payload(Proposal proposal)
                         ? new Message.Payload(new Proposal(
                                 proposal.id(),
@@ -122,10 +156,6 @@ class OfflineExecutionTest extends Scenario {
                                         0)))
                         : record)
                 .toList();
-        var stateMachine = new HistoryStateMachine();
-        new OfflineExecutor(List.of(new StoredHistory("replica", cluster.replicas.size(), null, records)))
-                .executeInstances(new CommandApplier(stateMachine, replica.config.retryWindowMicros()));
-        return stateMachine;
     }
 
     private void assertNoPredecessorIsMissing(HistoryStateMachine offlineState) {
@@ -199,6 +229,6 @@ class OfflineExecutionTest extends Scenario {
         var executor =
                 new OfflineExecutor(replicas.stream().map(this::readHistory).toList());
         return executor.executeInstances(
-                new CommandApplier(stateMachine, replicas.getFirst().config.retryWindowMicros()));
+                new CommandApplier(stateMachine, replicas.getFirst().config.retryWindowMicros()), false);
     }
 }

@@ -1,8 +1,9 @@
 package io.seatlog.server.backup;
 
+import io.seatlog.command.UndeterminedCommand;
 import io.seatlog.config.ClusterConfig;
-import io.seatlog.replica.Backup;
 import io.seatlog.replica.SavedState;
+import io.seatlog.replica.SavedState.ReplayedState;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
@@ -10,19 +11,34 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** A backup from the directories of stopped replicas; see {@link SavedState#replayLogs}. */
-public final class OfflineBackup {
-    private OfflineBackup() {}
-
-    public static BackupFile writeFile(ClusterConfig config, List<Path> dataDirectories, Path target)
+public record OfflineBackup(BackupFile file, List<UndeterminedCommand> undeterminedCommands) {
+    public static OfflineBackup writeFile(
+            ClusterConfig config, List<Path> dataDirectories, Path target, boolean assumesIdlePeers)
             throws IOException {
-        return BackupFile.writeFile(target, BackupFile.createChunks(config, replayLogs(config, dataDirectories)));
+        ReplayedState state = replayLogs(config, dataDirectories, assumesIdlePeers);
+        return new OfflineBackup(
+                BackupFile.writeFile(target, BackupFile.createChunks(config, state.backup())),
+                state.undeterminedCommands());
     }
 
-    static Backup replayLogs(ClusterConfig config, List<Path> dataDirectories) {
+    /** Returns the error message for a result that lacks {@code commands}, of which there is at least one. */
+    public static String describeOmission(String resultName, List<UndeterminedCommand> commands) {
+        return ("%s lacks %d committed command(s) from %s to %s, which may have been acknowledged: a release before 0.4.0 did not log"
+                        + " whether its peers were idle then, so their results are undetermined. Run 'seatlog backup' with the --data-dir of every"
+                        + " replica, or with --assume-idle-peers, which lists them and can invent or undo sales; see docs/operations.md#logs-of-earlier-releases")
+                .formatted(
+                        resultName,
+                        commands.size(),
+                        commands.getFirst().timestamp(),
+                        commands.getLast().timestamp());
+    }
+
+    static ReplayedState replayLogs(ClusterConfig config, List<Path> dataDirectories, boolean assumesIdlePeers) {
         return SavedState.replayLogs(
                 SeatServer.createReplicaOptions(
                         config, config.getReplicaNames().getFirst(), dataDirectories.getFirst()),
                 dataDirectories,
-                new SeatInventory(config.getSeatCount()));
+                new SeatInventory(config.getSeatCount()),
+                assumesIdlePeers);
     }
 }

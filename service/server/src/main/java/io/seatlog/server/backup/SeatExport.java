@@ -4,6 +4,7 @@ import io.seatlog.applier.CommandApplier;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.Backup;
 import io.seatlog.replica.SavedState;
+import io.seatlog.replica.SavedState.ReplayedState;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.seats.SeatState;
 import io.seatlog.seats.StoredSeat;
@@ -35,11 +36,16 @@ public final class SeatExport {
     /**
      * Exports the snapshot and the log of a replica that is not running, and returns the time through which they are complete.
      *
-     * @throws IOException also if only the snapshot is readable, after exporting that
+     * @throws IOException also if only the snapshot is readable or commands are undetermined, after exporting the rest
      */
     public static Instant writeSnapshotCsv(ClusterConfig config, Path dataDirectory, Writer output) throws IOException {
         try {
-            return writeStateCsv(config, OfflineBackup.replayLogs(config, List.of(dataDirectory)), output);
+            ReplayedState state = OfflineBackup.replayLogs(config, List.of(dataDirectory), false);
+            Instant time = writeStateCsv(config, state.backup(), output);
+            if (!state.undeterminedCommands().isEmpty()) {
+                throw new IOException(OfflineBackup.describeOmission("the export", state.undeterminedCommands()));
+            }
+            return time;
         } catch (CorruptedStorageException damage) {
             Backup snapshot;
             try {
@@ -49,13 +55,13 @@ public final class SeatExport {
                 throw damage;
             }
             Instant time = writeStateCsv(config, snapshot, output);
-            output.flush();
             throw new IOException("the export lacks the commands after " + time + ": " + damage.getMessage(), damage);
         }
     }
 
     private static Instant writeStateCsv(ClusterConfig config, Backup state, Writer output) throws IOException {
         writeCsv(state, config.getSeatCount(), config.getRetryWindow().toMillis(), output);
+        output.flush();
         return Instant.ofEpochMilli(state.watermarkMicros() / 1000);
     }
 
