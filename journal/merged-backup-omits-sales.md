@@ -10,6 +10,7 @@ a directory that ends before the latest snapshot, unless the log of that snapsho
 
 **Cost.** The operator must leave out a directory that is merely old. Within one history it adds nothing.
 
-**Limit.** Snapshots of 0.3.0 have no sums, so a fork shows there only in the retained logs.
+**Snapshots of 0.3.0** have no sums, so a fork before one was merged once its log was truncated. A developer (a model) showed that in `OfflineExecutorTest`.
+A directory with an older snapshot and later commits must now share one of those with that log. Otherwise each is backed up alone, even within one history.
 
 **Test.** `OfflineExecutionTest.rejectsHistoriesThatHaveForked`.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,21 @@ public final class StoredHistory {
                 isContained || end >= latest.getSnapshotWatermark(),
                 "%s ends before the snapshot in %s, so nothing shows that the snapshot has its commands. Leave it out; if"
                         + " the cluster has ever run from old copies, also back it up alone, and compare the exports",
+                name,
+                latest.name);
+        // Without sums, only a shared commit after that snapshot shows that the commits here continue it.
+        boolean lacksSums = latest.snapshot != null
+                && latest.snapshot.resultSums().origin() > getSnapshotWatermark() + Proposal.STALENESS_BOUND_MICROS;
+        Set<InstanceId> laterIds = committedDeps
+                .tailMap(new InstanceId(0, latest.getSnapshotWatermark() + 1))
+                .keySet();
+        checkArgument(
+                equals(latest)
+                        || !lacksSums
+                        || laterIds.isEmpty()
+                        || laterIds.stream().anyMatch(latest.committedDeps::containsKey),
+                "nothing shows that the commands in %s follow the snapshot in %s, which has no result sums for that time;"
+                        + " back up each alone, and compare the exports",
                 name,
                 latest.name);
     }

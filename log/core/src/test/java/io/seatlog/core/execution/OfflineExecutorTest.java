@@ -1,6 +1,7 @@
 package io.seatlog.core.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
@@ -138,6 +139,21 @@ class OfflineExecutorTest {
                 .containsExactly("later");
         requireUndeterminedCommand(
                 createExecutor(2, createHistory(2, loss, createCommit(900_000)), createHistory(3), createHistory(4)));
+    }
+
+    @Test
+    void rejectsCommandsThatMayHaveForkedBeforeSnapshotWithoutSums() {
+        long watermark = 20_000_000;
+        var snapshot = new Snapshot(watermark, new TreeMap<>(), createSnapshot().applierParts());
+        StoredHistory older = createHistory(0, createCommit(watermark));
+        var truncated = new StoredHistory("truncated", REPLICA_COUNT, snapshot, List.of());
+        var overlapping = new StoredHistory("overlapping", REPLICA_COUNT, snapshot, createCommit(watermark));
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new OfflineExecutor(List.of(older, truncated)))
+                .withMessageContaining("compare the exports");
+        assertThat(executeCommands(new OfflineExecutor(List.of(older, overlapping)), true))
+                .containsExactly("later");
     }
 
     private static void requireUndeterminedCommand(OfflineExecutor executor) {
