@@ -88,3 +88,7 @@ the fourth and fifth ended as unknown.
 **Still open.** The open commands alone can fill it (`BoundedStateTest.fullLaggardVotesAfterOpenCommandsHaveFilledTheReserve`, expected to fail).
 No finite reserve avoids that, since each loss adds commands that cannot be refused. Two ways remain, and neither was built: refusing all
 commands until the laggard has a snapshot lets one slow replica stop the sale, and forgetting votes needs a new safety argument.
+
+A later review found no small fix either. Limiting the open commands to the laggard's unused reserve ends in the same refusal. A laggard could drop the instances that f+1 other
+replicas have executed and stored; with fewer, two lost disks would lose a sale. But the instance store treats a truncated prefix as executed, and a start treats a log that is
+truncated beyond its snapshot as damaged. It would take a new durable state for the start, the executor and the offline export.

@@ -5,6 +5,7 @@ import io.seatlog.command.StateMachine;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.model.StoredLimits;
 import io.seatlog.core.model.Thresholds;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,7 +58,8 @@ public record ReplicaOptions(
     /** Returns the settings for work on the files of a stopped replica, which admits no command. */
     CoreConfig createCoreConfig() {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        return createCoreConfig(new HeapBudget(0, heapBytes / 8, 0, 0, heapBytes / 2, StateMachine.MAX_RESULT_BYTES));
+        return createCoreConfig(new HeapBudget(0, heapBytes / 8, 0, 0, heapBytes / 2, StateMachine.MAX_RESULT_BYTES)
+                .withStoredLimits(new StoredLimits(heapBytes, heapBytes)));
     }
 
     /** @throws IllegalArgumentException if the heap is too small */
@@ -66,8 +68,14 @@ public record ReplicaOptions(
         long stateBytes = stateMachine.getMaxStateBytes().orElse(heapBytes / 12);
         long paddingBytes =
                 HeapRegions.readFromJvm().computePaddingBytes(stateBytes, stateMachine.getMaxSnapshotPartBytes());
-        return createCoreConfig(HeapBudget.divideHeap(
-                heapBytes, stateBytes, paddingBytes, listener.getMaxRetainedBytes(), stateMachine.getMaxResultBytes()));
+        HeapBudget heap = HeapBudget.divideHeap(
+                heapBytes, stateBytes, paddingBytes, listener.getMaxRetainedBytes(), stateMachine.getMaxResultBytes());
+        // Nothing keeps a running state within the assumed size, so that must not prevent its restart.
+        return createCoreConfig(
+                stateMachine.getMaxStateBytes().isPresent()
+                        ? heap
+                        : heap.withStoredLimits(
+                                new StoredLimits(heap.storedLimits().maxTableBytes(), heapBytes)));
     }
 
     CoreConfig createCoreConfig(HeapBudget heap) {

@@ -186,7 +186,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
             long maxStoreBytes) {
         DiskInitializer.checkNotInterrupted(disk);
         var snapshotStore = new SnapshotStore(disk, config.identity());
-        List<byte[]> parts = snapshotStore.read(config.heap()::checkStoredSnapshot);
+        List<byte[]> parts = snapshotStore.read(config.heap().storedLimits()::checkSnapshot);
         Snapshot snapshot = parts == null ? null : Snapshot.decodeParts(parts);
         var core = new ReplicaCore(config, snapshot, seed);
         var replay = new LogReplay(

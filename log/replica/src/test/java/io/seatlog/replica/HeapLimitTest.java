@@ -18,6 +18,7 @@ import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.StoredLimits;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.runtime.Output;
@@ -168,6 +169,19 @@ class HeapLimitTest {
         }
     }
 
+    /** A state whose snapshots share its pages can run with most of the heap. */
+    @Test
+    void acceptsAnySnapshotWithinTheHeapIfTheStateSizeIsNotDeclared() {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        StoredLimits limits = new ReplicaOptions(new UUID(0, 1), 3, 0, Path.of("unused"))
+                .createCoreConfig(new CommandCounter(), new ExecutionListener() {})
+                .heap()
+                .storedLimits();
+
+        limits.checkSnapshot(heapBytes * 4 / 5);
+        assertThatThrownBy(() -> limits.checkSnapshot(heapBytes + 1)).hasMessageContaining("-Xmx");
+    }
+
     @Test
     void terminatesAlthoughLoggingTheFailureRunsOutOfMemory(@TempDir Path directory) {
         var options = new ReplicaOptions(UUID.randomUUID(), 1, 0, directory);
@@ -199,7 +213,8 @@ class HeapLimitTest {
 
     private void assertOnlyLargerHeapOpens(String expectedMessage) {
         CoreConfig smallConfig = new ReplicaOptions(new UUID(0, 1), 3, 0, Path.of("unused"))
-                .createCoreConfig(new HeapBudget(0, MAX_STORE_BYTES, 0, 1000, 1000, 0));
+                .createCoreConfig(new HeapBudget(0, MAX_STORE_BYTES, 0, 1000, 1000, 0)
+                        .withStoredLimits(new StoredLimits(3000, 3000)));
         assertThatThrownBy(() -> ReplicaStorage.open(
                         stored.disk, stored.marker, smallConfig, StoredReplica.SEGMENT_BYTES, 1, new CommandCounter()))
                 .isInstanceOf(IllegalArgumentException.class)
@@ -216,7 +231,8 @@ class HeapLimitTest {
     private static Replica startReplica(ReplicaOptions options, long maxTableBytes) {
         return Replica.start(
                 options,
-                options.createCoreConfig(new HeapBudget(0, 1 << 30, 1 << 30, maxTableBytes, 1 << 30, 0)),
+                options.createCoreConfig(new HeapBudget(0, 1 << 30, 1 << 30, maxTableBytes, 1 << 30, 0)
+                        .withStoredLimits(new StoredLimits(3 * maxTableBytes, 1 << 30))),
                 new CommandCounter(),
                 HungReplicaTest.createUnusedTransport(),
                 new ExecutionListener() {});

@@ -14,6 +14,7 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.StoredLimits;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import java.util.List;
@@ -33,8 +34,11 @@ class StoreCreditTest {
     private static final TimestampVector ZERO = TimestampVector.createZero(3);
 
     private final ReserveRequests requests = new ReserveRequests();
-    private final StoreCredit credit =
-            new StoreCredit(0, new HeapBudget(0, MAX_STORE_BYTES, RESERVE_BYTES, 0, 0, 0, 0), CONTACT_MICROS, requests);
+    private final StoreCredit credit = new StoreCredit(
+            0,
+            new HeapBudget(0, MAX_STORE_BYTES, RESERVE_BYTES, 0, 0, 0, 0, StoredLimits.UNLIMITED),
+            CONTACT_MICROS,
+            requests);
     private long now = 50 * SECOND;
 
     /** Seed 9006742: the heartbeats that reported the truncation were lost for 0.5 s. */

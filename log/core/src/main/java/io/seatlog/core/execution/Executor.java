@@ -200,7 +200,7 @@ public final class Executor {
         deduplicationBytes = applier.getTableBytes();
         measuredCommandCount = executedCommandCount;
         if (watermark < storedThrough) {
-            config.heap().checkStoredTable(deduplicationBytes);
+            config.heap().storedLimits().checkTable(deduplicationBytes);
         }
     }
 

@@ -15,6 +15,7 @@ import io.seatlog.applier.CommandApplier;
  * @param maxDeduplicationBytes all replicas refuse commands while the deduplication table is larger
  * @param maxSnapshotBytes the snapshots that are being sent to peers or received
  * @param maxResultBytes the largest result of one command
+ * @param storedLimits what a start accepts from the data directory
  */
 public record HeapBudget(
         long retentionBytes,
@@ -23,7 +24,8 @@ public record HeapBudget(
         long maxQueuedBytes,
         long maxDeduplicationBytes,
         long maxSnapshotBytes,
-        int maxResultBytes) {
+        int maxResultBytes,
+        StoredLimits storedLimits) {
     /** Class data, the early execution filter, the log's buffers and the results of one step of the executor. */
     private static final long FIXED_BYTES = 64L << 20;
 
@@ -62,10 +64,7 @@ public record HeapBudget(
     /** Commands in flight and the granularity of the index take a table beyond its limit by up to the limit divided by this. */
     private static final int TABLE_EXCESS_DIVISOR = 8;
 
-    /** A table from the data directory may exceed its limit by this multiple of it. Earlier releases allowed half of the heap. */
-    private static final int STORED_TABLE_EXCESS_FACTOR = 2;
-
-    /** Creates a budget with the reserve for the reference load. */
+    /** Creates a budget with the reserve for the reference load, which accepts any data directory. */
     public HeapBudget(
             long retentionBytes,
             long maxStoreBytes,
@@ -80,7 +79,20 @@ public record HeapBudget(
                 maxQueuedBytes,
                 maxDeduplicationBytes,
                 maxSnapshotBytes,
-                maxResultBytes);
+                maxResultBytes,
+                StoredLimits.UNLIMITED);
+    }
+
+    public HeapBudget withStoredLimits(StoredLimits limits) {
+        return new HeapBudget(
+                retentionBytes,
+                maxStoreBytes,
+                reserveBytes,
+                maxQueuedBytes,
+                maxDeduplicationBytes,
+                maxSnapshotBytes,
+                maxResultBytes,
+                limits);
     }
 
     /**
@@ -124,6 +136,9 @@ public record HeapBudget(
         double snapshotRatio =
                 1 - (double) CommandApplier.INDEX_BYTES_PER_ENTRY / CommandApplier.estimateEntryBytes(maxResultBytes);
         long tableBytes = (long) (remainingBytes / (1 + snapshotRatio + 2.0 / IN_FLIGHT_DIVISOR));
+        // Earlier releases limited the table to half of the heap. It starts beside the live state and its snapshot.
+        long storedTableBytes = Math.min(
+                heapBytes / 2 + heapBytes / 2 / TABLE_EXCESS_DIVISOR, heapBytes - FIXED_BYTES - 2 * stateBytes);
         return new HeapBudget(
                 Math.min(MAX_RETENTION_BYTES, instanceBytes / 2),
                 storeBytes,
@@ -131,7 +146,8 @@ public record HeapBudget(
                 queuedBytes,
                 tableBytes,
                 stateBytes + (long) (snapshotRatio * tableBytes),
-                maxResultBytes);
+                maxResultBytes,
+                new StoredLimits(storedTableBytes, stateBytes + storedTableBytes));
     }
 
     /** Returns a further reserve, only for the instances that were open when a quorum was lost. */
@@ -145,28 +161,12 @@ public record HeapBudget(
 
     /** Whether only a replica with a higher limit can have admitted a table of {@code tableBytes}. */
     public boolean isTableOversized(long tableBytes) {
-        return tableBytes - maxDeduplicationBytes > maxDeduplicationBytes / TABLE_EXCESS_DIVISOR;
+        return isTableOversized(tableBytes, maxDeduplicationBytes);
     }
 
-    /** @throws IllegalArgumentException if the heap is too small to start with a table of {@code tableBytes} */
-    public void checkStoredTable(long tableBytes) {
-        checkStoredBytes("deduplication table", tableBytes, maxDeduplicationBytes);
-    }
-
-    /** @throws IllegalArgumentException if the heap is too small to start from a snapshot of {@code snapshotBytes} */
-    public void checkStoredSnapshot(long snapshotBytes) {
-        checkStoredBytes("snapshot", snapshotBytes, maxSnapshotBytes);
-    }
-
-    private void checkStoredBytes(String subject, long byteCount, long shareBytes) {
-        long maxBytes = LongMath.saturatedAdd(
-                shareBytes, LongMath.saturatedMultiply(maxDeduplicationBytes, STORED_TABLE_EXCESS_FACTOR));
-        checkArgument(
-                byteCount <= maxBytes,
-                "the %s in the data directory needs at least %s MiB, but the maximum heap allows %s MiB: start with a larger -Xmx",
-                subject,
-                Math.ceilDiv(byteCount, 1 << 20),
-                maxBytes >> 20);
+    /** Like {@link #isTableOversized(long)}, for a replica whose limit is {@code limitBytes}. */
+    public static boolean isTableOversized(long tableBytes, long limitBytes) {
+        return tableBytes - limitBytes > limitBytes / TABLE_EXCESS_DIVISOR;
     }
 
     /** Returns the limit of all queues to peers together. */

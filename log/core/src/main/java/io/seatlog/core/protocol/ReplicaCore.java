@@ -159,7 +159,7 @@ public final class ReplicaCore {
         recovery = new Recovery(config, store, rejoin, detector, clock, outbox, counters, random);
         rejoinNotices = new RejoinNotices(config.thresholds(), rejoin, detector, recovery);
         snapshotFetcher = new SnapshotFetcher(heap, detector, clock, outbox);
-        snapshotSender = new SnapshotSender(config, store, detector, clock, outbox, random);
+        snapshotSender = new SnapshotSender(config, snapshotFetcher, store, detector, clock, outbox, random);
         backlogLimit = new BacklogLimit(config, store, detector, clock, outbox);
         reserveRequest = new ReserveRequest(config, detector, clock);
         catchUpMonitor = new CatchUpMonitor(config, store, detector, backlogLimit, snapshotFetcher, clock);
@@ -369,7 +369,7 @@ public final class ReplicaCore {
             case ExecutorOutput.SnapshotCaptured(Snapshot snapshot)
             when comparison.hasDiverged() -> saveFinalSnapshot(snapshot);
             case ExecutorOutput.SnapshotCaptured(Snapshot snapshot) -> {
-                snapshotSender.onSnapshotCaptured(snapshot);
+                snapshotSender.onSnapshotCaptured(snapshot, feed.getProgress().deduplicationBytes());
                 compaction.onSnapshotCaptured(snapshot);
             }
         }
@@ -539,7 +539,7 @@ public final class ReplicaCore {
             catchUp.runChecks();
         }
         snapshotFetcher.runChecks();
-        snapshotSender.releaseIfOverBudget(snapshotFetcher.getRetainedBytes());
+        snapshotSender.releaseIfOverBudget();
         compaction.runChecks();
         submissions.setMaxBatchBytes(proposer.getMaxBatchBytes());
         admission.runChecks();

@@ -38,12 +38,13 @@ class HeapBudgetTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"350, 64, 65", "2048, 384, 1024", "4096, 512, 2048"})
+    @CsvSource({"350, 64, 65", "512, 96, 256", "2048, 384, 1024", "4096, 512, 2048", "32768, 512, 16384"})
     void startsWithTableThatEarlierReleaseAdmittedOnSameHeap(long heapMib, long listenerMib, long tableMib) {
         var budget = HeapBudget.divideHeap(heapMib << 20, 1 << 20, 0, listenerMib << 20, 17);
 
-        assertThatNoException().isThrownBy(() -> budget.checkStoredTable(tableMib << 20));
-        assertThatIllegalArgumentException().isThrownBy(() -> budget.checkStoredTable((heapMib * 3 / 4) << 20));
+        assertThatNoException().isThrownBy(() -> budget.storedLimits().checkTable(tableMib << 20));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> budget.storedLimits().checkTable((heapMib * 3 / 5) << 20));
     }
 
     @Test

@@ -430,11 +430,11 @@ class BoundedStateTest extends Scenario {
     @Test
     void laggardReleasesTheSnapshotThatItSendsIfTheIncomingOneDoesNotFitBesideIt() {
         startLaggard(createSettings().setMaxSnapshotBytes(100_000));
-        runSlowTransfer(4 * SECOND);
-        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isGreaterThan(100_000);
-
         cluster.deliverPacket(new Packet(R3, R4, 0, 0, new SnapshotRequest(0, 0)));
         long snapshotId = listSent(SnapshotPart.class, R4).getLast().snapshotId();
+
+        runSlowTransfer(4 * SECOND);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isGreaterThan(100_000);
         runLoad(COMMAND_INTERVAL, BoundedStateTest::isPack);
         cluster.deliverPacket(new Packet(R3, R4, 0, 0, new SnapshotRequest(snapshotId, 0)));
 

@@ -7,9 +7,11 @@ import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.List;
@@ -29,13 +31,16 @@ public final class SnapshotSender {
     /** A transfer ends once its peer has neither requested a part nor advanced for this long. */
     private static final long TRANSFER_LIFETIME = 10_000_000;
 
+    /** @param tableBytes the size of the deduplication table at the capture */
+    private record Capture(Snapshot snapshot, long tableBytes) {}
+
     private static final class Transfer {
         final long snapshotId;
         final long byteCount;
 
         /** Null once {@link #packs} is empty. */
         @Nullable
-        Snapshot snapshot;
+        Capture capture;
 
         /** Empty once the peer has stopped requesting them. */
         List<List<byte[]>> packs;
@@ -47,21 +52,23 @@ public final class SnapshotSender {
         long requestedAt;
         long advancedAt;
 
-        Transfer(long snapshotId, Snapshot snapshot) {
+        Transfer(long snapshotId, Capture capture) {
+            Snapshot snapshot = capture.snapshot;
             this.snapshotId = snapshotId;
             this.byteCount = snapshot.countBytes();
             this.watermark = snapshot.watermark();
-            this.snapshot = snapshot;
+            this.capture = capture;
             this.packs = SnapshotPacks.groupParts(snapshot.encodeParts());
         }
 
         void releaseSnapshot() {
-            snapshot = null;
+            capture = null;
             packs = List.of();
         }
     }
 
-    private final long maxBytes;
+    private final HeapBudget heap;
+    private final SnapshotFetcher fetcher;
     private final InstanceStore store;
     private final FailureDetector detector;
     private final ClusterClock clock;
@@ -74,12 +81,14 @@ public final class SnapshotSender {
 
     public SnapshotSender(
             CoreConfig config,
+            SnapshotFetcher fetcher,
             InstanceStore store,
             FailureDetector detector,
             ClusterClock clock,
             Outbox outbox,
             RandomGenerator random) {
-        maxBytes = config.heap().maxSnapshotBytes();
+        heap = config.heap();
+        this.fetcher = fetcher;
         this.store = store;
         this.detector = detector;
         this.clock = clock;
@@ -111,33 +120,39 @@ public final class SnapshotSender {
         }
     }
 
-    public void onSnapshotCaptured(Snapshot captured) {
+    public void onSnapshotCaptured(Snapshot captured, long tableBytes) {
         isCapturing = false;
         lastCapturedBytes = captured.countBytes();
         if (waitingPeers.isEmpty()) {
             return;
         }
         transfers.keySet().removeAll(waitingPeers);
-        Snapshot snapshot = Objects.requireNonNullElse(shareOrReleaseSnapshots(), captured);
-        waitingPeers.forEach(peer -> startTransfer(peer, snapshot));
+        Capture capture =
+                Objects.requireNonNullElse(shareOrReleaseSnapshots(waitingPeers), new Capture(captured, tableBytes));
+        waitingPeers.forEach(peer -> startTransfer(peer, capture));
         waitingPeers.clear();
     }
 
     /** Returns the size of the snapshots that are being sent. One that several peers share counts once. */
     public long countBytes() {
-        Set<Snapshot> counted = Sets.newIdentityHashSet();
+        Set<Capture> counted = Sets.newIdentityHashSet();
         long byteCount = 0;
         for (Transfer transfer : transfers.values()) {
-            byteCount += transfer.snapshot != null && counted.add(transfer.snapshot) ? transfer.byteCount : 0;
+            byteCount += transfer.capture != null && counted.add(transfer.capture) ? transfer.byteCount : 0;
         }
         return byteCount;
     }
 
     /** Ends the transfers if a snapshot that this replica receives needs their memory. Its source can serve their peers too. */
-    public void releaseIfOverBudget(long incomingBytes) {
-        if (incomingBytes > 0 && incomingBytes + countBytes() > maxBytes) {
+    public void releaseIfOverBudget() {
+        if (!fitsBesideIncomingSnapshot(countBytes())) {
             transfers.values().forEach(Transfer::releaseSnapshot);
         }
+    }
+
+    private boolean fitsBesideIncomingSnapshot(long byteCount) {
+        long incomingBytes = fetcher.getRetainedBytes();
+        return incomingBytes == 0 || incomingBytes + byteCount <= heap.maxSnapshotBytes();
     }
 
     /**
@@ -172,17 +187,17 @@ public final class SnapshotSender {
         if (previous != null) {
             previous.releaseSnapshot();
         }
-        Snapshot shared = shareOrReleaseSnapshots();
+        Capture shared = shareOrReleaseSnapshots(Set.of(peer));
         if (shared != null) {
             startTransfer(peer, shared);
-        } else {
+        } else if (fitsBesideIncomingSnapshot(countBytes() + lastCapturedBytes)) {
             waitingPeers.add(peer);
             requestCapture();
         }
     }
 
-    private void startTransfer(int peer, Snapshot snapshot) {
-        var transfer = new Transfer(random.nextLong() | 1, snapshot);
+    private void startTransfer(int peer, Capture capture) {
+        var transfer = new Transfer(random.nextLong() | 1, capture);
         transfers.put(peer, transfer);
         sendPart(peer, transfer, 0);
     }
@@ -191,21 +206,30 @@ public final class SnapshotSender {
      * A snapshot keeps in memory what the executor has since replaced. If another does not fit, the peers share one that
      * is still usable, or else the earlier transfers end. Returns null if there is room for a new one afterwards.
      */
-    private @Nullable Snapshot shareOrReleaseSnapshots() {
-        List<Snapshot> snapshots = transfers.values().stream()
-                .map(transfer -> transfer.snapshot)
-                .filter(Objects::nonNull)
-                .toList();
-        if (countBytes() + lastCapturedBytes <= maxBytes) {
+    private @Nullable Capture shareOrReleaseSnapshots(Set<Integer> peers) {
+        if (countBytes() + lastCapturedBytes <= heap.maxSnapshotBytes()) {
             return null;
         }
-        for (Snapshot snapshot : snapshots) {
-            if (retainsInstancesAfter(snapshot.watermark())) {
-                return snapshot;
+        for (Transfer transfer : transfers.values()) {
+            Capture capture = transfer.capture;
+            if (capture != null && peers.stream().allMatch(peer -> isUsable(capture, detector.getPeer(peer)))) {
+                return capture;
             }
         }
         transfers.values().forEach(Transfer::releaseSnapshot);
         return null;
+    }
+
+    /** A peer chooses its source by the current watermark and table, which say nothing about an earlier capture. */
+    private boolean isUsable(Capture capture, Peer peer) {
+        long watermark = capture.snapshot.watermark();
+        long peerLimitBytes =
+                peer.heartbeat == null ? Long.MAX_VALUE : peer.heartbeat.table().maxBytes();
+        boolean isOversized = peerLimitBytes < heap.maxDeduplicationBytes()
+                && HeapBudget.isTableOversized(capture.tableBytes, peerLimitBytes);
+        return !isOversized
+                && watermark - Proposal.STALENESS_BOUND_MICROS > peer.getDecidedWatermark()
+                && retainsInstancesAfter(watermark);
     }
 
     private boolean retainsInstancesAfter(long watermark) {
