@@ -64,6 +64,17 @@ final class LinkStateTable {
         return worst;
     }
 
+    /** Returns the replicas that report their link from {@code sender} as down. */
+    int findCutReceiverMask(int sender) {
+        int mask = 0;
+        for (int receiver = 0; receiver < reports.size(); receiver++) {
+            if (receiver != sender && reports.get(receiver).links().get(sender).state() == LinkState.DOWN) {
+                mask |= 1 << receiver;
+            }
+        }
+        return mask;
+    }
+
     /** Whether a link between two replicas with current reports is not stable. */
     boolean hasImpairedLink() {
         for (int receiver = 0; receiver < reports.size(); receiver++) {

@@ -30,6 +30,9 @@ final class Router {
     private long resumedTick;
     private int probeNumber;
 
+    /** The peers that lack a report and cannot receive it from its author. They get it in the next tick. */
+    private int outdatedMask;
+
     Router(int self, int replicaCount, Links links, LongSupplier monotonicMicros, Consumer<Route> onRouteChanged) {
         this.self = self;
         this.links = links;
@@ -78,7 +81,7 @@ final class Router {
         probeNumber += isProbing || isReportDue ? 1 : 0;
         for (Peer peer : peers) {
             peer.selector.countTick();
-            if (peer.outbound.countTick() >= KEEPALIVE_TICKS || isReportDue) {
+            if (peer.outbound.countTick() >= KEEPALIVE_TICKS || isReportDue || (outdatedMask >> peer.index & 1) != 0) {
                 peer.outbound.resetTicks();
                 sendReports(peer);
             } else if (isProbing) {
@@ -100,7 +103,12 @@ final class Router {
         inbound.recordProbe(frame.probe(), monotonicMicros.getAsLong(), isCurrent, hasJustResumed());
         boolean hasChanged = false;
         for (Peer peer : peers) {
-            hasChanged |= table.mergeReport(peer.index, frame.reports().get(peer.index));
+            LinkReport report = frame.reports().get(peer.index);
+            if (report.sequence() > table.getReport(peer.index).sequence()) {
+                // If each forwarder waited for its own periodic report, this one could expire on a route of four hops.
+                outdatedMask |= table.findCutReceiverMask(peer.index) & ~(1 << sender);
+            }
+            hasChanged |= table.mergeReport(peer.index, report);
         }
         // After a restart, the peers ignore this replica's reports until they exceed those of its previous process.
         long knownSequence = frame.reports().get(self).sequence();
@@ -116,6 +124,7 @@ final class Router {
     }
 
     private void sendReports(Peer peer) {
+        outdatedMask &= ~(1 << peer.index);
         links.send(peer.index, Lane.CONSENSUS, RelayCodec.encodeReports(createProbe(), table.listReports()));
     }
 

@@ -50,6 +50,20 @@ class RoutingTest {
         }
     }
 
+    /** The restarts shift the periodic reports, so that each forwarder sends its own just before it receives a newer one. */
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 2_100, 2_200, 2_300, 2_400})
+    void reportsDoNotExpireOnAChain(int cutDelayMillis) {
+        for (int replica = 0; replica < REPLICA_COUNT; replica++) {
+            mesh.restartReplica(replica);
+            mesh.advanceTime(25);
+        }
+        mesh.advanceTime(cutDelayMillis);
+        mesh.isCut = (sender, receiver) -> Math.abs(sender - receiver) > 1;
+        mesh.advanceTime(1_200);
+        assertEveryMessageArrivesOnce(() -> mesh.advanceTime(3_000));
+    }
+
     @Test
     void latePacketsDoNotReviveCutLink() {
         mesh.isCut = (sender, receiver) -> sender == 0 && receiver == 1;
