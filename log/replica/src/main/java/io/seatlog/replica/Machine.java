@@ -5,6 +5,7 @@ import io.seatlog.replica.pipeline.Environment;
 import io.seatlog.replica.pipeline.Stage;
 import io.seatlog.replica.pipeline.StageQueue;
 import io.seatlog.transport.Transport;
+import io.seatlog.transport.relay.RelayTransport;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -17,12 +18,12 @@ import java.util.function.Consumer;
 final class Machine implements Environment {
     private static final MonotonicClock MONOTONIC_CLOCK = MonotonicClock.createForSystem();
 
-    private final Transport transport;
+    private final RelayTransport transport;
     private final InstantSource wallClock;
     private final Consumer<Throwable> onFailure;
     private final List<Worker<?>> workers = new ArrayList<>();
 
-    Machine(Transport transport, InstantSource wallClock, Consumer<Throwable> onFailure) {
+    Machine(RelayTransport transport, InstantSource wallClock, Consumer<Throwable> onFailure) {
         this.transport = transport;
         this.wallClock = wallClock;
         this.onFailure = onFailure;
@@ -57,6 +58,11 @@ final class Machine implements Environment {
     @Override
     public long getLinkDelayMicros(int peer) {
         return transport.getQueueDelayMicros(peer);
+    }
+
+    @Override
+    public boolean hasRelayedRoute() {
+        return transport.hasRelayedRoute();
     }
 
     @Override

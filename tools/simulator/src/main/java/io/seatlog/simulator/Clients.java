@@ -34,6 +34,7 @@ final class Clients {
     private long requestCount;
     private boolean isLoadStopped;
     private boolean isProbing;
+    private boolean hasQuorumStarted;
     private long probeTimeoutMicros;
     private int activeProbeCount;
 
@@ -71,11 +72,13 @@ final class Clients {
 
     /**
      * Starts one client per host that uses only that host. Each command must execute within {@code timeoutMicros}, and
-     * within {@link #PROGRESS_TIMEOUT} of its first attempt that is not refused.
+     * within {@link #PROGRESS_TIMEOUT} of its first attempt that is not refused. As in the promise, the latter does not
+     * count the time until a quorum of the hosts has started or rejoined.
      */
     void startProbes(List<Host> hosts, long timeoutMicros) {
         probeTimeoutMicros = timeoutMicros;
         isProbing = true;
+        hasQuorumStarted = false;
         targetMask = hosts.stream().mapToInt(host -> 1 << host.index).sum();
         activeProbeCount = hosts.size();
         hosts.forEach(this::startProbe);
@@ -114,9 +117,24 @@ final class Clients {
         });
     }
 
-    /** Returns a flag that must be set within {@link #PROGRESS_TIMEOUT}. */
+    /** Returns a flag that must be set within {@link #PROGRESS_TIMEOUT}, counted from when a quorum of the probed hosts is up. */
     private AtomicBoolean startOutcomeDeadline(Host host, Request request) {
         var hasOutcome = new AtomicBoolean();
+        scheduleOutcomeCheck(host, request, hasOutcome);
+        return hasOutcome;
+    }
+
+    private void scheduleOutcomeCheck(Host host, Request request, AtomicBoolean hasOutcome) {
+        hasQuorumStarted =
+                hasQuorumStarted || context.scenario().thresholds().isQuorum(cluster.getUpMask() & targetMask);
+        if (!hasQuorumStarted) {
+            context.scheduler().schedule(MILLISECOND, () -> {
+                if (!hasOutcome.get()) {
+                    scheduleOutcomeCheck(host, request, hasOutcome);
+                }
+            });
+            return;
+        }
         context.scheduler().schedule(PROGRESS_TIMEOUT, () -> {
             if (!hasOutcome.get()) {
                 throw new Violation(
@@ -128,7 +146,6 @@ final class Clients {
                         cluster.describeReplicas());
             }
         });
-        return hasOutcome;
     }
 
     /** @param openDeadline that of an earlier attempt with an unknown outcome, which a refusal of this one does not meet */

@@ -37,10 +37,18 @@ final class Cluster {
     }
 
     int getServingMask() {
+        return getStateMask(state -> state == LogStatus.State.SERVING);
+    }
+
+    /** Returns the replicas that run, and are neither starting nor rejoining. */
+    int getUpMask() {
+        return getStateMask(state -> state != LogStatus.State.STARTING && state != LogStatus.State.REJOINING);
+    }
+
+    private int getStateMask(Predicate<LogStatus.State> condition) {
         return hosts.stream()
                 .mapToInt(host -> 1 << host.index)
-                .filter(mask ->
-                        allProcessesMatch(mask, process -> process.getStatus().state() == LogStatus.State.SERVING))
+                .filter(mask -> allProcessesMatch(mask, process -> condition.test(process.getStatus().state())))
                 .sum();
     }
 

@@ -186,6 +186,11 @@ final class ReplicaProcess implements Environment, History.Target {
     }
 
     @Override
+    public boolean hasRelayedRoute() {
+        return transport.hasRelayedRoute();
+    }
+
+    @Override
     public void sendMessage(Output.Transmission transmission, byte[] message) {
         bottleneckCosts.queueTransmission(transmission, () -> {
             if (!isStopped) {

@@ -56,6 +56,10 @@ final class SimulatedTransport {
         }
     }
 
+    boolean hasRelayedRoute() {
+        return relay.hasRelayedRoute();
+    }
+
     void setPaused(boolean newIsPaused) {
         isPaused = newIsPaused;
         if (!isPaused) {

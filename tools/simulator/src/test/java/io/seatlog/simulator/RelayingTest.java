@@ -10,12 +10,11 @@ import io.seatlog.command.Metric;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.model.Lookahead;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partial partitions of the five reference regions. */
 class RelayingTest {
@@ -112,11 +111,19 @@ class RelayingTest {
                 .hasMessageContaining("neither executed nor refused");
     }
 
+    @Test
+    void relayingReplicaReportsUnknownOutcomeEarlyOnceItIsCutOff() {
+        ScriptedCluster script = startStar(true);
+        script.scheduler.advanceTime(4 * SECOND);
+        script.dropMessages(0b00001, ALL_MASK, Message.class, FOREVER);
+        script.dropMessages(ALL_MASK, 0b00001, Message.class, FOREVER);
+        script.scheduler.advanceTime(3_400 * MILLISECOND);
+        assertThat(script.getHost(0).getProcess().getMetric(Metric.IN_FLIGHT_COMMANDS))
+                .isZero();
+    }
+
     /** The probes start just before the cuts take effect, while every replica still serves. */
     @Test
-    @ExpectedToFail(
-            value = "New routes, a start and a recovery need more relayed round trips than fit into 5 s",
-            withExceptions = Violation.class)
     void chainGivesAnOutcomeWithinFiveSecondsWhileItsQuorumNeedsAStartingReplica() {
         for (long hopMillis = 125; hopMillis >= 105; hopMillis -= 5) {
             long hopMicros = hopMillis * MILLISECOND;
@@ -131,27 +138,11 @@ class RelayingTest {
         }
     }
 
-    /** Each of the four schedules misses the bound, by 0.5 to 2.4 s. One miss is enough to fail. */
-    @Test
-    @ExpectedToFail(
-            value = "Recovery ballots over four hops preempt each other, and do not end within 5 s",
-            withExceptions = AssertionError.class)
-    void chainGivesAnOutcomeWithinFiveSecondsOfAnOutageBesideSlowDisks() {
-        List<Violation> progressViolations = new ArrayList<>();
-        for (long hopMillis : new long[] {115, 125}) {
-            for (long outageMillis : new long[] {1_000, 2_000}) {
-                ScriptedCluster script = interruptBesideSlowDisks(hopMillis * MILLISECOND, outageMillis * MILLISECOND);
-                try {
-                    script.assertProgress(ALL_MASK, 20 * SECOND);
-                } catch (Violation violation) {
-                    if (violation.getProperty() != Violation.Property.PROGRESS) {
-                        throw violation;
-                    }
-                    progressViolations.add(violation);
-                }
-            }
-        }
-        assertThat(progressViolations).isEmpty();
+    @ParameterizedTest
+    @CsvSource({"115, 1000", "115, 2000", "125, 1000", "125, 2000"})
+    void chainGivesAnOutcomeWithinFiveSecondsOfAnOutageBesideSlowDisks(long hopMillis, long outageMillis) {
+        interruptBesideSlowDisks(hopMillis * MILLISECOND, outageMillis * MILLISECOND)
+                .assertProgress(ALL_MASK, 20 * SECOND);
     }
 
     /** Returns eight replicas after an outage of all links. R0 to R4 form a chain, and the others have syncs of 600 ms. */

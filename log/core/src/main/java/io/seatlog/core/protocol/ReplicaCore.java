@@ -127,6 +127,7 @@ public final class ReplicaCore {
     private long requiredWatermark;
 
     private boolean hasWarmedUp;
+    private boolean isRelaying;
     private long proposedAt;
     private long nextProposalAt;
     private long checkedAt;
@@ -176,6 +177,7 @@ public final class ReplicaCore {
                 detector,
                 announcementDeadline,
                 allocator,
+                trigger,
                 feed,
                 comparison,
                 load,
@@ -288,6 +290,11 @@ public final class ReplicaCore {
     /** @param linkDelayMicros returns how long messages wait to be sent to a peer */
     public void setDelays(StageDelay stageDelay, IntToLongFunction linkDelayMicros) {
         load.setOwnDelays(stageDelay, linkDelayMicros);
+    }
+
+    /** Sets whether the transport sends the messages to some peer through a forwarder. */
+    public void setRelaying(boolean newIsRelaying) {
+        isRelaying = newIsRelaying;
     }
 
     /** From now on, peers count this replica in {@link Metric#WARM_PEERS} while it serves. */
@@ -575,11 +582,14 @@ public final class ReplicaCore {
         }
     }
 
-    /** Whether a quorum is in contact, if only starting, over routes that are long without a queue or a slow sync. */
+    /**
+     * Whether a quorum is in contact, if only starting, over routes that are long without a queue or a slow sync. While routes
+     * change, contact lapses and round trips are unknown, but a relayed route shows that this replica is not cut off.
+     */
     private boolean hasLongRoutes() {
-        return detector.getSyncDelayMicros() == 0
-                && detector.getRoundTripMicros() - 2 * load.getQuorumStallMicros() > Timeouts.LONG_ROUND_TRIP
-                && detector.isQuorumInContact();
+        boolean isRoundTripLong =
+                detector.getRoundTripMicros() - 2 * load.getQuorumStallMicros() > Timeouts.LONG_ROUND_TRIP;
+        return detector.getSyncDelayMicros() == 0 && (isRelaying || (isRoundTripLong && detector.isQuorumInContact()));
     }
 
     private boolean isWarm() {

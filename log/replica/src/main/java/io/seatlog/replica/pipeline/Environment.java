@@ -24,6 +24,11 @@ public interface Environment {
         return 0;
     }
 
+    /** Whether the messages to some peer go through a forwarder. */
+    default boolean hasRelayedRoute() {
+        return false;
+    }
+
     /** Sees each output in the step that creates it. */
     default void observeOutput(Output output) {}
 

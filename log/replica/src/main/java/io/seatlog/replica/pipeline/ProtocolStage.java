@@ -158,6 +158,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         }
         core.countRefusedCommands(uncountedRefusals.getAndSet(0));
         core.setDelays(stageDelay.get(), environment::getLinkDelayMicros);
+        core.setRelaying(environment.hasRelayedRoute());
         core.setSyncedPosition(syncedPosition);
         core.runTimers();
         isSnapshotUrgent = core.isSnapshotUrgent();

@@ -39,6 +39,15 @@ public final class Relay {
         return router.getRoute(peer);
     }
 
+    public boolean hasRelayedRoute() {
+        for (int peer = 0; peer < replicaCount; peer++) {
+            if (!router.getRoute(peer).isDirect()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public void runTick() {
         router.runTick();
     }

@@ -42,6 +42,10 @@ public final class RelayTransport implements Transport {
         return direct.getQueueDelayMicros(relay.getRoute(peer).getFirstHop());
     }
 
+    public boolean hasRelayedRoute() {
+        return relay.hasRelayedRoute();
+    }
+
     public List<Route> listRelayedRoutes() {
         return List.copyOf(relayedRoutes.values());
     }

@@ -6,6 +6,7 @@ import io.seatlog.core.protocol.commit.TimestampAllocator;
 import io.seatlog.core.protocol.liveness.AnnouncementDeadline;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.ReserveRequest;
+import io.seatlog.core.protocol.recovery.RecoveryTrigger;
 import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.results.ResultComparison;
@@ -18,6 +19,7 @@ public final class Readiness {
     private final FailureDetector detector;
     private final AnnouncementDeadline deadline;
     private final TimestampAllocator allocator;
+    private final RecoveryTrigger trigger;
     private final ExecutorFeed feed;
     private final ResultComparison comparison;
     private final ClusterLoad load;
@@ -38,6 +40,7 @@ public final class Readiness {
             FailureDetector detector,
             AnnouncementDeadline deadline,
             TimestampAllocator allocator,
+            RecoveryTrigger trigger,
             ExecutorFeed feed,
             ResultComparison comparison,
             ClusterLoad load,
@@ -49,6 +52,7 @@ public final class Readiness {
         this.detector = detector;
         this.deadline = deadline;
         this.allocator = allocator;
+        this.trigger = trigger;
         this.feed = feed;
         this.comparison = comparison;
         this.load = load;
@@ -131,6 +135,8 @@ public final class Readiness {
         } else if (load.getOwnDelayMicros() > Timeouts.MAX_QUEUE_DELAY + load.getSyncDelayMicros()
                 || getExecutionLagMicros() > Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros()) {
             state = isClusterStalled() ? State.OVERLOADED : State.CATCHING_UP;
+        } else if (trigger.isOwnPrefixRecovering()) {
+            state = State.OVERLOADED;
         } else {
             isLimitedOnlyByTable = tableLimit.isReached();
             state = isLimitedOnlyByTable ? State.OVERLOADED : State.SERVING;

@@ -27,6 +27,7 @@ public final class RecoveryTrigger {
     private final long[] neededSince;
     private int stuckMask;
     private int laggingMask;
+    private boolean isOwnPrefixRecovering;
 
     public RecoveryTrigger(
             CoreConfig config,
@@ -48,6 +49,14 @@ public final class RecoveryTrigger {
     /** Returns the coordinators whose decided prefix lags, and cannot be pulled from a peer. */
     public int getStuckMask() {
         return stuckMask;
+    }
+
+    /**
+     * Whether the own prefix has been stuck, and still lags by over {@link Timeouts#STUCK_LAG}. A proposal now would wait for the
+     * running ballot, and then probably need a second one.
+     */
+    public boolean isOwnPrefixRecovering() {
+        return isOwnPrefixRecovering;
     }
 
     /**
@@ -100,6 +109,8 @@ public final class RecoveryTrigger {
         if (isOwnInstanceRejected && now - advancedAt[config.self()] > (Timeouts.REPEATED_STUCK_LAG + syncMicros) / 2) {
             stuckMask |= 1 << config.self();
         }
+        isOwnPrefixRecovering = clock.getClusterMicros() - decidedThrough[config.self()] > Timeouts.STUCK_LAG
+                && (isOwnPrefixRecovering || (stuckMask >> config.self() & 1) != 0);
         updateLaggingMask();
     }
 
