@@ -78,9 +78,6 @@ class SlowDiskTest {
 
     /** The bound is that of the random runs for a restart without an operator. */
     @Test
-    @ExpectedToFail(
-            value = "a rejoin waits for the limit that slow syncs have raised",
-            withExceptions = AssertionError.class)
     void quorumRejoinsInTimeAfterSlowSyncs() {
         LoadedCluster.runScript(script -> {
             script.setSyncDelay(ALL, 1_500 * MILLISECOND);

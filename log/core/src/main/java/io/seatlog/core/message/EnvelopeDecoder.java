@@ -150,7 +150,7 @@ public final class EnvelopeDecoder {
                         readFlag(),
                         readFlag(),
                         readValue(),
-                        new LimitReport(readValue(), readValue(), readValue(), readValue(), readStoredTime()),
+                        new LimitReport(readVector(0), readValue(), readValue(), readValue(), readStoredTime()),
                         readVector(0));
             case 25 -> readMembershipState(true);
             case 26 -> new ProposerState(readValue(), readVector(0), readValue());

@@ -152,8 +152,8 @@ public final class EnvelopeEncoder {
     }
 
     private EnvelopeEncoder writeLimitReport(LimitReport report) {
-        return writeValues(report.highestLimit(), report.inheritedLimit())
-                .writeValues(report.usedThrough(), report.receiverDecidedThrough())
+        return writeVector(report.limits(), 0)
+                .writeValues(report.inheritedLimit(), report.usedThrough(), report.receiverDecidedThrough())
                 .writeStoredTime(report.storedTime());
     }
 

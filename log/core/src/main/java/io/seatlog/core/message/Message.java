@@ -254,12 +254,13 @@ public sealed interface Message {
     /**
      * What a rejoining replica must know about the timestamps that it may have used.
      *
+     * @param limits those that the sender has stored, by replica
      * @param inheritedLimit as in {@link MembershipState}
      * @param usedThrough above this, the sender has no proposal or accepted value, and has executed nothing
      * @param receiverDecidedThrough the receiver's highest timestamp that is decided at the sender
      */
     record LimitReport(
-            long highestLimit,
+            TimestampVector limits,
             long inheritedLimit,
             long usedThrough,
             long receiverDecidedThrough,

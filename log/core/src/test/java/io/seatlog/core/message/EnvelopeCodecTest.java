@@ -165,7 +165,7 @@ class EnvelopeCodecTest {
                     true,
                     false,
                     18,
-                    new Message.LimitReport(TIME, 23, 24, 25, new StoredTime(27, 26)),
+                    new Message.LimitReport(createVector(TIME, 21, 22), 23, 24, 25, new StoredTime(27, 26)),
                     createVector(1, 2, 3)),
             new MembershipState(
                     -2,

@@ -52,7 +52,7 @@ public final class PeerRecords {
                 diskState,
                 rejoinThrough,
                 getIncarnations(),
-                copy(limits),
+                getLimits(),
                 copy(positions),
                 copy(probedPositions),
                 inheritedLimit,
@@ -94,6 +94,10 @@ public final class PeerRecords {
 
     public long getLimit(int replica) {
         return limits[replica];
+    }
+
+    TimestampVector getLimits() {
+        return copy(limits);
     }
 
     long getHighestLimit() {
@@ -169,8 +173,8 @@ public final class PeerRecords {
         updateConfirmedLimit();
     }
 
-    void raiseAllLimits(long limit) {
-        Arrays.setAll(limits, replica -> Math.max(limits[replica], limit));
+    void raiseLimits(TimestampVector others) {
+        Arrays.setAll(limits, replica -> Math.max(limits[replica], others.get(replica)));
     }
 
     private void updateConfirmedLimit() {

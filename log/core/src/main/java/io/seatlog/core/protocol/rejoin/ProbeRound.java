@@ -2,6 +2,7 @@ package io.seatlog.core.protocol.rejoin;
 
 import io.seatlog.core.message.Message.LimitReport;
 import io.seatlog.core.message.Message.ProbeReply;
+import io.seatlog.core.model.TimestampVector;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -12,26 +13,31 @@ final class ProbeRound {
     long sentAt;
 
     private final Map<Integer, ProbeReply> replies = new HashMap<>();
-    private long highestLimit;
+    private TimestampVector limits;
     private long inheritedLimit;
     private long usedThrough;
     private long ownDecidedThrough;
 
-    ProbeRound(long nonce) {
+    ProbeRound(long nonce, int replicaCount) {
         this.nonce = nonce;
+        limits = TimestampVector.createZero(replicaCount);
     }
 
     void addReply(int sender, ProbeReply reply) {
         replies.put(sender, reply);
         LimitReport report = reply.limits();
-        highestLimit = Math.max(highestLimit, report.highestLimit());
+        limits = limits.union(report.limits());
         inheritedLimit = Math.max(inheritedLimit, report.inheritedLimit());
         usedThrough = Math.max(usedThrough, report.usedThrough());
         ownDecidedThrough = Math.max(ownDecidedThrough, report.receiverDecidedThrough());
     }
 
+    TimestampVector getLimits() {
+        return limits;
+    }
+
     long getHighestLimit() {
-        return highestLimit;
+        return limits.getMaximum();
     }
 
     long getInheritedLimit() {

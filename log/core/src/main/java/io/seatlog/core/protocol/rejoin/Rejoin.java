@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Decides whether this replica may vote, given that its disk may have been lost or rolled back.
  *
  * <p>Everything that a replica stamps, announces, votes on or promises is within a limit that f peers have stored. Unless
- * its log reaches the position marker and no peer knows better, it rejoins: it takes a new incarnation, learns the highest
- * limit L, and votes again once everything up to L plus the staleness bound is decided here. See journal/old-disks.md.
+ * its log reaches the position marker and no peer knows better, it rejoins: it takes a new incarnation, learns a bound L
+ * of its limits, and votes again once everything up to L plus the staleness bound is decided here. See journal/old-disks.md.
  */
 public final class Rejoin {
     private static final long PROBE_INTERVAL = 50_000;
@@ -71,7 +71,7 @@ public final class Rejoin {
     private long pendingInheritedLimit;
 
     private Phase phase = Phase.CHOOSING_INCARNATION;
-    private ProbeRound round = new ProbeRound(0);
+    private ProbeRound round;
     private int openMask;
     private long quorumRepliedAt;
     private long highestIncarnation;
@@ -87,6 +87,7 @@ public final class Rejoin {
         this.outbox = outbox;
         this.random = random;
         heardAt = new long[config.getReplicaCount()];
+        round = new ProbeRound(0, config.getReplicaCount());
     }
 
     public static MembershipState createInitialState(CoreConfig config) {
@@ -242,7 +243,7 @@ public final class Rejoin {
                         isVerified(),
                         records.getPosition(sender),
                         new LimitReport(
-                                records.getHighestLimit(),
+                                records.getLimits(),
                                 records.getInheritedLimit(),
                                 findUsedThrough(),
                                 store.getLog(sender).decided.getMaximum(),
@@ -340,7 +341,7 @@ public final class Rejoin {
 
     private void startRound(Phase newPhase) {
         phase = newPhase;
-        round = new ProbeRound(random.nextLong());
+        round = new ProbeRound(random.nextLong(), config.getReplicaCount());
         openMask = 0;
         appendState();
     }
@@ -355,13 +356,22 @@ public final class Rejoin {
             phase = Phase.LEARNING;
             openMask = allPeersMask;
             IntStream.range(0, config.getReplicaCount()).forEach(records::finishProbe);
-            records.raiseAllLimits(round.getHighestLimit());
+            records.raiseLimits(round.getLimits());
             records.setInheritedLimit(getInheritedLimit());
             learnThrough =
-                    Math.max(records.getHighestLimit(), findInheritedThrough()) + Proposal.STALENESS_BOUND_MICROS;
+                    Math.max(findRejoinLimit(), findInheritedThrough()) + Proposal.STALENESS_BOUND_MICROS;
             appendState();
         }
         lowerInheritedLimit();
+    }
+
+    /**
+     * The own limit bounds all that this replica may have forgotten. A peer's later one makes it catch up before it votes, which
+     * does not need the seconds by which slow syncs have extended that limit.
+     */
+    private long findRejoinLimit() {
+        long ordinaryLimit = clock.getStoredMicros() + Timeouts.LIMIT_LEAD + Timeouts.CONTACT;
+        return Math.max(records.getLimit(self), Math.min(records.getHighestLimit(), ordinaryLimit));
     }
 
     /** Otherwise a replica that has started with a trusted disk would make every later rejoin need all replicas. */
