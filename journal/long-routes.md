@@ -55,16 +55,42 @@ Small differences are noise, and the first row is biased upwards by the selectio
 
 Recoverers do preempt each other, but A and B removed too few failures to justify five more rules. The last option would delay the failover from an isolated replica.
 
+## Commands were proposed behind a stuck prefix
+
+**Found by** a developer (a model), with the simulator: seeds 9008388 (n = 7) and 9002668 (n = 8), and a script with slow disks outside the quorum.
+In both seeds, routes went over saturated links of replicas outside the quorum for about 3 s.
+
+| Cause | Fix | Test, which failed before |
+|---|---|---|
+| Seed 9008388 and the script: a replica admitted commands while its own prefix was being recovered, until execution lagged by 2.5 s. They lay beyond the running ballot and needed a second one, which other recoverers preempted. | From when its own prefix is stuck until it lags by less than 1 s, a replica refuses commands as `OVERLOADED`. | `TimelyRefusalTest.stuckCoordinatorRefusesUntilItsPrefixIsDecided`, `RelayingTest.chainGivesAnOutcomeWithinFiveSecondsOfAnOutageBesideSlowDisks` |
+| Seed 9002668: the longer deadline needed a quorum in contact, which lapses while routes change. `OUTCOME_UNKNOWN` came after 2.5 s, and the Nop after 4.5 s. | It also applies while the replica has a relayed route. One that is cut off has none within about 2 s. | `TimelyRefusalTest.onlyRelayingReplicaAwaitsItsNopWithoutQuorum` |
+
+The first fix is option B above. That experiment applied it from the heal on, which is also when the late commands are submitted, and may have missed them.
+The traces also showed that [link reports expired](link-reports-expire-on-chains.md).
+
+A temporary variant ran 1,200 seeds with five to eight replicas, links of up to 125 ms and routes that mostly have three or four hops:
+
+| Slowest outcome | Over 5 s | Over 4.5 s | Over 3.5 s |
+|---|---|---|---|
+| Before | 2 | 6 | 30 |
+| The three fixes | 0 | 1 | 12 |
+
+Of 18 scripted schedules with slow disks outside the quorum, 14 missed the bound before. Now the slowest outcome takes 2.4 s.
+
+**Cost.** A replica with a stuck prefix refuses from a lag of 1 s instead of 2.5 s, also on direct routes. With any relayed route, `OUTCOME_UNKNOWN` comes
+after 4.7 s instead of 2.5 s, which delays a client that does not hedge.
+
+**What failed.** Refusing by the time since the own prefix last advanced left 15 of those 18 schedules failing. Counting no coordinator as lagging on long routes, or not
+halving the backoff there for a rival that has just failed, changed nothing beyond noise. Recoverers still preempt each other.
+
+**The check** counted a starting replica as up, unlike the promise. Its 5 s for an outcome now begin once a quorum of the healed replicas is neither starting nor rejoining.
+The time for an execution still counts from the heal, so on direct routes nothing changes.
+
 ## Still open
 
-Both remaining seeds have eight replicas and four hops. In one, the quorum needs a replica that starts at the heal. Routes took 1.4 s, and its
-probe, clock samples and limit 1.5 s more. A recovery takes two further round trips, and a command that was proposed before the cut cannot be refused
-without one. With a round trip of 1 s, these steps exceed 5 s whatever the timeouts are. The promise does not count a starting replica as up, but the check does.
+If a quorum of four hops needs a replica that starts while the links are cut, that replica votes after 3.9 s. Commands from before the cut have an unknown outcome
+by then, so only an execution counts. With a round trip of 1 s, the recovery takes about 2.5 s and the retry up to 2.5 s more.
 `RelayingTest.chainGivesAnOutcomeWithinFiveSecondsWhileItsQuorumNeedsAStartingReplica` is expected to fail.
 
-In the other, the three replicas outside the quorum had slow disks, the deadline was not extended, and recoverers preempted each other for 3 s.
-`RelayingTest.chainGivesAnOutcomeWithinFiveSecondsOfAnOutageBesideSlowDisks` scripts such faults, and is expected to fail. The slowest outcomes of its four
-schedules take 5.5 to 7.4 s. In the trace of the first, all five replicas of the quorum start ballots for one prefix, six in all. Of 36 similar schedules, 14 missed the bound,
-and the slowest took 7.6 s.
-
-Preemption is not the only cause. With a temporary patch that let only the middle replica recover, the first schedule took 4.0 s, but 10 of the 14 still missed the bound.
+In seed 9002668, a forwarder had restarted with another monotonic clock, while its peers' reports were still queued. The clock offsets in the
+[costs](lossy-forwarders.md) of its links did not cancel, and routes through it seemed 4.5 s cheaper for about 2.5 s. That takes a reboot within the age of a report, and is not fixed.

@@ -31,6 +31,7 @@ On processes at 2 s and 4 commands/s, every command after the first 10 s execute
 **Still open.** The 5 s bound: an independent tester (a model) measured 6.5 s at 450 ms with one crash, and 7.5 s with two. The simulator shows 4.0 to 4.7 s
 there, and with two crashes 5.0 s at 600 ms and 11.2 s at 700 ms. By the code, the detection and each message of the ballot wait for one or two syncs. A shorter
 detection would bring the false suspicions back; the difference between processes and the simulator was not traced.
+Refusing earlier cannot meet the bound either. A command that arrives just after a crash looks like any other, so every command would have to be refused at these syncs.
 
 Also open: while one replica is down, another's slow disk keeps delaying hot seats. At 350 ms, busy processes had a median of 1.0 s instead of 0.4 s, and the
 simulator shows 0.9 s. By the code, the replica that is down grants no lease, so the slow one sends no proposal early. No fix has been tried.

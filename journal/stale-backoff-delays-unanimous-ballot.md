@@ -15,7 +15,4 @@ passes with it too.
 
 **Test.** `UnanimousBallotTest.finishedSlowSyncDoesNotDelayUnanimousBallot`, with n = 5 and f = 2; both cases failed before.
 
-**What remains.** Seed 8006118 fails with the same message and another cause. Syncs of up to 1.3 s had moved a limit to 8.7 s after the end
-of the faults. A [rejoin waits for that limit](slow-disks-stop-idle-cluster.md) and 1 s more, and the check's 10 s ended while the prefixes
-were still advancing. `SlowDiskTest.quorumRejoinsInTimeAfterSlowSyncs` is expected to fail: three of five replicas reboot after syncs of 1.5 s,
-and a quorum serves after 11.3 s.
+Seed 8006118 failed with the same message and [another cause](rejoin-waits-for-extended-limit.md).

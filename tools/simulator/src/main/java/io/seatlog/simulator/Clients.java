@@ -78,8 +78,9 @@ final class Clients {
     void startProbes(List<Host> hosts, long timeoutMicros) {
         probeTimeoutMicros = timeoutMicros;
         isProbing = true;
-        hasQuorumStarted = false;
         targetMask = hosts.stream().mapToInt(host -> 1 << host.index).sum();
+        // A script that probes fewer hosts does not name its quorum, so its deadlines start at once.
+        hasQuorumStarted = !context.scenario().thresholds().isQuorum(targetMask);
         activeProbeCount = hosts.size();
         hosts.forEach(this::startProbe);
     }

@@ -48,7 +48,8 @@ final class Cluster {
     private int getStateMask(Predicate<LogStatus.State> condition) {
         return hosts.stream()
                 .mapToInt(host -> 1 << host.index)
-                .filter(mask -> allProcessesMatch(mask, process -> condition.test(process.getStatus().state())))
+                .filter(mask -> allProcessesMatch(
+                        mask, process -> condition.test(process.getStatus().state())))
                 .sum();
     }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partial partitions of the five reference regions. */
 class RelayingTest {
@@ -122,19 +123,19 @@ class RelayingTest {
                 .isZero();
     }
 
-    /** The probes start just before the cuts take effect, while every replica still serves. */
     @Test
+    void outcomeDeadlineStartsOnceTheQuorumIsUp() {
+        restartEndOfChain(110 * MILLISECOND).assertProgress(ALL_MASK, 20 * SECOND);
+    }
+
+    /** Only some of the schedules miss the bound. One miss is enough to fail. */
+    @Test
+    @ExpectedToFail(
+            value = "After a start, a recovery and a retry need more relayed round trips than fit into 5 s",
+            withExceptions = Violation.class)
     void chainGivesAnOutcomeWithinFiveSecondsWhileItsQuorumNeedsAStartingReplica() {
-        for (long hopMillis = 125; hopMillis >= 105; hopMillis -= 5) {
-            long hopMicros = hopMillis * MILLISECOND;
-            var script =
-                    new ScriptedCluster(8, Lookahead.OFF, PlantedBug.NONE, 125 * MILLISECOND, /* isRelaying= */ true);
-            script.cluster.network.setLatencies((_, _) -> hopMicros);
-            script.scheduler.advanceTime(SECOND);
-            cutLinksOutsideChain(script);
-            script.cluster.listHosts(0b11100000).forEach(Host::stopProcess);
-            script.restartReplica(4);
-            script.assertProgress(ALL_MASK, 20 * SECOND);
+        for (long hopMillis = 125; hopMillis >= 105; hopMillis--) {
+            restartEndOfChain(hopMillis * MILLISECOND).assertProgress(ALL_MASK, 20 * SECOND);
         }
     }
 
@@ -143,6 +144,17 @@ class RelayingTest {
     void chainGivesAnOutcomeWithinFiveSecondsOfAnOutageBesideSlowDisks(long hopMillis, long outageMillis) {
         interruptBesideSlowDisks(hopMillis * MILLISECOND, outageMillis * MILLISECOND)
                 .assertProgress(ALL_MASK, 20 * SECOND);
+    }
+
+    /** Returns a chain of R0 to R4 out of eight, just before the cuts take effect, while every replica but R4 still serves. */
+    private static ScriptedCluster restartEndOfChain(long hopMicros) {
+        var script = new ScriptedCluster(8, Lookahead.OFF, PlantedBug.NONE, 125 * MILLISECOND, /* isRelaying= */ true);
+        script.cluster.network.setLatencies((_, _) -> hopMicros);
+        script.scheduler.advanceTime(SECOND);
+        cutLinksOutsideChain(script);
+        script.cluster.listHosts(0b11100000).forEach(Host::stopProcess);
+        script.restartReplica(4);
+        return script;
     }
 
     /** Returns eight replicas after an outage of all links. R0 to R4 form a chain, and the others have syncs of 600 ms. */

@@ -35,7 +35,9 @@ class TimelyRefusalTest extends Scenario {
         runFor(1_800 * MILLISECOND);
 
         if (isRelaying) {
-            assertThat(attempt.isRefused()).as("refusal, outcome %s", attempt.outcome).isTrue();
+            assertThat(attempt.isRefused())
+                    .as("refusal, outcome %s", attempt.outcome)
+                    .isTrue();
         } else {
             assertThat(attempt.outcome).isEqualTo(Outcome.OUTCOME_UNKNOWN);
         }

@@ -358,8 +358,7 @@ public final class Rejoin {
             IntStream.range(0, config.getReplicaCount()).forEach(records::finishProbe);
             records.raiseLimits(round.getLimits());
             records.setInheritedLimit(getInheritedLimit());
-            learnThrough =
-                    Math.max(findRejoinLimit(), findInheritedThrough()) + Proposal.STALENESS_BOUND_MICROS;
+            learnThrough = Math.max(findRejoinLimit(), findInheritedThrough()) + Proposal.STALENESS_BOUND_MICROS;
             appendState();
         }
         lowerInheritedLimit();
