@@ -5,7 +5,7 @@ survivors got 503 for 12 to 22 s, until the laggard had its snapshot, although t
 
 **Cause.** Only retries with `may_have_executed` were admitted, and only a stream can send that.
 
-**Fix.** A batch whose first request ID precedes the request for the reserve is admitted too.
+**Fix.** A command whose request ID precedes the request for the reserve is admitted too.
 
 **Rejected.** Admitting every old ID: the retries of refused new commands would fill the reserve.
 

@@ -29,7 +29,7 @@ public interface CommandLog {
      * Returns true, and counts {@code commandCount} commands as refused, if {@link #submit} would now answer OVERLOADED.
      * The caller then refuses them without decoding them.
      *
-     * @param requestMillis the time in the first request ID, because old requests have priority
+     * @param requestMillis the earliest time in their request IDs, because old requests have priority
      */
     default boolean refuseIfOverloaded(int commandCount, long requestMillis) {
         return false;

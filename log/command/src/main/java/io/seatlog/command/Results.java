@@ -78,6 +78,17 @@ public final class Results {
                 indexShift + newIndex - firstIndex);
     }
 
+    /** Returns these results with each command index i replaced by {@code newIndexes[i]}, which must be ascending. */
+    public Results renumberCommands(int[] newIndexes) {
+        int[] indexes = new int[getCount()];
+        Arrays.setAll(indexes, entry -> newIndexes[getCommandIndex(entry)]);
+        return new Results(
+                indexes,
+                Arrays.copyOfRange(outcomes, start, end),
+                Arrays.copyOfRange(resultOffsets, start, end + 1),
+                data);
+    }
+
     private int findEntry(int commandIndex) {
         int entry = Arrays.binarySearch(commandIndexes, start, end, commandIndex - indexShift);
         return entry >= 0 ? entry : -entry - 1;

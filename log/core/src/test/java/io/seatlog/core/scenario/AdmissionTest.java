@@ -10,12 +10,15 @@ import io.seatlog.core.message.Message.TableReport;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Refusals at the limit of the deduplication table, and under overload. */
 class AdmissionTest extends Scenario {
@@ -101,6 +104,27 @@ class AdmissionTest extends Scenario {
 
         assertThat(retry.outcome).isEqualTo(Outcome.EXECUTED);
         assertThat(queued.outcome).isNull();
+    }
+
+    /** A server puts the requests of different callers into one batch. */
+    @ParameterizedTest
+    @ValueSource(strings = {"new old new old", "old new new old"})
+    void onlyTheOldRequestsOfABatchPassTheQueueOfNewCommands(String ages) {
+        startCluster(new Settings().setAdmissionHeadroom(10));
+        var oldRequests = new ArrayDeque<>(List.of(createRequest("old1", KEY), createRequest("old2", KEY)));
+        runFor(2 * SECOND);
+        IntStream.range(0, 4).forEach(_ -> submitBatch(R0));
+
+        List<Attempt> attempts = cluster.submitRequests(
+                R0,
+                Stream.of(ages.split(" "))
+                        .map(age -> age.equals("old") ? oldRequests.remove() : createRequest(age + ++requestCount, KEY))
+                        .toList());
+        runFor(500 * MILLISECOND);
+
+        assertThat(attempts)
+                .allSatisfy(attempt -> assertThat(attempt.outcome)
+                        .isEqualTo(attempt.request.name().startsWith("old") ? Outcome.EXECUTED : Outcome.OVERLOADED));
     }
 
     @ParameterizedTest

@@ -161,10 +161,10 @@ class BoundedStateTest extends Scenario {
         runFor(1500 * MILLISECOND);
 
         assertThat(submitRequest(R0, later).outcome).isEqualTo(Outcome.NO_QUORUM);
-        Attempt retry = submitRequest(R0, earlier);
+        List<Attempt> attempts = cluster.submitRequests(R0, List.of(later, earlier));
         runFor(SECOND);
 
-        assertThat(retry.outcome).isEqualTo(Outcome.EXECUTED);
+        assertThat(attempts).map(attempt -> attempt.outcome).containsExactly(Outcome.NO_QUORUM, Outcome.EXECUTED);
     }
 
     @Test

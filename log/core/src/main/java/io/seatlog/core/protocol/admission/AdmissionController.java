@@ -1,13 +1,13 @@
 package io.seatlog.core.protocol.admission;
 
 import io.seatlog.command.Batch;
-import io.seatlog.command.ByteReader;
-import io.seatlog.command.Command;
 import io.seatlog.command.LogStatus.State;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.admission.PacedQueue.Entry;
+import io.seatlog.core.protocol.admission.SubmissionSplitter.Group;
+import io.seatlog.core.protocol.admission.SubmissionSplitter.Kind;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.Proposer;
 import io.seatlog.core.protocol.results.JoinableListener;
@@ -35,6 +35,7 @@ public final class AdmissionController {
     private final ClusterClock clock;
     private final RateLimit limit;
     private final RetryWatcher retryWatcher;
+    private final SubmissionSplitter splitter = new SubmissionSplitter();
     private final PacedQueue newCommands = new PacedQueue();
 
     /** Commands that may have executed. With their own queue and rate, they neither wait for new ones nor displace them. */
@@ -110,17 +111,21 @@ public final class AdmissionController {
         if (commands.commandCount() == 0) {
             return;
         }
-        var entry = new Entry(commands, new JoinableListener(listener), clock.getMonotonicMicros());
         if (readiness.isLimitedOnlyByTable() && submissions.isBarrier(commands)) {
-            proposeEntry(entry);
-            return;
+            submissions.admit(commands, listener, clock.getMonotonicMicros());
+        } else if (isRetry) {
+            submitGroup(new Group(Kind.MAY_HAVE_EXECUTED, commands, listener));
+        } else {
+            // Not every caller marks its retries, but an old request ID shows one too.
+            splitter.splitSubmission(commands, listener, readiness.getReserveCutoffMillis(), getRetryCutoffMillis())
+                    .forEach(this::submitGroup);
         }
-        // Not every caller marks its retries, but an old request ID shows one too.
-        long requestMillis =
-                Command.decodeRequestMillis(ByteReader.wrap(commands.data()).readLong());
-        boolean mayHaveExecuted = isRetry || readiness.predatesReserveRequest(requestMillis);
-        boolean hasPriority = mayHaveExecuted || requestMillis < getRetryCutoffMillis();
-        if ((hasPriority ? getRetryCredits(mayHaveExecuted) : getCredits()) == 0) {
+    }
+
+    private void submitGroup(Group group) {
+        var entry = new Entry(group.commands(), new JoinableListener(group.listener()), clock.getMonotonicMicros());
+        boolean hasPriority = group.kind() != Kind.NEW;
+        if ((hasPriority ? getRetryCredits(group.kind() == Kind.MAY_HAVE_EXECUTED) : getCredits()) == 0) {
             refuseEntry(entry);
             return;
         }

@@ -92,9 +92,9 @@ public final class Readiness {
         return state == State.OVERLOADED && isLimitedOnlyByTable;
     }
 
-    /** Whether a command may have been proposed before the reserve became necessary, although its caller does not say so. */
-    boolean predatesReserveRequest(long requestMillis) {
-        return isServingFromReserve && requestMillis < reserveRequest.getStartMicros() / 1000;
+    /** A request with an earlier ID may have been proposed before the reserve became necessary, whatever its caller says. */
+    long getReserveCutoffMillis() {
+        return isServingFromReserve ? reserveRequest.getStartMicros() / 1000 : Long.MIN_VALUE;
     }
 
     /** Whether another replica would answer sooner, even if this one's stages had no delay. */
