@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message;
 import io.seatlog.simulator.Network.BandwidthLimit;
 import io.seatlog.simulator.Network.Effect;
@@ -34,6 +35,10 @@ final class LoadedCluster {
         }
     }
 
+    /** The reply to one attempt, and the time since that attempt's submission. */
+    record Answer(int replica, Outcome outcome, long latencyMicros) {}
+
+    final List<Answer> answers = new ArrayList<>();
     final Scheduler scheduler;
     final Cluster cluster;
     private final List<Sample> samples = new ArrayList<>();
@@ -137,7 +142,9 @@ final class LoadedCluster {
         if (process == null) {
             return;
         }
+        long startMicros = scheduler.getTime();
         cluster.checkers.history.submitRequests(host.index, process, List.of(sample.request), (request, reply) -> {
+            answers.add(new Answer(host.index, reply.outcome(), scheduler.getTime() - startMicros));
             if (reply.isRefusal() && request.getAttempts(host.index).unrefusedCount == 0) {
                 sample.refusedAt = Math.min(sample.refusedAt, scheduler.getTime());
             }

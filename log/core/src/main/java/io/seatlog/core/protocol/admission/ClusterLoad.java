@@ -21,6 +21,7 @@ public final class ClusterLoad {
     /** A replica whose delay is this many times a quorum's is faulty, and the others do not slow down for it. */
     private static final int OUTLIER_FACTOR = 4;
 
+    private final CoreConfig config;
     private final int quorumSize;
     private final FailureDetector detector;
     private final ClusterClock clock;
@@ -36,6 +37,7 @@ public final class ClusterLoad {
 
     public ClusterLoad(CoreConfig config, FailureDetector detector, ClusterClock clock) {
         quorumSize = config.thresholds().getQuorumSize();
+        this.config = config;
         this.detector = detector;
         this.clock = clock;
     }
@@ -117,7 +119,8 @@ public final class ClusterLoad {
         }
         // At the rate that saturates a quorum's links, a longer queue on a link of the same bandwidth would never
         // drain.
-        if (clock.getMonotonicMicros() < linksSaturatedUntil || isQuorumLagging()) {
+        if (clock.getMonotonicMicros() < linksSaturatedUntil
+                || !containsPunctualQuorum(config.thresholds().getAllMask(), detector.getCommitTimeout())) {
             // Each sender may have a different congested link. None of them is then a fault of a minority.
             for (Peer peer : detector.getPeers()) {
                 longestMicros = Math.max(longestMicros, getLinkDelayMicros(peer));
@@ -150,13 +153,38 @@ public final class ClusterLoad {
         return Integer.bitCount(idleMask) + 1 < quorumSize;
     }
 
-    /** Whether every quorum of peers has one whose decisions are overdue. */
-    private boolean isQuorumLagging() {
-        long timeoutMicros = detector.getCommitTimeout();
-        int punctualMask = detector.getPeerMask(peer -> peer.heartbeat != null
-                && peer.isHeard(clock.getMonotonicMicros())
-                && peer.heartbeat.clock().clusterMicros() - peer.getDecidedWatermark() <= timeoutMicros);
-        return Integer.bitCount(punctualMask) + 1 < quorumSize;
+    /**
+     * Whether {@code replicaMask} contains a quorum with this replica, in which no peer reports a member's decisions as
+     * overdue. Those of other coordinators do not count, since a faulty one's are overdue everywhere, at any load.
+     */
+    private boolean containsPunctualQuorum(int replicaMask, long timeoutMicros) {
+        if ((replicaMask >> config.self() & 1) == 0 || !config.thresholds().isQuorum(replicaMask)) {
+            return false;
+        }
+        for (Peer peer : detector.getPeers()) {
+            int peerMask = replicaMask & 1 << peer.index;
+            int overdueMask = peerMask == 0 ? 0 : replicaMask & findOverdueMask(peer, timeoutMicros);
+            if (overdueMask != 0) {
+                return containsPunctualQuorum(replicaMask & ~peerMask, timeoutMicros)
+                        || containsPunctualQuorum(replicaMask & ~overdueMask, timeoutMicros);
+            }
+        }
+        return true;
+    }
+
+    /** Returns the coordinators whose decisions are overdue at {@code peer}; all if it is silent. */
+    private int findOverdueMask(Peer peer, long timeoutMicros) {
+        Heartbeat heartbeat = peer.heartbeat;
+        if (heartbeat == null || !peer.isHeard(clock.getMonotonicMicros())) {
+            return config.thresholds().getAllMask();
+        }
+        int mask = 0;
+        for (int coordinator = 0; coordinator < config.getReplicaCount(); coordinator++) {
+            long lagMicros = heartbeat.clock().clusterMicros()
+                    - heartbeat.decidedThrough().get(coordinator);
+            mask |= lagMicros > timeoutMicros ? 1 << coordinator : 0;
+        }
+        return mask;
     }
 
     private StageDelay estimatePeerDelay(Peer peer, Heartbeat heartbeat) {

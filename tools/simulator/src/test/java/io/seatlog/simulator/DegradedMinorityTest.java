@@ -1,0 +1,54 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.LoadedCluster.ALL;
+import static io.seatlog.simulator.LoadedCluster.FOREVER;
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message;
+import io.seatlog.simulator.LoadedCluster.Answer;
+import io.seatlog.simulator.Network.BandwidthLimit;
+import io.seatlog.simulator.Network.Effect;
+import io.seatlog.simulator.Network.Impairment;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two replicas are degraded, and keep proposing. See journal/degraded-minority-causes-refusals.md. */
+class DegradedMinorityTest {
+    private static final int DEGRADED_MASK = 0b00011;
+
+    /** Each replica sends 120,000 bytes/s of commands to each peer. */
+    private static final int RATE = 600;
+
+    private static final int COMMAND_BYTES = 1_000;
+
+    @ParameterizedTest(name = "{0} bytes/s on each link to them, a loss of {1} from them, and {2} ms per sync")
+    @CsvSource({"130000, 0, 0", "100000, 0.5, 0", "10000000, 0.5, 0", "10000000, 0, 700"})
+    void healthyReplicasAreNotOverloadedAndAllAnswerInTime(int bytesPerSecond, double lossProbability, int syncMillis) {
+        LoadedCluster.runScript(script -> {
+            script.stopRetries();
+            script.runLoad(ALL, RATE, COMMAND_BYTES, 2 * SECOND);
+            Network network = script.cluster.network;
+            network.addBandwidthLimit(new BandwidthLimit(ALL, DEGRADED_MASK, false, bytesPerSecond), FOREVER);
+            network.addImpairment(
+                    new Impairment(Effect.DROP, DEGRADED_MASK, ALL, Message.class, lossProbability, 0), FOREVER);
+            script.setSyncDelay(DEGRADED_MASK, syncMillis * MILLISECOND);
+            script.runLoad(ALL, RATE, COMMAND_BYTES, 15 * SECOND);
+            script.scheduler.advanceTime(5 * SECOND);
+
+            assertThat(script.answers.size()).isEqualTo(17 * RATE);
+            assertThat(script.answers.stream()
+                            .mapToLong(Answer::latencyMicros)
+                            .max()
+                            .orElseThrow())
+                    .isLessThan(5 * SECOND);
+            assertThat(script.answers.stream()
+                            .filter(answer -> (DEGRADED_MASK >> answer.replica() & 1) == 0)
+                            .filter(answer -> answer.outcome() == Outcome.OVERLOADED)
+                            .count())
+                    .isZero();
+        });
+    }
+}
