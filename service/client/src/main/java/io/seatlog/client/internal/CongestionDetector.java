@@ -8,7 +8,13 @@ import java.util.concurrent.TimeUnit;
  */
 final class CongestionDetector {
     /** Added to the silence timeout during congestion. A failover then still takes well under 5 s. */
-    static final long SILENCE_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long SILENCE_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /**
+     * Replaces it in an overload. Replicas that are short of CPU time fall silent too, and their queues leave less of the
+     * 5 s. See journal/late-answers-in-overload.md.
+     */
+    private static final long OVERLOAD_SILENCE_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Two failed replicas explain two silences. */
     private static final int MAX_EXPLAINED_SILENCE_COUNT = 2;
@@ -20,9 +26,20 @@ final class CongestionDetector {
     private long silenceCount;
     private long lastEvidenceNanos;
     private long deliveredThroughNanos;
+    private long overloadEndNanos;
 
     CongestionDetector(long nowNanos) {
         deliveredThroughNanos = nowNanos;
+        overloadEndNanos = nowNanos;
+    }
+
+    /** Records that a ready replica grants no credits. */
+    void recordOverload(long nowNanos) {
+        overloadEndNanos = nowNanos + SILENCE_EXTENSION_NANOS;
+    }
+
+    long getSilenceExtensionNanos(long nowNanos) {
+        return nowNanos - overloadEndNanos < 0 ? OVERLOAD_SILENCE_EXTENSION_NANOS : SILENCE_EXTENSION_NANOS;
     }
 
     /** Records that some replica has answered the message that was sent at {@code sentNanos}. */

@@ -201,6 +201,9 @@ public final class ReplicaConnection {
             health.recordHedgingAdvice(nowNanos);
         } else {
             health.recordReady(nowNanos);
+            if (!hasCredits()) {
+                congestion.recordOverload(nowNanos);
+            }
         }
         if (state.getPong() != 0) {
             long sentNanos = originNanos + state.getPong();
@@ -253,7 +256,7 @@ public final class ReplicaConnection {
         }
         // An answer to a later message shows that the ping is no longer in the link's queue.
         return !congestion.isCongested(nowNanos)
-                || (silence.isPingOverdue(timeoutNanos + CongestionDetector.SILENCE_EXTENSION_NANOS)
+                || (silence.isPingOverdue(timeoutNanos + congestion.getSilenceExtensionNanos(nowNanos))
                         && congestion.hasDeliveryAfter(silence.getPingNanos()));
     }
 

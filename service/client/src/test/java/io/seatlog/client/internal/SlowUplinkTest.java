@@ -172,6 +172,26 @@ class SlowUplinkTest {
                 .allMatch(result -> result.status() == Status.OK && result.latencyMillis() < 3_000);
     }
 
+    /** Replicas that are short of CPU time fall silent in turn, which looks like congestion. */
+    @Test
+    void failsOverWithinOneAndAHalfSecondsDuringAnOverload() {
+        for (FakeReplica replica : client.replicas.subList(0, 3)) {
+            replica.pauseProcess();
+        }
+        client.sendCommand();
+        client.scheduler.runTasksFor(300);
+        client.replicas.forEach(FakeReplica::resumeProcess);
+        // The probation of the first replica ends, but the congestion does not.
+        client.scheduler.runTasksFor(1_000);
+        client.replicas.forEach(replica -> replica.credits = 0);
+        client.sendCommand();
+        client.scheduler.runTasksFor(100);
+        client.first.pauseProcess();
+
+        assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
+        assertThat(client.results.get(1).latencyMillis()).isLessThan(1_500);
+    }
+
     @Test
     void restoresTheSilenceTimeoutAfterCongestion() {
         sendBursts(300, 1, 500, 30);
