@@ -105,6 +105,7 @@ public record ReplicaOptions(
                 heap,
                 // Tiny batches have a much lower capacity.
                 ADMISSION_HEADROOM_PER_CORE * runtime.availableProcessors() / (1 + 3 / maxBatchCommands),
+                CoreConfig.DEFAULT_ADMISSION_STEP,
                 EARLY_EXECUTION_FILTER_BITS);
     }
 }

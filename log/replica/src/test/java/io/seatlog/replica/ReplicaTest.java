@@ -330,6 +330,7 @@ class ReplicaTest {
                 Duration.ofDays(1).toNanos() / 1000,
                 config.heap(),
                 config.admissionHeadroom(),
+                config.admissionStep(),
                 config.earlyExecutionFilterBits());
     }
 

@@ -47,7 +47,7 @@ final class Host extends Machine {
         Scenario scenario = context.scenario();
         runDiskOperation(() -> {
             if (!ReplicaStorage.trustDisk(
-                    disk, this, scenario.createConfig(index, Lookahead.AUTO), scenario.segmentBytes())) {
+                    disk, this, scenario.createConfig(index, Lookahead.AUTO, admissionStep), scenario.segmentBytes())) {
                 throw new Violation(
                         Violation.Property.ROLLBACK_DETECTION, "R%d takes a current disk for a lost one", index);
             }

@@ -41,6 +41,9 @@ final class LatencySimulation {
 
     private static final long LOAD_END_MICROS = LOAD_START_MICROS + 20 * SECOND;
 
+    /** The real rates are this many times those of a run with a bottleneck. */
+    private static final int BOTTLENECK_SCALE = 100;
+
     /** Above the request timeout of the client. */
     private static final long RESULT_TIMEOUT = 11 * SECOND;
 
@@ -96,6 +99,7 @@ final class LatencySimulation {
                 : Isolation.NONE;
         Bottleneck bottleneck = options.bottleneck;
         if (bottleneck != null) {
+            cluster.hosts.forEach(host -> host.admissionStep /= BOTTLENECK_SCALE);
             long delayMicros =
                     bottleneck.resource() == Bottleneck.Resource.DISK ? inputRandom.drawUniform(0, 5 * SECOND) : 0;
             scheduler.schedule(LOAD_START_MICROS + delayMicros, () -> startBottleneck(bottleneck));

@@ -2,6 +2,7 @@ package io.seatlog.simulator;
 
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.replica.PositionMarker;
@@ -17,6 +18,9 @@ abstract class Machine implements PositionMarker {
     long clockOffsetMicros;
     long extraSyncMicros;
 
+    /** Applies from the next start. A run at a fraction of the real rates uses that fraction of the default. */
+    int admissionStep = CoreConfig.DEFAULT_ADMISSION_STEP;
+
     @Nullable
     Bottleneck bottleneck;
 
@@ -31,7 +35,7 @@ abstract class Machine implements PositionMarker {
         disk = new SimulatedDisk(context.random().drawLong());
         Scenario scenario = context.scenario();
         ReplicaStorage.initializeDisk(
-                disk, this, scenario.createConfig(index, Lookahead.AUTO), scenario.segmentBytes());
+                disk, this, scenario.createConfig(index, Lookahead.AUTO, admissionStep), scenario.segmentBytes());
     }
 
     /** Ends the process. The unsynced writes are dropped or torn, as after an I/O error, but the marker stays. */

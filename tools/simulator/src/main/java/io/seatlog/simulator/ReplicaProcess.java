@@ -62,7 +62,8 @@ final class ReplicaProcess implements Environment, History.Target {
         bottleneckCosts = new BottleneckCosts(machine);
         Scenario scenario = context.scenario();
         SeededRandom random = context.random();
-        CoreConfig config = scenario.createConfig(machine.index, random.chooseElement(scenario.lookaheads()));
+        CoreConfig config = scenario.createConfig(
+                machine.index, random.chooseElement(scenario.lookaheads()), machine.admissionStep);
         machine.printEvent("starts with lookahead " + config.lookahead());
         storeCredit =
                 new StoreCredit(machine.index, config.heap(), scenario.getMaxContactMicros(), checkers.reserveRequests);

@@ -158,7 +158,7 @@ record Scenario(
         return retentionBytes + Math.round(INSTANCE_BYTES * instancesPerMicro * (2 * SECOND + 20 * maxLatencyMicros));
     }
 
-    CoreConfig createConfig(int replica, Lookahead lookahead) {
+    CoreConfig createConfig(int replica, Lookahead lookahead, int admissionStep) {
         return new CoreConfig(
                 thresholds,
                 replica,
@@ -176,6 +176,7 @@ record Scenario(
                         replica % 2 == 0 ? 0 : Long.MAX_VALUE,
                         0),
                 ADMISSION_HEADROOM,
+                admissionStep,
                 filterBits);
     }
 }

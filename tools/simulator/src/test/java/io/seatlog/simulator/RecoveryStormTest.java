@@ -75,6 +75,7 @@ class RecoveryStormTest {
                 .mapToObj(region -> new SimulatedClient(cluster.context, region, servers, Isolation.NONE, handler))
                 .toList();
         cluster.network.setLatencies(Regions::getOneWayMicros);
+        cluster.hosts.forEach(host -> host.admissionStep /= 10);
         servers.forEach(SimulatedServer::startProcess);
         scheduler.advanceTime(7 * SECOND);
 

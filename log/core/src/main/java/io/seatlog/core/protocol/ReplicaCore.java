@@ -22,6 +22,7 @@ import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.admission.AdmissionController;
 import io.seatlog.core.protocol.admission.ClusterLoad;
+import io.seatlog.core.protocol.admission.ExecutionWindow;
 import io.seatlog.core.protocol.admission.Readiness;
 import io.seatlog.core.protocol.admission.StormDetector;
 import io.seatlog.core.protocol.admission.Submissions;
@@ -190,6 +191,7 @@ public final class ReplicaCore {
                 load,
                 tableLimit,
                 new StormDetector(store, detector, clock),
+                new ExecutionWindow(config, store),
                 submissions,
                 proposer,
                 clock,

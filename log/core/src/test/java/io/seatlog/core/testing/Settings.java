@@ -105,6 +105,7 @@ public final class Settings {
                         maxSnapshotBytes,
                         maxResultBytes),
                 admissionHeadroom,
+                CoreConfig.DEFAULT_ADMISSION_STEP,
                 filterBits);
     }
 }

@@ -30,6 +30,7 @@ public final class AdmissionController {
     private final ClusterLoad load;
     private final TableLimit tableLimit;
     private final StormDetector storms;
+    private final ExecutionWindow window;
     private final Submissions submissions;
     private final Proposer proposer;
     private final ClusterClock clock;
@@ -53,6 +54,7 @@ public final class AdmissionController {
             ClusterLoad load,
             TableLimit tableLimit,
             StormDetector storms,
+            ExecutionWindow window,
             Submissions submissions,
             Proposer proposer,
             ClusterClock clock,
@@ -62,6 +64,7 @@ public final class AdmissionController {
         this.load = load;
         this.tableLimit = tableLimit;
         this.storms = storms;
+        this.window = window;
         this.submissions = submissions;
         this.proposer = proposer;
         this.clock = clock;
@@ -131,7 +134,7 @@ public final class AdmissionController {
         }
         PacedQueue queue = hasPriority ? retries : newCommands;
         long sequence = queue.addEntry(entry);
-        queue.releaseEntries(hasPriority ? this::hasRoomForRetries : _ -> hasRoom(), this::proposeEntry);
+        queue.releaseEntries(hasPriority ? this::hasRoomForRetries : _ -> hasRoomForNewCommands(), this::proposeEntry);
         if (hasPriority) {
             retryWatcher.watchEntry(entry, sequence);
         }
@@ -152,10 +155,12 @@ public final class AdmissionController {
                 elapsedMicros);
         updatedAt = now;
         proposer.updateWindow();
-        submissions.setDeadlineMicros(Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros());
+        long deadlineMicros = Timeouts.REQUEST_DEADLINE + 4 * load.getSyncDelayMicros();
+        submissions.setDeadlineMicros(deadlineMicros);
         submissions.setMaxProposedCommands(tableLimit.computeMaxProposedCommands());
         readiness.updateState();
         limit.recordDelay(load.getQueueingMicros(), elapsedMicros, isShedding);
+        window.updateLimit(now, elapsedMicros, readiness.getExecutionLagMicros(), deadlineMicros);
         storms.runChecks();
         if (storms.isRecovering()) {
             limit.restoreHeadroom();
@@ -177,7 +182,7 @@ public final class AdmissionController {
             retries.takeTokens(submissions.requeueFailed(retries.getTokenCount()));
         }
         retries.releaseEntries(this::hasRoomForRetries, this::proposeEntry);
-        newCommands.releaseEntries(_ -> hasRoom(), this::proposeEntry);
+        newCommands.releaseEntries(_ -> hasRoomForNewCommands(), this::proposeEntry);
         retryWatcher.removeDequeuedEntries();
     }
 
@@ -218,6 +223,11 @@ public final class AdmissionController {
 
     private boolean hasRoom() {
         return submissions.hasRoom() && submissions.getQueuedByteCount() < proposer.getAvailableBytes();
+    }
+
+    /** Retries are exempt from the window, since no refusal can settle them. */
+    private boolean hasRoomForNewCommands() {
+        return hasRoom() && window.hasRoom(submissions.getQueuedCommandCount());
     }
 
     /** The retries mostly repeat the commands that are being recovered, and would slow that down. */

@@ -72,6 +72,10 @@ public final class Submissions {
         return executedCommandCount;
     }
 
+    long getQueuedCommandCount() {
+        return queuedCommandCount;
+    }
+
     long getQueuedByteCount() {
         return queuedByteCount;
     }

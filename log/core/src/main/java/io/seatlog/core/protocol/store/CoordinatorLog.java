@@ -34,6 +34,9 @@ public final class CoordinatorLog {
     /** The latest timestamp with a vote or accepted dependencies. */
     public long lastVotedTimestamp;
 
+    /** The commands in all proposals that this process has stored, including truncated ones. */
+    public long storedCommandCount;
+
     /** The end of the last announcement of unused timestamps that was logged. */
     long unusedLoggedThrough;
 

@@ -269,6 +269,7 @@ public final class InstanceStore {
             log.known.add(Interval.createSingleton(timestamp));
             applyLoggedNop(log, new Interval(proposal.previousTimestamp(), timestamp - 1));
             retainedBytes += getByteCount(proposal);
+            log.storedCommandCount += proposal.batch().commandCount();
         }
         return timestamp;
     }
