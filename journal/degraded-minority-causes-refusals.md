@@ -24,8 +24,14 @@ Refusals of the healthy replicas, of 7,200 commands in 20 s. Each replica sends 
 
 **Still open.** The remaining refusals are `NO_QUORUM`. The degraded peers' round trips extend the timeouts of recovery up to threefold, so
 their open instances can stop execution for over 2.5 s. The slowest answer of a healthy replica took 3.5 s.
+`DegradedMinorityTest.healthyReplicasRefuseNothing` is expected to fail.
+
+The fix shows no gain on processes. With 20,000 unary calls/s for 20 s, two replicas received 600 KB/s with 20% loss. The other three refused
+19,125 of their 240,000 commands before, and 31,864 after, in one run each. In the second run their queueing delay rose twice for under 1 s, and the rate limit then
+needed up to 6 s to recover. The probable cause, not confirmed, is the other rule that counts every link: with two links always congested, a brief queue on a third triggers it.
 
 ## An unknown outcome after 6.0 s
 
 The same lead reported that with 50% loss on two replicas. It did not repeat in the simulator, where the slowest answer takes 4.8 s. The probable cause was the
 [deadline on long routes](retry-waits-exceed-bound.md#the-same-mistake-on-long-routes), which allowed 5.9 s and a check every 100 ms.
+In the runs on processes above, the degraded replicas took up to 5.7 s, as measured by a client whose ordinary calls took up to 1.3 s on those cores.

@@ -39,3 +39,5 @@ There, 8 s of the reference load had no refusal. Its worst second's p99 was 254 
 **Still open.** Survivors that are short of CPU time [miss the 5 s](retry-waits-exceed-bound.md). In `RecoveryStormTest.answersWithinFiveSecondsWithInsufficientCpu`,
 a tenth of the storm takes 4.5 s to execute after its recovery. It may have committed on the fast path, so none of it can be refused. The coordinator
 is cut off before a peer has executed anything, so it cannot tell slow peers from fast ones. Only a limit below 50,000 open commands would pass.
+
+That test still cuts at 150 ms. A cut at 50 ms does not change its results: 5,464 instead of 5,080 recovered commands and 2.5 s with enough CPU time, and 8.0 s without.

@@ -12,8 +12,12 @@ import io.seatlog.simulator.LoadedCluster.Answer;
 import io.seatlog.simulator.Network.BandwidthLimit;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas are degraded, and keep proposing. See journal/degraded-minority-causes-refusals.md. */
 class DegradedMinorityTest {
@@ -27,6 +31,33 @@ class DegradedMinorityTest {
     @ParameterizedTest(name = "{0} bytes/s on each link to them, a loss of {1} from them, and {2} ms per sync")
     @CsvSource({"130000, 0, 0", "100000, 0.5, 0", "10000000, 0.5, 0", "10000000, 0, 700"})
     void healthyReplicasAreNotOverloadedAndAllAnswerInTime(int bytesPerSecond, double lossProbability, int syncMillis) {
+        List<Answer> answers = runLoad(bytesPerSecond, lossProbability, syncMillis);
+
+        assertThat(answers.size()).isEqualTo(17 * RATE);
+        assertThat(answers.stream().mapToLong(Answer::latencyMicros).max().orElseThrow())
+                .isLessThan(5 * SECOND);
+        assertThat(countHealthyAnswers(answers, Outcome.OVERLOADED)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the round trips to the degraded replicas delay the recovery of their instances",
+            withExceptions = AssertionError.class)
+    void healthyReplicasRefuseNothing() {
+        for (double lossProbability : new double[] {0.2, 0.35, 0.5}) {
+            assertThat(countHealthyAnswers(runLoad(100_000, lossProbability, 0), Outcome.NO_QUORUM))
+                    .isZero();
+        }
+    }
+
+    private static long countHealthyAnswers(List<Answer> answers, Outcome outcome) {
+        return answers.stream()
+                .filter(answer -> (DEGRADED_MASK >> answer.replica() & 1) == 0 && answer.outcome() == outcome)
+                .count();
+    }
+
+    private static List<Answer> runLoad(int bytesPerSecond, double lossProbability, int syncMillis) {
+        List<Answer> answers = new ArrayList<>();
         LoadedCluster.runScript(script -> {
             script.stopRetries();
             script.runLoad(ALL, RATE, COMMAND_BYTES, 2 * SECOND);
@@ -37,18 +68,8 @@ class DegradedMinorityTest {
             script.setSyncDelay(DEGRADED_MASK, syncMillis * MILLISECOND);
             script.runLoad(ALL, RATE, COMMAND_BYTES, 15 * SECOND);
             script.scheduler.advanceTime(5 * SECOND);
-
-            assertThat(script.answers.size()).isEqualTo(17 * RATE);
-            assertThat(script.answers.stream()
-                            .mapToLong(Answer::latencyMicros)
-                            .max()
-                            .orElseThrow())
-                    .isLessThan(5 * SECOND);
-            assertThat(script.answers.stream()
-                            .filter(answer -> (DEGRADED_MASK >> answer.replica() & 1) == 0)
-                            .filter(answer -> answer.outcome() == Outcome.OVERLOADED)
-                            .count())
-                    .isZero();
+            answers.addAll(script.answers);
         });
+        return answers;
     }
 }
