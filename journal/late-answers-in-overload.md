@@ -69,5 +69,25 @@ first second took over 2.6 s, and the generator was at most 0.3 s late. Each rep
 | **No headroom from 100 ms** | 4.58 to 4.998 |
 | No headroom from 75 ms, which single turns of a recovery storm exceed | 4.02 to 4.38 |
 
-**Still open.** With the fix, one run of the command above on 8 idle cores took 6.2 s, with no unknown outcome, so no gain is shown on real processes. It was not traced.
-The first round trip of a burst is still admitted before any delay shows. `OverloadSimulationTest.answersWithinFiveSecondsAtTwentyTimesTheCapacity` is expected to fail.
+With that fix, one run of the command above on 8 idle cores took 6.2 s. Traces of the replicas, and of each slow batch in the client, showed three more causes:
+
+| Cause | Fix | Cost |
+|---|---|---|
+| The first round trip of a burst, 550,000 commands, was admitted before any delay showed | New commands wait while the cluster has 40,000 more unexecuted ones than it has recently executed (`ExecutionWindow`). That admitted about 200,000 | In the simulator, the slowest command of a step from idle to the peak takes 340 instead of 213 ms. None is refused |
+| Each idle stream held a grant of 327,000 commands for up to 1 s. Clients spent those on all other replicas at once, and answers on these streams took 2 to 3 s. The hedges of those commands were lost in the crash, or filled the queues of retries | A grant is at most 24,000 plus twice the stream's pending commands | A client that moves over 80,000 commands/s to a distant replica can wait a round trip more |
+| Replicas without CPU time fell silent in turn, which clients took for [congestion](hedge-storm.md). They left the killed replica only when its sockets closed, after 1.2 s | While a replica grants no credits, congestion extends the silence timeout by 500 ms instead of 2 s | A client with a slow uplink hedges sooner in an overload |
+
+The window omits the busiest coordinator, so that a [recovery storm](storm-size-varies.md) keeps its size and the survivors keep admitting.
+
+Every run in order, on 8 cores of a machine whose other cores were saturated. One more is omitted, because its tracing code threw exceptions. None had an unknown outcome.
+
+| Code | Executed/s | Retried commands | Slowest answer, s |
+|---|---|---|---|
+| Before | 359,000 | 1,717,000 | 4.9 |
+| The window and the silence timeout | 277,000; 304,000 | 1,961,000; 1,703,000 | 7.9; 6.3 |
+| Also the grant | 302,000; 264,000 | 461,000; 570,000 | 4.2; 4.2 |
+
+These runs vary too much to show a gain of the first two fixes on processes.
+
+**Tests.** `OverloadSimulationTest.answersWithinFiveSecondsAtTwentyTimesTheCapacity` took 6.9 s, and takes 4.1 to 4.7 s with seeds 1 to 3. The window's step is scaled
+with its rates. `StreamSessionTest.largeGrantNeedsPendingCommands` and `SlowUplinkTest.failsOverWithinOneAndAHalfSecondsDuringAnOverload` cover the others.

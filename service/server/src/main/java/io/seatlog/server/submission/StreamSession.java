@@ -42,6 +42,12 @@ public final class StreamSession {
      */
     private static final long PENDING_COMMANDS_PER_CREDIT = 16;
 
+    /**
+     * The most that an idle stream is granted: 300 ms of a region's peak load. Its grant is up to 1 s old when its client
+     * uses it, which all clients do at once in a sudden overload. See journal/late-answers-in-overload.md.
+     */
+    private static final long MAX_IDLE_GRANT = 24_000;
+
     private final BatchSubmitter log;
     private final CommandEncoder encoder;
     private final StreamCodec codec;
@@ -232,6 +238,7 @@ public final class StreamSession {
     /** Credits are not reserved, because most streams are idle. Half is offered, so that one burst leaves the rest. */
     private long computeGrant() {
         long credits = Math.min(log.getCredits(), Integer.MAX_VALUE);
-        return Math.clamp(PENDING_COMMANDS_PER_CREDIT * credits - pendingCommandCount, 0, Math.ceilDiv(credits, 2));
+        long maxGrant = Math.min(Math.ceilDiv(credits, 2), MAX_IDLE_GRANT + 2 * pendingCommandCount);
+        return Math.clamp(PENDING_COMMANDS_PER_CREDIT * credits - pendingCommandCount, 0, maxGrant);
     }
 }

@@ -92,6 +92,16 @@ class StreamSessionTest {
     }
 
     @Test
+    void largeGrantNeedsPendingCommands() throws Exception {
+        log.capacity = 1_000_000;
+        assertThat(caller.requestState().getCreditLimit()).isEqualTo(24_000);
+
+        caller.sendBatch(createBatch(100).setMayHaveExecuted(true));
+
+        assertThat(caller.requestState().getCreditLimit()).isEqualTo(24_200);
+    }
+
+    @Test
     void fullReplicaRefusesOnlyNewCommands() throws Exception {
         caller.sendBatch(createBatch(WINDOW));
         caller.sendBatch(createBatch(3).setMayHaveExecuted(true));
@@ -197,6 +207,7 @@ class StreamSessionTest {
 
     private static final class FakeLog implements BatchSubmitter {
         boolean isHedgingAdvised;
+        long capacity = WINDOW;
         long retriedCount;
         long reportedRefusalCount;
         long checkedRequestMillis;
@@ -232,7 +243,7 @@ class StreamSessionTest {
 
         @Override
         public long getCredits() {
-            return Math.max(0, WINDOW - inFlightCount);
+            return Math.max(0, capacity - inFlightCount);
         }
 
         @Override
