@@ -92,5 +92,8 @@ If a quorum of four hops needs a replica that starts while the links are cut, th
 by then, so only an execution counts. With a round trip of 1 s, the recovery takes about 2.5 s and the retry up to 2.5 s more.
 `RelayingTest.chainGivesAnOutcomeWithinFiveSecondsWhileItsQuorumNeedsAStartingReplica` is expected to fail.
 
+Of 2,500 further seeds of the variant above, three took over 5 s from the heal, and at most 6.7 s. In two traces, recoverers preempted each other; in the third,
+routes went through replicas that kept crashing. Counting no coordinator as lagging on long routes gave four instead of three such seeds among 2,215.
+
 In seed 9002668, a forwarder had restarted with another monotonic clock, while its peers' reports were still queued. The clock offsets in the
 [costs](lossy-forwarders.md) of its links did not cancel, and routes through it seemed 4.5 s cheaper for about 2.5 s. That takes a reboot within the age of a report, and is not fixed.
