@@ -13,3 +13,15 @@ proposals up to S above its decided watermark, which execute and are dropped if 
 
 **Tests.** `BoundedStateTest.fullLaggardTakesNoBacklogFromAnotherLaggard` and `fullLaggardTakesNoBacklogFromAnotherLaggardIfItIgnoresOnlyTwoPeers`
 each fail without their part of the fix.
+
+## Late requests for votes had the same effect
+
+**Found by** a developer (a model): in seed 9201060, a full laggard that ignored three of four peers stored proposals of the fourth, another laggard, that were 1.4 and 1.8 s old.
+
+**Fix.** While it ignores more than f peers, it already counts as down. It now also drops the other peers' requests for votes, unless they use its reserve.
+
+**Cost.** Such a peer's open command waits for the reserve, like those of the ignored peers.
+
+**Still open.** With at most f ignored peers, it must vote on late proposals, and the simulator's check allows only recent ones. No seed has shown that.
+
+**Test.** `BoundedStateTest.laggardThatNeedsASnapshotStoresNoProposalOfARetainingPeerOutsideItsReserve`.

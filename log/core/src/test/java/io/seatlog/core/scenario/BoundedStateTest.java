@@ -136,16 +136,27 @@ class BoundedStateTest extends Scenario {
     /** R3 reports that it has truncated nothing, but R4 ignores more than f peers, and so sends no pull. */
     @Test
     void fullLaggardFetchesSnapshotAlthoughOnePeerRetainsItsInstances() {
-        startLaggard(createSettings());
-        cluster.addDropRule(BoundedStateTest::isPack);
-        runLoad(8 * SECOND, _ -> false);
-        cluster.setRewriteRule(packet -> packet.sender() == R3 && packet.message() instanceof Heartbeat heartbeat
-                ? new Packet(R3, packet.receiver(), packet.incarnation(), packet.position(), clearTruncation(heartbeat))
-                : packet);
+        startFullLaggardBesideRetainingPeer();
         runFor(6 * SECOND);
 
         cluster.clearDropRules();
         runUntil(() -> getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) > 0);
+    }
+
+    /** Seed 9201060. R4 counts as down, so R3 gets its vote only from the reserve. */
+    @Test
+    void laggardThatNeedsASnapshotStoresNoProposalOfARetainingPeerOutsideItsReserve() {
+        startFullLaggardBesideRetainingPeer();
+        runFor(SECOND);
+        long fullBytes = getReplica(R4).getMetric(Metric.RETAINED_BYTES);
+        submitRequest(R3, createRequest("ignored", KEY));
+        runFor(SECOND);
+        assertThat(getReplica(R4).getMetric(Metric.RETAINED_BYTES)).isEqualTo(fullBytes);
+
+        crashReplicas(R1, R2);
+        Attempt open = submitRequest(R3, createRequest("open", KEY));
+        runFor(2 * SECOND);
+        assertThat(open.outcome).isEqualTo(Outcome.EXECUTED);
     }
 
     /** HTTP and unary callers cannot mark a retry. */
@@ -513,6 +524,15 @@ class BoundedStateTest extends Scenario {
                 R0, createRequest("-".repeat(50_000), LongStream.range(100, 180).toArray()));
         runFor(3 * SECOND);
         cluster.clearDropRules();
+    }
+
+    private void startFullLaggardBesideRetainingPeer() {
+        startLaggard(createSettings());
+        cluster.addDropRule(BoundedStateTest::isPack);
+        runLoad(8 * SECOND, _ -> false);
+        cluster.setRewriteRule(packet -> packet.sender() == R3 && packet.message() instanceof Heartbeat heartbeat
+                ? new Packet(R3, packet.receiver(), packet.incarnation(), packet.position(), clearTruncation(heartbeat))
+                : packet);
     }
 
     /** R3 and R4 lack an instance of R1, and each fills its store with other instances of R0 before they are connected. */

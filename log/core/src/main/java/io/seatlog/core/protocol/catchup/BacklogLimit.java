@@ -126,7 +126,8 @@ public final class BacklogLimit {
     /** Of an ignored peer, only the messages that add no state are handled. Its heartbeat may only show contact. */
     public boolean canHandle(int sender, Message message) {
         if ((message instanceof Message.Payload(Proposal proposal) && proposal.previousTimestamp() > getPullLimit())
-                || isRetryAboveReserve(sender, message)) {
+                || isRetryAboveReserve(sender, message)
+                || isVoteRequestWithoutReserve(sender, message)) {
             return false;
         }
         return !(isIgnored(sender) || mayHaveTruncated(sender))
@@ -135,6 +136,17 @@ public final class BacklogLimit {
                     case Message.ClockReport _ -> true;
                     default -> message.isProbeTraffic();
                 };
+    }
+
+    /** A replica that needs a snapshot counts as down, also for a peer that has truncated nothing, such as another laggard. */
+    private boolean isVoteRequestWithoutReserve(int sender, Message message) {
+        boolean hasProposal = switch (message) {
+            case Message.PreAccept _ -> true;
+            case Message.Accept accept -> accept.proposal() != null;
+            case Message.Validate validate -> validate.proposal() != null;
+            default -> false;
+        };
+        return hasProposal && needsSnapshot() && !canUseReserve(detector.getPeer(sender));
     }
 
     /** Only heartbeats tell what a peer has truncated, and its other messages may arrive without them. */
