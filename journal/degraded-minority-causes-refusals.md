@@ -26,9 +26,19 @@ Refusals of the healthy replicas, of 7,200 commands in 20 s. Each replica sends 
 their open instances can stop execution for over 2.5 s. The slowest answer of a healthy replica took 3.5 s.
 `DegradedMinorityTest.healthyReplicasRefuseNothing` is expected to fail.
 
-The fix shows no gain on processes. With 20,000 unary calls/s for 20 s, two replicas received 600 KB/s with 20% loss. The other three refused
-19,125 of their 240,000 commands before, and 31,864 after, in one run each. In the second run their queueing delay rose twice for under 1 s, and the rate limit then
-needed up to 6 s to recover. The probable cause, not confirmed, is the other rule that counts every link: with two links always congested, a brief queue on a third triggers it.
+## On processes
+
+With 20,000 unary calls/s for 20 s on 8 cores, two replicas received 600 KB/s with 20% loss. The fix did not end the refusals of the other three.
+A trace showed that a healthy coordinator's decisions were also overdue at a healthy peer, for up to 0.7 s at a time; why is not known. Every link then
+counted again, and the rate limit needed up to 6 s to recover.
+
+**Tried and dropped:** ignoring, even then, the links to a minority that lacks the decisions of a quorum of coordinators. The runs show no clear gain.
+
+| Code | Refusals of the healthy replicas in each run, of 240,000 commands | Their slowest answer, s |
+|---|---|---|
+| Before | 19,125 | 3.1 |
+| The fix | 31,864; 2,170 | 4.2; 2.0 |
+| Also the dropped change | 7,947; 781 | 6.2; 2.6 |
 
 ## An unknown outcome after 6.0 s
 
