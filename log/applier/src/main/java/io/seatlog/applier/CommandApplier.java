@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class CommandApplier {
 
     /** Version 1 has 32-bit fingerprints, and no record of the buckets that have expired. */
     private static final int FORMAT_VERSION = 2;
+
+    /** Results up to this size survive a rewind, since dropping them also expires new request IDs with their times. */
+    private static final long MAX_FUTURE_CHUNK_BYTES = 1 << 20;
 
     // Waking another thread takes as long as applying a few hundred commands; see journal/applier-speed.md.
     private static final int MIN_HANDOFF_BATCHES = 3;
@@ -165,12 +169,23 @@ public final class CommandApplier {
      * Allows timestamps below earlier watermarks, and returns the times of the request IDs that stay expired.
      *
      * @param maxExpiredMillis a later request ID that has expired becomes valid again, and could execute twice
+     * @param maxRetainedMillis the results of later request IDs would take memory until the watermark has passed them.
+     *     Unless they are few, they are dropped, and these IDs stay expired regardless of {@code maxExpiredMillis}.
      */
-    public List<RequestTimeRange> resetWatermark(long maxExpiredMillis) {
+    public List<RequestTimeRange> resetWatermark(long maxExpiredMillis, long maxRetainedMillis) {
         List<byte[]> chunks = new ArrayList<>();
         table.captureChunks(chunks);
         BucketRanges expiredBuckets =
                 table.getExpiredBuckets().selectBelow(maxExpiredMillis / (TimeBucket.DURATION_MICROS / 1000) + 1);
+        long maxRetainedNumber = maxRetainedMillis / (TimeBucket.DURATION_MICROS / 1000);
+        Predicate<byte[]> isFutureChunk = chunk -> EntryArena.readBucketNumber(chunk) > maxRetainedNumber;
+        List<byte[]> futureChunks = chunks.stream().filter(isFutureChunk).toList();
+        if (futureChunks.stream().mapToLong(chunk -> chunk.length).sum() > MAX_FUTURE_CHUNK_BYTES) {
+            chunks.removeIf(isFutureChunk);
+            for (byte[] chunk : futureChunks) {
+                expiredBuckets = expiredBuckets.addNumber(EntryArena.readBucketNumber(chunk));
+            }
+        }
         table = new DeduplicationTable(hashSeed, 0, expiredBuckets, expiredBuckets, chunks);
         return expiredBuckets.listTimeRanges();
     }

@@ -49,7 +49,9 @@ public final class BackupRewinder {
         applier.restoreSnapshot(parts);
         long nowMillis = now.toEpochMilli();
         List<Range<Instant>> expiredRanges = applier
-                .resetWatermark(trustsClients ? nowMillis + FutureRequestId.MAX_LEAD_MICROS / 1000 : Long.MAX_VALUE)
+                .resetWatermark(
+                        trustsClients ? nowMillis + FutureRequestId.MAX_LEAD_MICROS / 1000 : Long.MAX_VALUE,
+                        nowMillis + MAX_INITIAL_OUTAGE.toMillis())
                 .stream()
                 .filter(range -> range.endMillis() > nowMillis)
                 .map(range -> Range.closedOpen(

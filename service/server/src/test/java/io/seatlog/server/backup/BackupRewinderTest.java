@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupRewinderTest {
     private static final int SEAT = 5;
@@ -96,6 +97,32 @@ class BackupRewinderTest {
         rewindAndRestore(writeBackup(FAST_TIME), NOW, false);
 
         assertThat(applyCommand(holdId, HOLD, NOW.plusSeconds(100))).isEqualTo(REQUEST_EXPIRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void manyResultsFromFastClockLeaveTheTableAndTheirRequestsStayExpired(boolean trustsClients) throws IOException {
+        Instant earlyTime = NOW.plusSeconds(30);
+        UUID earlyId = createRequestId(earlyTime);
+        applyCommand(earlyId, READ, earlyTime);
+        Instant lastTime = NOW.plusSeconds(80);
+        buySeat(lastTime);
+        UUID refundId = createRequestId(lastTime);
+        applyCommand(refundId, REFUND, lastTime);
+        buySeat(lastTime);
+        for (int index = 0; index < 100_000; index++) {
+            applyCommand(createRequestId(lastTime), READ, lastTime);
+        }
+
+        List<Range<Instant>> ranges = rewindAndRestore(writeBackup(lastTime), NOW, trustsClients);
+
+        assertThat(applier.getTableBytes()).isLessThan(100_000);
+        assertThat(ranges).singleElement().matches(range -> range.contains(lastTime));
+        assertThat(applyCommand(earlyId, READ, earlyTime)).isEqualTo(DUPLICATE);
+        assertThat(applyCommand(refundId, REFUND, NOW)).isEqualTo(REQUEST_EXPIRED);
+        rewindAndRestore(writeBackup(NOW.plusSeconds(40)), NOW, false);
+        assertThat(applyCommand(refundId, REFUND, lastTime)).isEqualTo(REQUEST_EXPIRED);
+        assertThat(inventory.getStoredSeat(SEAT).state()).isEqualTo(SeatState.SOLD);
     }
 
     /** Each file is from the program of that commit, after owner 7 bought seat 5, refunded it and bought it again. */
