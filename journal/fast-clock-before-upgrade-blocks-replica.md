@@ -9,9 +9,17 @@ other four serve. With d081118 as the old release, all five serve.
 `Readiness.canPropose` refuses a timestamp that far ahead of cluster time. A rejoin learns the decisions again from the peers. A script with
 such logs gives the same symptom; the tester's logs were not inspected.
 
-**No fix was tried.** A decided timestamp cannot take a command, and a command stamped above the decided ones would not execute for an hour.
+**No fix was built.** A decided timestamp cannot take a command, and a command stamped above the decided ones would not execute for an hour.
 Moving cluster time there would [expire all holds](upgrade-moves-cluster-time-ahead.md). By the code, the replica serves again when cluster
 time nears the end of the decided range. Until then, clients have to use the other replicas.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Reopening the timestamps that are decided as Nop | A peer or a snapshot that has the decision skips a later command there, and the replicas diverge. |
+| Executing this replica's commands before their timestamps | They would find holds expired an hour early. |
+| Forwarding its commands to a peer | It is safe, but needs a new protocol for results and overload, and gains nothing over the clients' failover. |
+
+By the code, restoring a backup into a new cluster also ends it, since a backup holds no decisions.
 
 **Tests,** expected to fail: `InheritedLimitTest.replicaThatHasAnnouncedUpToLimitServesAfterUpgrade` and
 `replicaThatHasAnnouncedUpToLimitServesOnEmptyDisk`. `othersServeBesideReplicaThatHasAnnouncedUpToLimit` passes with the same setup.

@@ -37,8 +37,38 @@ that ended after 11 s. The next version dropped the whole lag if any clock was t
 | The time in the ID as the command's timestamp | A fast client would find others' holds expired. |
 | No upper limit on the lag | One clock among three that is an hour fast would add an hour to each hold. |
 
+## A replica that resumes from a freeze
+
+**Found by** an independent tester (a model), on processes: with two of four frozen for 1.5 s, a retried hold of 12 s ended after 10.7 s.
+
+**Cause.** A replica that was frozen with its clocks knows no lag until its next samples, and an old request ID shows none. Its samples
+still seem recent, and [queued heartbeats](resumed-replica-steps-back.md) pass as new ones.
+
+**Fix.** Once a heartbeat has shown a standstill, all commands wait for new samples. A submission with an ID that is over 250 ms from cluster time, in either
+direction, waits for that evidence: until a majority has been heard over 100 ms after its arrival.
+
+**Cost.** Late retries and clients with a wrong clock wait for 100 to 160 ms, less their wait for admission. Hedges can queue behind such a retry; new
+commands pass it. A command that hears no majority is refused within 1.9 s. The protocol thread decodes each submission once more.
+
+| Failed fix | Result in simulation |
+|---|---|
+| Waiting for samples that echo a heartbeat sent after the arrival | At four times the capacity, 482 unknown outcomes, or 76% to 79% utilization. An answer took over 5 s on long routes. |
+| Letting retries wait after their admission | 64% of a saturated link was used, and 75% if they did not count against the proposal window |
+
+**Tests.** `ResumedReplicaTest` and `SlowClockTest.replicaThatResumesFromFreezeStartsNoRetryBeforeItsSubmission`. On processes, with one of three frozen for 8 s
+and a retry whose ID was 5 s old, the hold started 5.0 s before its submission, and now starts after it.
+
+Two tests in `SlowClockTest` had compared the start with the request ID, which is its lower bound by construction. They now send old IDs and compare
+with the submission; five of their ten cases failed before this fix.
+
 ## Still open
 
-A replica that was frozen with its clocks knows no lag until its next samples, and an old request ID shows none. An independent tester (a model)
-showed it on processes, with two of four frozen for 1.5 s: a hold of 12 s ended after 10.7 s.
-`replicaThatResumesFromFreezeStartsNoRetryBeforeItsSubmission` is expected to fail. Making every command wait for new samples would close this, at a round trip each; it was not tried.
+The first attempt was made within 250 ms of the start of the freeze, and its retry reaches the replica before any heartbeat does. The TTL then counts from the
+first attempt, as if that attempt had been delayed in the network. `ResumedReplicaTest.retryWithCurrentIdStartsAtItsSubmissionBeforeAnyHeartbeat` is expected to fail.
+
+The replica has the same inputs as for a new request without a freeze (`retryWithCurrentIdAfterFreezeEqualsFirstAttemptWithoutFreeze`). Its peers cannot veto the
+proposal either: a leased proposal is its own Accept, so a recovery among three must commit it. Only a round trip before every
+proposal would close this. That doubles the latency of every command, and was not built.
+
+By reading the code, the wait also ends too soon if two peers' heartbeats from the start of the freeze arrive over 100 ms after the retry, and before any later one.
+Only the echo of the first failed fix rules that out.

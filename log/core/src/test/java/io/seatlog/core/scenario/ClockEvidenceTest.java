@@ -104,7 +104,7 @@ class ClockEvidenceTest extends ClockScenario {
         getReplica(R0).monotonicOffsetMicros = jumpMillis * MILLISECOND;
         setClockOffsets(jumpMillis * MILLISECOND, R0);
         // The jump looks like a pause, after which the peers are heard before their clocks are sampled.
-        Request request = createRequest("x", KEY);
+        Request request = createRequestAtTimeOfR0();
         for (int step = 0; step < 1_000 && !hasExecuted(R0, request); step++) {
             submitRequest(R0, request);
             runFor(5 * MILLISECOND);
@@ -134,7 +134,7 @@ class ClockEvidenceTest extends ClockScenario {
         startCluster(new Settings().setLookahead(Lookahead.OFF));
         runFor(4 * SECOND);
         getReplica(R0).monotonicOffsetMicros = 500 * MILLISECOND;
-        Request request = createRequest("x", KEY);
+        Request request = createRequestAtTimeOfR0();
         submitRequest(R0, request);
         runFor(100 * MILLISECOND);
         setClockOffsets(HOUR, R1);
@@ -165,7 +165,7 @@ class ClockEvidenceTest extends ClockScenario {
         startCluster(new Settings().setLookahead(Lookahead.OFF));
         runFor(4 * SECOND);
         getReplica(R0).monotonicOffsetMicros = 500 * MILLISECOND;
-        Request request = createRequest("x", KEY);
+        Request request = createRequestAtTimeOfR0();
         submitRequest(R0, request);
         runFor(100 * MILLISECOND);
         setClockOffsets(HOUR, ALL);
@@ -177,6 +177,11 @@ class ClockEvidenceTest extends ClockScenario {
         runUntil(() -> hasExecuted(R2, request));
 
         assertNoEarlyExecution(R2);
+    }
+
+    /** R0 proposes it at once, before it has corrected its time. */
+    private Request createRequestAtTimeOfR0() {
+        return new Request("x", cluster.getTime() + getReplica(R0).monotonicOffsetMicros, 0, KEY);
     }
 
     private void assertNoEarlyExecution(int replica) {

@@ -3,8 +3,11 @@ package io.seatlog.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.protocol.ReplicaCore;
+import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +21,9 @@ abstract class ClockScenario extends Scenario {
 
     /** The longest one-way delay, which bounds the error of a clock sample. */
     static final long MAX_ERROR = 125 * MILLISECOND;
+
+    /** One round trip, and the age of a heartbeat. */
+    private static final long MAX_START_LAG = 2 * MAX_ERROR + 100 * MILLISECOND;
 
     void startWideAreaCluster() {
         startCluster(new Settings().setLookahead(Lookahead.AUTO));
@@ -40,6 +46,21 @@ abstract class ClockScenario extends Scenario {
             getReplica(replica).monotonicOffsetMicros -= durationMicros;
             getReplica(replica).resumeProcess();
         }
+    }
+
+    void startThreeReplicas() {
+        startWideAreaCluster();
+        crashReplicas(R3, R4);
+        runFor(3 * SECOND);
+    }
+
+    /** Pauses R2 with both of its clocks. */
+    void freezeReplica(long durationMicros) {
+        getReplica(R2).pauseProcess();
+        runFor(durationMicros);
+        getReplica(R2).monotonicOffsetMicros -= durationMicros;
+        setClockOffsets(-durationMicros, R2);
+        getReplica(R2).resumeProcess();
     }
 
     /** Returns the replica's cluster time minus the true time. */
@@ -70,6 +91,23 @@ abstract class ClockScenario extends Scenario {
                 .allSatisfy(execution -> assertThat(execution.timestamp())
                         .isBetween(startedAt - MAX_ERROR, cluster.getTime() + MAX_ERROR));
         assertNoLimitAhead();
+    }
+
+    void assertExecutionFromSubmission(int replica, Request request) {
+        long submittedAt = cluster.getTime();
+        Attempt attempt = submitRequest(replica, request);
+        // The proposal must not depend on a heartbeat that happens to be in transit.
+        getReplica(replica).runStep(ReplicaCore::runTimers);
+        runFor(2 * SECOND);
+
+        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+        assertNoStartBeforeSubmission(replica, request, submittedAt);
+    }
+
+    void assertNoStartBeforeSubmission(int replica, Request request, long submittedAt) {
+        assertThat(getReplica(replica).stateMachine.getStartMicros(request.name()) - submittedAt)
+                .as("start of %s after its submission", request.name())
+                .isGreaterThanOrEqualTo(-MAX_START_LAG);
     }
 
     void assertNoLimitAhead() {

@@ -26,9 +26,10 @@ class FinalOutcomeTest extends Scenario {
     @Test
     void requestNeverExecutesAfterItsExpiryIsReported() {
         startCluster();
-        var request = new Request("x", cluster.getTime() - 60 * SECOND + 3 * MILLISECOND, 0, KEY);
-        Proposed valid = propose(R4, request);
-        Proposed expired = propose(R0, request);
+        var request = new Request("x", cluster.getTime() - 60 * SECOND + 200 * MILLISECOND, 0, KEY);
+        Proposed valid = proposeOldRequest(R4, request);
+        runFor(request.createdMicros() + 60 * SECOND - cluster.getTime(), ALL_BUT_LIVENESS);
+        Proposed expired = proposeOldRequest(R0, request);
 
         commitFast(expired, R1, R2);
         assertThat(expired.attempt().outcome).isNull();
@@ -42,7 +43,7 @@ class FinalOutcomeTest extends Scenario {
     @Test
     void expiryBelowWatermarkIsReportedAtOnce() {
         startCluster();
-        Proposed expired = propose(R0, new Request("x", cluster.getTime() - 62 * SECOND, 0, KEY));
+        Proposed expired = proposeOldRequest(R0, new Request("x", cluster.getTime() - 62 * SECOND, 0, KEY));
 
         commitFast(expired, R1, R2);
 

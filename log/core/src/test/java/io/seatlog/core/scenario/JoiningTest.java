@@ -58,9 +58,13 @@ class JoiningTest extends Scenario {
     @Test
     void expiredRetryDoesNotJoinAlthoughTheResultIsStillStored() {
         startCluster();
-        Request request =
-                executeAtBothReplicas(new Request("x", cluster.getTime() - 60 * SECOND + 3 * MILLISECOND, 0, KEY));
-        Proposed retry = propose(R1, request);
+        var request = new Request("x", cluster.getTime() - 60 * SECOND + 200 * MILLISECOND, 0, KEY);
+        executeAtBothReplicas(proposeOldRequest(R0, request));
+        runFor(request.createdMicros() + 60 * SECOND - cluster.getTime(), ALL_BUT_LIVENESS);
+        // Otherwise the retry would get the stored result while it waits for admission.
+        getReplica(R1).isExecutorStalled = true;
+        Proposed retry = proposeOldRequest(R1, request);
+        getReplica(R1).isExecutorStalled = false;
 
         settleCluster();
         assertThat(retry.attempt().outcome).isEqualTo(Outcome.REQUEST_EXPIRED);
@@ -95,9 +99,13 @@ class JoiningTest extends Scenario {
     }
 
     private Request executeAtBothReplicas(Request request) {
-        commitFast(propose(R0, request), R1, R2);
-        deliverMessages(Commit.class, R0, R1);
-        assertThat(hasExecuted(R1, request)).isTrue();
+        executeAtBothReplicas(propose(R0, request));
         return request;
+    }
+
+    private void executeAtBothReplicas(Proposed instance) {
+        commitFast(instance, R1, R2);
+        deliverMessages(Commit.class, R0, R1);
+        assertThat(hasExecuted(R1, instance.attempt().request)).isTrue();
     }
 }

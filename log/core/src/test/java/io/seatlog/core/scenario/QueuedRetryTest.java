@@ -42,7 +42,7 @@ class QueuedRetryTest extends Scenario {
     void retryIsAnsweredOnceTheOtherAttemptExecutes() {
         startCluster(new Settings().setAdmissionHeadroom(HEADROOM));
         exhaustRetryTokens(R1);
-        Proposed first = propose(R0, createOldRequest("x"));
+        Proposed first = proposeOldRequest(R0, createOldRequest("x"));
         commitFast(first, R1, R2);
         Attempt retry = submitRequest(R1, first.attempt().request);
         assertThat(retry.outcome).isNull();
@@ -152,7 +152,7 @@ class QueuedRetryTest extends Scenario {
         List<Request> requests = IntStream.range(0, 2_500)
                 .mapToObj(index -> new Request("x" + index, cluster.getTime() - 2 * SECOND, 0, 100L + index))
                 .toList();
-        cluster.addDropRule(packet -> packet.receiver() == R0);
+        cluster.addDropRule(packet -> packet.receiver() == R0 && !packet.isLivenessTraffic());
         cluster.submitRequests(R0, requests);
         runUntil(() -> getReplica(R0).getMetric(Metric.PROPOSED_INSTANCES_TOTAL) == requests.size());
         crashReplicas(R0);

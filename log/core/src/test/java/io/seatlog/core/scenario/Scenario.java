@@ -147,9 +147,21 @@ abstract class Scenario {
         cluster.advanceTime(2 * MILLISECOND);
         Attempt attempt = submitRequest(coordinator, request);
         getReplica(coordinator).runStep(ReplicaCore::runTimers);
+        return getLastProposed(coordinator, attempt);
+    }
+
+    /** Like {@link #propose}, but first exchanges the heartbeats for which an old request ID waits. */
+    Proposed proposeOldRequest(int coordinator, Request request) {
+        long count = getReplica(coordinator).getMetric(Metric.PROPOSED_INSTANCES_TOTAL);
+        Attempt attempt = submitRequest(coordinator, request);
+        runUntil(() -> getReplica(coordinator).getMetric(Metric.PROPOSED_INSTANCES_TOTAL) > count, ALL_BUT_LIVENESS);
+        return getLastProposed(coordinator, attempt);
+    }
+
+    private Proposed getLastProposed(int coordinator, Attempt attempt) {
         Proposal proposal =
                 getReplica(coordinator).listRecords(Payload.class).getLast().proposal();
-        assertThat(proposal.batch()).isEqualTo(Request.createBatch(List.of(request)));
+        assertThat(proposal.batch()).isEqualTo(Request.createBatch(List.of(attempt.request)));
         return new Proposed(proposal, attempt);
     }
 

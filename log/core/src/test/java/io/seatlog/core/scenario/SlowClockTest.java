@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.testing.Request;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three replicas are up, and the clocks of R2 set cluster time back. */
 class SlowClockTest extends ClockScenario {
     private static final int[] LIVE = {R0, R1, R2};
-
-    /** One round trip, and the age of a heartbeat. */
-    private static final long MAX_START_LAG = 2 * MAX_ERROR + 100 * MILLISECOND;
 
     @ParameterizedTest(name = "frozen for {0} ms, a fourth replica starts: {1}")
     @CsvSource({"1000, false", "1000, true", "5000, false", "5000, true", "20000, false", "20000, true"})
@@ -170,9 +167,6 @@ class SlowClockTest extends ClockScenario {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "nothing shows the freeze until the next clock sample",
-            withExceptions = AssertionError.class)
     void replicaThatResumesFromFreezeStartsNoRetryBeforeItsSubmission() {
         startThreeReplicas();
         freezeReplica(8 * SECOND);
@@ -190,6 +184,7 @@ class SlowClockTest extends ClockScenario {
         runFor(5 * SECOND);
 
         assertExecutionFromSubmission(R0, createRequest("new", KEY));
+        assertExecutionFromSubmission(R0, new Request("retry", cluster.getTime() - 20 * SECOND, 0, KEY));
     }
 
     /** Time continues from the stored time, so the timestamps that R0 has given up since then must pass again. */
@@ -237,63 +232,34 @@ class SlowClockTest extends ClockScenario {
         requireProgressAtTrueTime(R1, R2, R3, R4);
     }
 
-    private void assertExecutionFromSubmission(int replica, Request request) {
-        long submittedAt = cluster.getTime();
-        Attempt attempt = submitRequest(replica, request);
-        runFor(2 * SECOND);
-
-        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
-        assertThat(getReplica(replica).stateMachine.getStartMicros(request.name()))
-                .isGreaterThanOrEqualTo(submittedAt - MAX_START_LAG);
-    }
-
-    private void assertNoStartBeforeRequest(int replica, Request request) {
-        assertThat(getReplica(replica).stateMachine.getStartMicros(request.name()))
-                .as("start of %s", request.name())
-                .isGreaterThan(request.createdMicros() - MILLISECOND);
-    }
-
     /** Submits requests before and after the wall clock of R2 is corrected. */
     private void assertNoEarlyStarts() {
-        List<Request> requests = new ArrayList<>(submitRequestsFor(5 * SECOND));
+        Map<Request, Long> submissionTimes = submitRequestsFor(5 * SECOND);
         setClockOffsets(0, R2);
-        requests.addAll(submitRequestsFor(2 * SECOND));
+        submissionTimes.putAll(submitRequestsFor(2 * SECOND));
         requireProgress(LIVE);
 
-        for (Request request : requests) {
-            if (hasExecuted(R0, request)) {
-                assertNoStartBeforeRequest(R0, request);
-            }
-        }
+        submissionTimes.keySet().removeIf(request -> !hasExecuted(R0, request));
+        assertThat(submissionTimes).as("executed requests").hasSizeGreaterThan(100);
+        submissionTimes.forEach((request, submittedAt) -> assertNoStartBeforeSubmission(R0, request, submittedAt));
         requireProgressAtTrueTime(LIVE);
     }
 
-    private void startThreeReplicas() {
-        startWideAreaCluster();
-        crashReplicas(R3, R4);
-        runFor(3 * SECOND);
-    }
-
-    /** Pauses R2 with both of its clocks. */
-    private void freezeReplica(long durationMicros) {
-        getReplica(R2).pauseProcess();
-        runFor(durationMicros);
-        getReplica(R2).monotonicOffsetMicros -= durationMicros;
-        setClockOffsets(-durationMicros, R2);
-        getReplica(R2).resumeProcess();
-    }
-
-    /** Submits a request with its own key to each live replica every 50 ms. */
-    private List<Request> submitRequestsFor(long durationMicros) {
-        List<Request> requests = new ArrayList<>();
+    /**
+     * Submits a request with its own key to each live replica every 50 ms, and returns the submission times. The IDs are old,
+     * since a current one is a lower bound of the start whatever the clocks show.
+     */
+    private Map<Request, Long> submitRequestsFor(long durationMicros) {
+        Map<Request, Long> submissionTimes = new LinkedHashMap<>();
         for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += 50 * MILLISECOND) {
             for (int replica : LIVE) {
-                Request request = createRequest(replica + "@" + cluster.getTime(), cluster.getTime() + replica);
+                long now = cluster.getTime();
+                var request = new Request(replica + "@" + now, now - 20 * SECOND, 0, now + replica);
                 submitRequest(replica, request);
-                requests.add(request);
+                submissionTimes.put(request, now);
             }
             runFor(50 * MILLISECOND);
         }
-        return requests;
+        return submissionTimes;
     }
 }

@@ -181,6 +181,7 @@ public final class AdmissionController {
         while (submissions.hasFailedCommands() && retries.getTokenCount() > 0 && hasRoom()) {
             retries.takeTokens(submissions.requeueFailed(retries.getTokenCount()));
         }
+        submissions.queueVerifiedCommands(this::hasRoom);
         retries.releaseEntries(this::hasRoomForRetries, this::proposeEntry);
         newCommands.releaseEntries(_ -> hasRoomForNewCommands(), this::proposeEntry);
         retryWatcher.removeDequeuedEntries();
@@ -230,9 +231,14 @@ public final class AdmissionController {
         return hasRoom() && window.hasRoom(submissions.getQueuedCommandCount());
     }
 
-    /** The retries mostly repeat the commands that are being recovered, and would slow that down. */
+    /**
+     * The retries mostly repeat the commands that are being recovered, and would slow that down. They also await the
+     * verification of the clock here, since a later wait would use up their deadline and their tokens.
+     */
     private boolean hasRoomForRetries(Entry entry) {
-        return !storms.delaysRetry(entry.arrivalMicros()) && hasRoom();
+        return !storms.delaysRetry(entry.arrivalMicros())
+                && hasRoom()
+                && !submissions.needsClockVerification(entry.commands(), entry.arrivalMicros());
     }
 
     private void proposeEntry(Entry entry) {

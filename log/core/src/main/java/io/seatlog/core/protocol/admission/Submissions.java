@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -44,6 +45,10 @@ public final class Submissions {
     private final Counters counters;
     private final BatchReader reader = new BatchReader();
     private final Deque<Part> queue = new ArrayDeque<>();
+
+    /** They enter {@link #queue} once heartbeats have ruled out a freeze before their arrival. */
+    private final Queue<Part> unverifiedParts = new PriorityQueue<>(Comparator.comparingLong(Part::arrivalMicros));
+
     private final Queue<Part> failedParts = new PriorityQueue<>(Comparator.comparingLong(Part::deadline));
     private final Map<Long, Flight> flightsByTimestamp = new LinkedHashMap<>();
 
@@ -103,6 +108,7 @@ public final class Submissions {
     /** Whether {@link #takeBatch} has a batch. */
     public boolean hasQueuedCommands() {
         return !queue.isEmpty()
+                && clock.isLagKnown()
                 && (proposedCommandCount < maxProposedCommands
                         || (queue.size() == 1 && isBarrier(queue.element().commands)));
     }
@@ -122,11 +128,43 @@ public final class Submissions {
         var listener = submitter instanceof JoinableListener joinable ? joinable : new JoinableListener(submitter);
         long deadline = clock.getMonotonicMicros() + deadlineMicros;
         for (Part part : omitJoinedCommands(new Part(commands, 0, listener, arrivalMicros, deadline))) {
-            int count = part.commands.commandCount();
-            queuedCommandCount += count;
-            queuedByteCount += part.commands.getByteCount();
-            inFlightCommandCount += count;
-            queue.addAll(splitPart(part));
+            inFlightCommandCount += part.commands.commandCount();
+            if (needsClockVerification(part.commands, arrivalMicros)) {
+                unverifiedParts.add(part);
+            } else {
+                queuePart(part);
+            }
+        }
+    }
+
+    private void queuePart(Part part) {
+        queuedCommandCount += part.commands.commandCount();
+        queuedByteCount += part.commands.getByteCount();
+        queue.addAll(splitPart(part));
+    }
+
+    /**
+     * This replica may have been frozen with its clocks, and a hold would then start before its submission. An ID that is not
+     * current is the only sign of that. See journal/slow-clock-shortens-holds.md.
+     */
+    boolean needsClockVerification(Batch commands, long arrivalMicros) {
+        if (clock.isVerifiedAfter(arrivalMicros) || isBarrier(commands)) {
+            return false;
+        }
+        reader.load(commands);
+        for (int index = 0; index < commands.commandCount(); index++) {
+            if (!clock.isCurrent(Command.decodeRequestMillis(reader.getRequestIdHigh(index)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void queueVerifiedCommands(BooleanSupplier hasRoom) {
+        while (!unverifiedParts.isEmpty()
+                && clock.isVerifiedAfter(unverifiedParts.element().arrivalMicros)
+                && hasRoom.getAsBoolean()) {
+            queuePart(unverifiedParts.remove());
         }
     }
 
@@ -136,11 +174,7 @@ public final class Submissions {
     }
 
     public void refuseQueued(Outcome outcome) {
-        for (Part part = queue.poll(); part != null; part = queue.poll()) {
-            refusePart(part, outcome);
-        }
-        queuedCommandCount = 0;
-        queuedByteCount = 0;
+        refuseOverdue(Long.MAX_VALUE, outcome);
     }
 
     /** Removes the next batch from the queue, which must not be empty, for the instance at {@code timestamp}. */
@@ -235,6 +269,9 @@ public final class Submissions {
 
     /** Refuses the queued commands whose deadline is at most {@code monotonicMicros}. */
     void refuseOverdue(long monotonicMicros, Outcome outcome) {
+        while (!unverifiedParts.isEmpty() && unverifiedParts.element().deadline <= monotonicMicros) {
+            refusePart(unverifiedParts.remove(), outcome);
+        }
         while (!queue.isEmpty() && queue.element().deadline <= monotonicMicros) {
             Part part = queue.remove();
             queuedCommandCount -= part.commands.commandCount();

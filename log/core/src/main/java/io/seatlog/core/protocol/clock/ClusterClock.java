@@ -38,6 +38,9 @@ public final class ClusterClock {
     /** After a majority has been sampled, the time left for a distant peer to report an established time. */
     private static final long SAMPLE_GRACE = 400_000;
 
+    /** A peer's monotonic clock that gains more than this on the own one shows that the own one may have stood still. */
+    private static final long STANDSTILL_THRESHOLD = 100_000;
+
     private static final long NO_OFFSET = Long.MIN_VALUE;
 
     private enum Phase {
@@ -59,6 +62,12 @@ public final class ClusterClock {
     /** 0 before the first sample. A jump of the own clock lengthens a round trip, so only the shortest counts. */
     private final long[] minRoundTripByPeer;
 
+    /** The upper bound of the peer's monotonic clock minus the own one, by its last sample. */
+    private final Map<Integer, Long> maxMonotonicOffsetByPeer = new TreeMap<>();
+
+    /** When a heartbeat of the peer last showed no standstill. */
+    private final long[] verifiedAtByPeer;
+
     private final NavigableSet<Long> recentSendTimes = new TreeSet<>();
 
     private Phase phase = Phase.UNSET;
@@ -75,6 +84,9 @@ public final class ClusterClock {
     private long disagreementCount;
     private long maxLagMicros;
 
+    /** Whether {@link #maxLagMicros} comes from samples that were taken after the last known standstill. */
+    private boolean hasAppliedSamples;
+
     /** An established offset that this replica has left or not fully adopted. The wall clocks may still confirm it. */
     private long abandonedOffset = NO_OFFSET;
 
@@ -84,6 +96,7 @@ public final class ClusterClock {
         majoritySize = replicaCount / 2 + 1;
         reportedMicrosByPeer = new long[replicaCount];
         minRoundTripByPeer = new long[replicaCount];
+        verifiedAtByPeer = new long[replicaCount];
     }
 
     public void setConnectMicros(long micros) {
@@ -128,6 +141,25 @@ public final class ClusterClock {
      */
     public long getMaxLagMicros() {
         return maxLagMicros > ClockReadings.STEP_THRESHOLD ? maxLagMicros : 0;
+    }
+
+    /** Whether {@link #getMaxLagMicros} covers every known standstill of the own clocks. */
+    public boolean isLagKnown() {
+        return majoritySize == 1 || hasAppliedSamples;
+    }
+
+    /** Whether a standstill before {@code micros} would be known: a majority was heard after its queued heartbeats. */
+    public boolean isVerifiedAfter(long micros) {
+        int clockCount = 1;
+        for (long verifiedAt : verifiedAtByPeer) {
+            clockCount += verifiedAt > micros + STANDSTILL_THRESHOLD ? 1 : 0;
+        }
+        return clockCount >= majoritySize;
+    }
+
+    /** Whether a request ID has the current cluster time, apart from a lag that {@link #getMaxLagMicros} ignores. */
+    public boolean isCurrent(long requestMillis) {
+        return Math.abs(requestMillis - getClusterMicros() / 1000) <= ClockReadings.STEP_THRESHOLD / 1000;
     }
 
     /** Returns the local wall clock minus cluster time. */
@@ -210,7 +242,29 @@ public final class ClusterClock {
         reportedMicrosByPeer[peer] = clusterMicros;
     }
 
+    /** Takes the monotonic time of any heartbeat. A delay can only make it seem earlier. */
+    public void detectStandstill(int peer, long peerMonotonicMicros) {
+        Long maxOffset = maxMonotonicOffsetByPeer.get(peer);
+        if (maxOffset == null) {
+            return;
+        }
+        if (peerMonotonicMicros - monotonicMicros > maxOffset + STANDSTILL_THRESHOLD) {
+            discardSamples();
+        } else {
+            verifiedAtByPeer[peer] = monotonicMicros;
+        }
+    }
+
+    /** After a standstill, queued heartbeats would pass as fresh, so only echoes of later samples count. */
+    private void discardSamples() {
+        samplesByPeer.clear();
+        maxMonotonicOffsetByPeer.clear();
+        recentSendTimes.clear();
+        hasAppliedSamples = false;
+    }
+
     public void addSample(int peer, ClockSample sample, long roundTripMicros) {
+        maxMonotonicOffsetByPeer.put(peer, sample.monotonicMicros() - monotonicMicros + roundTripMicros);
         long previousMinimum = minRoundTripByPeer[peer] == 0 ? Long.MAX_VALUE : minRoundTripByPeer[peer];
         minRoundTripByPeer[peer] = Math.min(previousMinimum, Math.max(1, roundTripMicros));
         long wall = sample.wallMicros() - monotonicMicros;
@@ -233,7 +287,7 @@ public final class ClusterClock {
         if (phase == Phase.ESTABLISHED && offset < getEarliestPossibleOffset()) {
             // The monotonic clock has stood still, which also invalidates the samples.
             phase = Phase.PROVISIONAL;
-            samplesByPeer.clear();
+            discardSamples();
         }
         int clockCount = samplesByPeer.size() + 1;
         if (clockCount < majoritySize) {
@@ -266,6 +320,7 @@ public final class ClusterClock {
         maxLagMicros =
                 readings.findMajorityUpperBound(offset, offset + FutureRequestId.MAX_LEAD_MICROS + retryWindowMicros)
                         - offset;
+        hasAppliedSamples = true;
     }
 
     /**

@@ -121,6 +121,7 @@ public final class FailureDetector {
     private void recordClockSample(int sender, ClockSample sample, boolean canUseEcho) {
         clock.mergeStoredTime(sample.storedTime());
         clock.recordReport(sender, sample.clusterMicros());
+        clock.detectStandstill(sender, sample.monotonicMicros());
         long roundTrip = clock.getMonotonicMicros() - sample.echoedMicros() - sample.echoDelayMicros();
         // After a pause on either side the delay is in one direction only, which would distort the estimate.
         if (canUseEcho

@@ -30,7 +30,9 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
 class SubmissionsTest {
-    private final ClusterClock clock = new ClusterClock(new Settings().createConfig(0));
+    /** A single replica awaits no clock samples. */
+    private final ClusterClock clock =
+            new ClusterClock(new Settings().setReplicaCount(1).createConfig(0));
 
     /** The outcomes by command name. */
     private final Map<String, Outcome> answers = new HashMap<>();

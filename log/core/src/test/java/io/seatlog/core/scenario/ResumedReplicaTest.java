@@ -1,0 +1,140 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message.Accept;
+import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The monotonic clock of R2 has stood still, so its clock samples are older than they seem. */
+class ResumedReplicaTest extends ClockScenario {
+    private static final long FREEZE = 8 * SECOND;
+
+    @ParameterizedTest(name = "first attempt {0} ms after the start of the freeze")
+    @ValueSource(longs = {-300, 300, 4_000})
+    void retryStartsAtItsSubmission(long offsetMillis) {
+        startThreeReplicas();
+        var request = new Request("retry", cluster.getTime() + offsetMillis * MILLISECOND, 0, KEY);
+        freezeReplica(FREEZE);
+
+        assertExecutionFromSubmission(R2, request);
+    }
+
+    @Test
+    void retryAfterCurrentRequestInOneBatchStartsAtItsSubmission() {
+        startThreeReplicas();
+        Request current = createRequest("current", OTHER_KEY);
+        var retry = new Request("retry", cluster.getTime() - SECOND, 0, KEY);
+        freezeReplica(FREEZE);
+        long submittedAt = cluster.getTime();
+        cluster.submitRequests(R2, List.of(current, retry));
+        runTimers(R2);
+        runFor(2 * SECOND);
+
+        assertNoStartBeforeSubmission(R2, retry, submittedAt);
+    }
+
+    /** After the short freeze the peers step back to the time of R2, before timestamps that are used up. */
+    @ParameterizedTest(name = "frozen for {0} ms")
+    @CsvSource({"1500, NO_QUORUM", "8000, EXECUTED"})
+    void retryWithCurrentIdStartsNoHoldEarlyAfterQueuedHeartbeats(long frozenMillis, Outcome expectedOutcome) {
+        startThreeReplicas();
+        Request request = createRequest("retry", KEY);
+        cluster.sentPackets.clear();
+        freezeReplica(frozenMillis * MILLISECOND);
+        listHeartbeatsToR2().forEach(cluster::transmitPacket);
+        runFor(130 * MILLISECOND);
+        long submittedAt = cluster.getTime();
+        Attempt attempt = submitRequest(R2, request);
+        runFor(2 * SECOND);
+
+        if (hasExecuted(R2, request)) {
+            assertNoStartBeforeSubmission(R2, request, submittedAt);
+        }
+        assertThat(attempt.outcome).isEqualTo(expectedOutcome);
+    }
+
+    /** The first heartbeats of each peer echo a time that seems recent, after a delay that seems short. */
+    @Test
+    void lateHeartbeatsFromBeforeSuspensionMoveNoTimeBack() {
+        startWideAreaCluster();
+        runFor(SECOND);
+        cluster.sentPackets.clear();
+        suspendMachines(1700 * MILLISECOND, R2);
+        List<Packet> latePackets = listHeartbeatsToR2().subList(0, 4);
+        runTimers(R2);
+        runUntil(() -> getTimeError(R2) > -2 * MAX_ERROR);
+        cluster.addDropRule(packet -> packet.receiver() == R2);
+        runFor(300 * MILLISECOND);
+        latePackets.forEach(cluster::transmitPacket);
+        runFor(200 * MILLISECOND);
+
+        assertThat(getTimeError(R2)).isGreaterThan(-2 * MAX_ERROR);
+    }
+
+    @Test
+    void retryIsRefusedIfNoMajorityIsHeard() {
+        startThreeReplicas();
+        crashReplicas(R1);
+        runFor(MAX_ERROR);
+        Attempt attempt = submitRequest(R2, new Request("retry", cluster.getTime() - SECOND, 0, KEY));
+        runFor(2 * SECOND);
+
+        assertThat(attempt.outcome).isEqualTo(Outcome.NO_QUORUM);
+    }
+
+    @Test
+    void waitingRetryDelaysNoCurrentRequest() {
+        startThreeReplicas();
+        submitRequest(R2, new Request("retry", cluster.getTime() - SECOND, 0, KEY));
+
+        propose(R2, "current", OTHER_KEY);
+        settleCluster();
+    }
+
+    @Test
+    @ExpectedToFail(value = "R2 has the same inputs as without a freeze", withExceptions = AssertionError.class)
+    void retryWithCurrentIdStartsAtItsSubmissionBeforeAnyHeartbeat() {
+        startThreeReplicas();
+        Request request = createRequest("retry", KEY);
+        freezeReplica(FREEZE);
+
+        assertExecutionFromSubmission(R2, request);
+    }
+
+    /** Only a round trip before every proposal could tell them apart. The proposal is its own Accept, so no peer can veto it. */
+    @Test
+    void retryWithCurrentIdAfterFreezeEqualsFirstAttemptWithoutFreeze() {
+        Proposal expected = proposeAfterFreeze(0);
+        checkInvariants();
+
+        assertThat(proposeAfterFreeze(FREEZE)).isEqualTo(expected);
+    }
+
+    private Proposal proposeAfterFreeze(long frozenMicros) {
+        startCluster(new Settings().setLookahead(Lookahead.ON));
+        crashReplicas(R3, R4);
+        runFor(6 * SECOND);
+        Request request = createRequest("x", KEY);
+        freezeReplica(frozenMicros);
+        Proposal proposal = propose(R2, request).proposal();
+        assertThat(listSent(Accept.class, R2).getLast().proposal()).isEqualTo(proposal);
+        return proposal;
+    }
+
+    private List<Packet> listHeartbeatsToR2() {
+        return cluster.sentPackets.stream()
+                .filter(packet -> packet.hasType(Heartbeat.class) && packet.receiver() == R2)
+                .toList();
+    }
+}
