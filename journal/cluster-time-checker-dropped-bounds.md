@@ -28,6 +28,17 @@ The remaining lag [cannot be told](cluster-time.md#cost-in-availability) from ot
 
 **Tests.** `ClusterTimeCheckerTest` and `LimitBoundsTest`.
 
-## Still open
+## The lag of an ambiguous start
 
-A reviewer (a model) found that the lag excused for an ambiguous start never expires, and applies to every replica.
+| Fault of the check | Found by | Now |
+|---|---|---|
+| The excuse applied to every replica, and never expired | A reviewer (a model) | `AmbiguousLags` keeps it per replica. It passes only to one that starts or samples no majority of correct clocks. It ends when the replica has caught up, or 1.8 s after it has the evidence to do so. |
+| The slow clock of a single replica, which sends no heartbeats, excused no longer hold | A developer (a model), with a sweep of frequent slow clocks | It counts like one that a heartbeat shows. |
+| A slow clock that stepped further back was refuted at once | The same sweep | It counts until the peers' earlier samples have expired. |
+| A peer counted as soon as it was heard | A developer (a model), with seed 9028746 | It counts once it has echoed a heartbeat of this process. |
+
+In that seed, a replica with a slow clock restarted and heard four peers. Two crashed before they had echoed it, so it had samples of only two, and
+[rightly](start-with-slow-clock-stays-behind.md) took the stored time, 0.53 s behind.
+
+**Tests.** `excusesLagOfAmbiguousStartOnlyOnReplicasWithoutMajorityOfCorrectClocks`, `excusesLagOfAmbiguousStartUntilMajorityOfCorrectClocksIsSampled`,
+`excusesNoLagOnceAmbiguousStartHasCaughtUp` and `countsOnlyEchoOfCurrentProcessAsClockSample` in `ClusterTimeCheckerTest`.

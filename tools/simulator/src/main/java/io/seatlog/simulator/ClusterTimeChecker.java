@@ -3,7 +3,6 @@ package io.seatlog.simulator;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
-import com.google.common.primitives.Longs;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.ClockSample;
@@ -48,6 +47,7 @@ final class ClusterTimeChecker {
     private final long healthyRoundTripMicros;
     private final long maxRoundTripMicros;
     private final LimitBounds limitBounds;
+    private final AmbiguousLags ambiguousLags;
     private final long[] wallOffsets;
 
     /** Per replica, the lowest wall offset since its start. A replica may discount a later step forward. */
@@ -62,11 +62,11 @@ final class ClusterTimeChecker {
     /** The same for a wall clock that is behind. */
     private final long[] slowUntil;
 
+    /** The same for a slow wall clock that has stepped since, and that the stored time had not refuted. */
+    private final long[] unrefutedUntil;
+
     /** The same for a time that a jump of the monotonic clock has advanced. */
     private final long[] jumpedUntil;
-
-    /** Per replica, until when it can hold samples whose round trip spans its suspension. */
-    private final long[] resumingUntil;
 
     /** Per replica, the lowest lag of its established time since its last start or suspension. */
     private final long[] minLagByReplica;
@@ -108,6 +108,7 @@ final class ClusterTimeChecker {
         Scenario scenario = context.scenario();
         majoritySize = scenario.getReplicaCount() / 2 + 1;
         limitBounds = new LimitBounds(context);
+        ambiguousLags = new AmbiguousLags(context);
         healthyRoundTripMicros = 2 * scenario.getMaxRouteMicros() + 4 * scenario.maxSyncMicros() + MILLISECOND;
         maxRoundTripMicros = Collections.disjoint(scenario.faultKinds(), DELAY_FAULTS)
                 ? healthyRoundTripMicros
@@ -121,14 +122,15 @@ final class ClusterTimeChecker {
         startingUntil = new long[scenario.getReplicaCount()];
         wrongUntil = new long[scenario.getReplicaCount()];
         slowUntil = new long[scenario.getReplicaCount()];
+        unrefutedUntil = new long[scenario.getReplicaCount()];
         jumpedUntil = new long[scenario.getReplicaCount()];
-        resumingUntil = new long[scenario.getReplicaCount()];
         minLagByReplica = new long[scenario.getReplicaCount()];
         Arrays.fill(minLagByReplica, UNBOUNDED);
     }
 
     void onStarted(int replica) {
         runningMask |= 1 << replica;
+        ambiguousLags.onStarted(replica);
         steppedMask &= ~(1 << replica);
         refutedMask &= ~(1 << replica);
         minWallOffsets[replica] = wallOffsets[replica];
@@ -138,12 +140,16 @@ final class ClusterTimeChecker {
 
     void onStopped(int replica) {
         runningMask &= ~(1 << replica);
+        ambiguousLags.onStopped(replica);
         updateExpiry(startingUntil, replica, false);
         updateExpiry(jumpedUntil, replica, false);
     }
 
     void onWallOffset(int replica, long offsetMicros) {
         applySlew();
+        if (wallOffsets[replica] < -Scenario.MAX_SKEW && (refutedMask >> replica & 1) == 0) {
+            unrefutedUntil[replica] = context.getTime() + maxRoundTripMicros + MAX_SAMPLE_AGE;
+        }
         wallOffsets[replica] = offsetMicros;
         highestErrorMicros = Math.max(highestErrorMicros, offsetMicros);
         minWallOffsets[replica] = Math.min(minWallOffsets[replica], offsetMicros);
@@ -176,7 +182,6 @@ final class ClusterTimeChecker {
     /** Cluster time loses the suspension if no replica in contact has measured it. */
     void onSuspension(int replica, long durationMicros) {
         maxLagMicros += durationMicros;
-        resumingUntil[replica] = context.getTime() + durationMicros + MAX_SAMPLE_AGE;
         lowestErrorMicros -= durationMicros;
         minLagByReplica[replica] = UNBOUNDED;
         startWindow();
@@ -191,7 +196,7 @@ final class ClusterTimeChecker {
         if (errorMicros < 0 && errorMicros > -MAX_SERVED_LAG) {
             return getTrueMicros();
         }
-        long minErrorMicros = baseErrorMicros - maxLagMicros - findAmbiguousLagMicros(replicaMask);
+        long minErrorMicros = baseErrorMicros - getLagBoundMicros(replicaMask) - findAmbiguousLagMicros(replicaMask);
         return getTrueMicros() + Math.clamp(errorMicros, minErrorMicros, maxLeadMicros - baseErrorMicros);
     }
 
@@ -200,7 +205,8 @@ final class ClusterTimeChecker {
      * be as early as that clock, unless the stored time refutes it.
      */
     private long findAmbiguousLagMicros(int replicaMask) {
-        int doubtfulMask = ((findMask(slowUntil) & ~refutedMask) | steppedMask) & replicaMask;
+        int doubtfulMask =
+                ((findMask(slowUntil) & ~refutedMask) | findMask(unrefutedUntil) | steppedMask) & replicaMask;
         if (doubtfulMask == 0
                 || Integer.bitCount(replicaMask & ~doubtfulMask) >= majoritySize
                 || (findMask(startingUntil) & replicaMask) == 0) {
@@ -213,8 +219,12 @@ final class ClusterTimeChecker {
                         .reduce(0, Math::min);
     }
 
-    /** Must be called in the turn that created {@code output}. */
-    void checkOutput(int replica, Output output) {
+    /**
+     * Must be called in the turn that created {@code output}.
+     *
+     * @param echoingMask the peers that have echoed a recent heartbeat. Only their clocks can have been sampled.
+     */
+    void checkOutput(int replica, Output output, int echoingMask) {
         Heartbeat lastHeartbeat = null;
         int heardMask = 0;
         for (Output.Transmission transmission : output.transmissions()) {
@@ -229,7 +239,7 @@ final class ClusterTimeChecker {
         }
         if (lastHeartbeat != null) {
             limitBounds.onPeersHeard(replica, heardMask);
-            excuseAmbiguousStart(replica, heardMask, lastHeartbeat.clock());
+            updateAmbiguousLag(replica, heardMask & echoingMask, lastHeartbeat.clock());
             checkHeartbeat(replica, lastHeartbeat);
         }
         for (ExecutorInput input : output.executorInputs()) {
@@ -241,18 +251,25 @@ final class ClusterTimeChecker {
     }
 
     /** A replica takes a running time only up to the supported time, which a slow clock among too few peers lowers. */
-    void excuseAmbiguousStart(int replica, int heardMask, ClockSample sample) {
-        if (!sample.isEstablished() || startingUntil[replica] != UNBOUNDED) {
+    void updateAmbiguousLag(int replica, int sampledMask, ClockSample sample) {
+        if (!sample.isEstablished()) {
             return;
         }
-        long lagMicros = Longs.min(
-                baseErrorMicros + getTrueMicros() - sample.clusterMicros(),
-                findAmbiguousLagMicros(heardMask | 1 << replica),
-                maxLagMicros + MAX_UNCONFIRMED_LEAD);
-        if (lagMicros > maxLagMicros) {
-            maxLagMicros = lagMicros;
-            startWindow();
+        int clockMask = sampledMask | 1 << replica;
+        long lagMicros = baseErrorMicros + getTrueMicros() - sample.clusterMicros() - maxLagMicros;
+        if (startingUntil[replica] == UNBOUNDED) {
+            ambiguousLags.onEstablished(replica, lagMicros, findAmbiguousLagMicros(clockMask) - maxLagMicros);
         }
+        int correctMask = clockMask & ~findMask(slowUntil) & ~steppedMask;
+        ambiguousLags.onLag(replica, lagMicros, Integer.bitCount(correctMask) >= majoritySize);
+        // The wall clocks confirm no time that is far behind them for another reason.
+        if (maxLagMicros < MAX_UNCONFIRMED_LEAD) {
+            ambiguousLags.expireExcuse(replica, sampledMask & ~findMask(startingUntil));
+        }
+    }
+
+    private long getLagBoundMicros(int replicaMask) {
+        return maxLagMicros + ambiguousLags.getExcusedMicros(replicaMask);
     }
 
     /** A command that executes before its timestamp sees holds expire early. No clock of this replica excuses that. */
@@ -299,7 +316,7 @@ final class ClusterTimeChecker {
             requireAtMost(replica, "cluster time is ahead", errorMicros, getLeadBoundMicros());
         }
         if (sample.isEstablished()) {
-            requireAtMost(replica, "cluster time is behind", -errorMicros, maxLagMicros);
+            requireAtMost(replica, "cluster time is behind", -errorMicros, getLagBoundMicros(1 << replica));
             checkNoTimeLost(replica, Math.max(0, -errorMicros));
         }
         long refutedBefore = sample.storedTime().wallMicros()
@@ -324,10 +341,7 @@ final class ClusterTimeChecker {
             return;
         }
         minLagByReplica[replica] = Math.min(minLagByReplica[replica], lagMicros);
-        if (resumingUntil[replica] <= context.getTime()) {
-            requireAtMost(
-                    replica, "cluster time has fallen behind", lagMicros, baseErrorMicros + minLagByReplica[replica]);
-        }
+        requireAtMost(replica, "cluster time has fallen behind", lagMicros, baseErrorMicros + minLagByReplica[replica]);
     }
 
     /** A start under a wrong majority can set any time. The bounds then move to that time, and apply again from there. */
@@ -358,6 +372,7 @@ final class ClusterTimeChecker {
         if (majoritySize == 1 && Math.abs(errorMicros) > Scenario.MAX_SKEW) {
             maxLeadMicros = Math.max(maxLeadMicros, baseErrorMicros + errorMicros);
             maxLagMicros = Math.max(maxLagMicros, baseErrorMicros - errorMicros);
+            lowestErrorMicros = Math.min(lowestErrorMicros, errorMicros);
         }
     }
 

@@ -48,7 +48,7 @@ final class ReplicaProcess implements Environment, History.Target {
     private final ExecutionChecker.ReplicaView executionView;
     private final List<SimulatedThread<?>> threads = new ArrayList<>();
     private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
-    private final RoundTripMeter roundTripMeter = new RoundTripMeter();
+    private final RoundTripMeter roundTripMeter;
     final StoreCredit storeCredit;
     private long monotonicOriginMicros;
     private long suspendedAt = Long.MAX_VALUE;
@@ -79,6 +79,7 @@ final class ReplicaProcess implements Environment, History.Target {
         core = storage.core();
         executionView = checkers.executions.createView(machine.index, queuedSnapshots::remove);
         monotonicOriginMicros = machine.getWallMicros() - context.getTime();
+        roundTripMeter = new RoundTripMeter(scenario.getReplicaCount(), machine.getWallMicros());
         transport = createTransport();
         pipeline = new Pipeline(
                 this, config, core, new ObservedStore(checkers, machine, storage), inventory, executionView);
@@ -142,7 +143,7 @@ final class ReplicaProcess implements Environment, History.Target {
 
     private void receiveEnvelope(int sender, Envelope envelope, int byteCount) {
         context.trace().printMessages(() -> "R" + sender + "->R" + machine.index, envelope.messages());
-        roundTripMeter.onEnvelope(envelope);
+        roundTripMeter.onEnvelope(sender, envelope);
         storeCredit.onEnvelopeReceived(sender, envelope, readMonotonicMicros());
         pipeline.receiveEnvelope(sender, envelope, byteCount);
     }
@@ -208,7 +209,7 @@ final class ReplicaProcess implements Environment, History.Target {
     public void observeOutput(Output output) {
         checkers.times.onSyncDelay(machine.index, machine.extraSyncMicros);
         checkers.times.onRoundTrip(roundTripMeter.takeMaxMicros(readMonotonicMicros()));
-        checkers.times.checkOutput(machine.index, output);
+        checkers.times.checkOutput(machine.index, output, roundTripMeter.findEchoingMask(readMonotonicMicros()));
         checkers.reserveRequests.onOutput(machine.index, output);
         List<Message> records = output.records().stream()
                 .flatMap(record -> record.envelope().messages().stream())

@@ -5,8 +5,10 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message.Announcement;
 import io.seatlog.core.message.Message.BacklogReport;
+import io.seatlog.core.message.Message.ClockReport;
 import io.seatlog.core.message.Message.ClockSample;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.LoadReport;
@@ -15,6 +17,7 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterTimeCheckerTest {
     private static final long ERROR = 100 * SECOND;
+    private static final long AMBIGUOUS_LAG = 1760 * MILLISECOND;
     private static final int ALL = 0b11111;
 
     private final Scheduler scheduler = new Scheduler();
@@ -117,13 +121,11 @@ class ClusterTimeCheckerTest {
     }
 
     @Test
-    void allowsResumedReplicaToStepBackOnlyWhileItHoldsStaleSamples() {
+    void rejectsResumedReplicaThatStepsBack() {
         checker.onSuspension(0, ERROR);
         scheduler.advanceTime(ERROR);
         reportTime(0, 0, true);
-        reportTime(0, -ERROR, true);
 
-        scheduler.advanceTime(600 * MILLISECOND);
         assertThatThrownBy(() -> reportTime(0, -ERROR, true)).hasMessageContaining("has fallen behind");
     }
 
@@ -185,15 +187,69 @@ class ClusterTimeCheckerTest {
             long slowMillis, int heardMask, long lagMillis, boolean isExcused) {
         checker.onWallOffset(0, -slowMillis * MILLISECOND);
         reportTime(0, -slowMillis * MILLISECOND, false);
-        long micros = Trace.EPOCH_MICROS - lagMillis * MILLISECOND;
-        checker.excuseAmbiguousStart(0, heardMask, new ClockSample(micros, 0, micros, true, storedTime, 0, 1, 0, 0));
 
         if (isExcused) {
-            reportTime(0, -lagMillis * MILLISECOND, true);
+            reportLag(0, heardMask, lagMillis * MILLISECOND);
         } else {
-            assertThatThrownBy(() -> reportTime(0, -lagMillis * MILLISECOND, true))
-                    .hasMessageContaining("cluster time is behind");
+            assertLagRejected(0, heardMask, lagMillis * MILLISECOND);
         }
+    }
+
+    @Test
+    void excusesLagOfAmbiguousStartOnlyOnReplicasWithoutMajorityOfCorrectClocks() {
+        startAmbiguously();
+
+        reportLag(1, 0b00101, AMBIGUOUS_LAG);
+        assertLagRejected(2, 0b11011, AMBIGUOUS_LAG);
+    }
+
+    @Test
+    void excusesLagOfAmbiguousStartUntilMajorityOfCorrectClocksIsSampled() {
+        startAmbiguously();
+        reportLagFor(10 * SECOND, 0, 0b00110);
+        reportLagFor(1500 * MILLISECOND, 0, 0b01110);
+
+        assertThatThrownBy(() -> reportLagFor(SECOND, 0, 0b01110)).hasMessageContaining("cluster time is behind");
+    }
+
+    @Test
+    void excusesNoLagOnceAmbiguousStartHasCaughtUp() {
+        startAmbiguously();
+        scheduler.advanceTime(2 * SECOND);
+        reportLag(0, 0b00110, 0);
+
+        assertLagRejected(1, 0b00101, AMBIGUOUS_LAG);
+        assertLagRejected(0, 0b00110, AMBIGUOUS_LAG);
+    }
+
+    @ParameterizedTest(name = "after {0} ms")
+    @CsvSource({"100, true", "2000, false"})
+    void refutesSlowClockOnlyOnceItsEarlierSamplesHaveExpired(long delayMillis, boolean isExcused) {
+        storedTime = new StoredTime(Trace.EPOCH_MICROS, Trace.EPOCH_MICROS);
+        checker.onWallOffset(1, -2 * AMBIGUOUS_LAG);
+        checker.onWallOffset(1, -ERROR);
+        reportTime(1, -ERROR, false);
+        reportTime(0, 0, false);
+        scheduler.advanceTime(delayMillis * MILLISECOND);
+
+        if (isExcused) {
+            reportLag(0, 0b00110, AMBIGUOUS_LAG);
+        } else {
+            assertLagRejected(0, 0b00110, AMBIGUOUS_LAG);
+        }
+    }
+
+    @Test
+    void countsOnlyEchoOfCurrentProcessAsClockSample() {
+        long startedAt = Trace.EPOCH_MICROS;
+        var meter = new RoundTripMeter(5, startedAt);
+        for (int peer = 1; peer <= 2; peer++) {
+            var sample = new ClockSample(0, 0, 0, true, storedTime, 0, 1, startedAt + (peer == 1 ? 1 : -1), 0);
+            meter.onEnvelope(peer, new Envelope(1, 1, List.of(new ClockReport(sample, false))));
+        }
+
+        assertThat(meter.findEchoingMask(startedAt + SECOND)).isEqualTo(0b00010);
+        assertThat(meter.findEchoingMask(startedAt + 2 * SECOND)).isZero();
     }
 
     @Test
@@ -224,6 +280,31 @@ class ClusterTimeCheckerTest {
         reportTime(0, 0, true);
 
         assertThatThrownBy(() -> reportTime(1, 0, true)).hasMessageContaining("R1's limit is ahead");
+    }
+
+    private void startAmbiguously() {
+        checker.onWallOffset(0, -2 * AMBIGUOUS_LAG);
+        reportTime(0, -2 * AMBIGUOUS_LAG, false);
+        reportLag(0, 0b00110, AMBIGUOUS_LAG);
+    }
+
+    private void reportLagFor(long durationMicros, int replica, int sampledMask) {
+        for (long elapsedMicros = 0; elapsedMicros < durationMicros; elapsedMicros += 100 * MILLISECOND) {
+            scheduler.advanceTime(100 * MILLISECOND);
+            reportLag(replica, sampledMask, AMBIGUOUS_LAG);
+        }
+    }
+
+    private void assertLagRejected(int replica, int sampledMask, long lagMicros) {
+        assertThatThrownBy(() -> reportLag(replica, sampledMask, lagMicros))
+                .hasMessageContaining("R%d's cluster time is behind", replica);
+    }
+
+    private void reportLag(int replica, int sampledMask, long lagMicros) {
+        long micros = Trace.EPOCH_MICROS + scheduler.getTime() - lagMicros;
+        checker.updateAmbiguousLag(
+                replica, sampledMask, new ClockSample(micros, 0, micros, true, storedTime, 0, 1, 0, 0));
+        reportTime(replica, -lagMicros, true);
     }
 
     private void reportFromAll(long errorMicros, boolean isEstablished) {
