@@ -14,6 +14,7 @@ import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +28,9 @@ class DegradedMinorityTest {
     private static final int RATE = 600;
 
     private static final int COMMAND_BYTES = 1_000;
+
+    /** Stands for the scheduling delays of saturated cores. It is below {@code Timeouts.HEALTHY_SYNC}. */
+    private static final long BUSY_SYNC_MICROS = 60 * MILLISECOND;
 
     @ParameterizedTest(name = "{0} bytes/s on each link to them, a loss of {1} from them, and {2} ms per sync")
     @CsvSource({"130000, 0, 0", "100000, 0.5, 0", "10000000, 0.5, 0", "10000000, 0, 700"})
@@ -48,6 +52,37 @@ class DegradedMinorityTest {
             assertThat(countHealthyAnswers(runLoad(100_000, lossProbability, 0), Outcome.NO_QUORUM))
                     .isZero();
         }
+    }
+
+    /** See journal/slow-minority-delays-recovery.md. */
+    @Test
+    @ExpectedToFail(
+            value = "the recovery of the slow replicas' instances outlasts the request deadline",
+            withExceptions = AssertionError.class)
+    void busyReplicasExecuteEverythingBesideTwoSlowDisks() {
+        for (int syncMillis : new int[] {500, 600, 700}) {
+            checkBusyReplicas(script -> script.setSyncDelay(DEGRADED_MASK, syncMillis * MILLISECOND));
+        }
+    }
+
+    @Test
+    void busyReplicasExecuteEverythingBesideTwoCrashes() {
+        checkBusyReplicas(script -> script.cluster.listHosts(DEGRADED_MASK).forEach(Host::stopProcess));
+    }
+
+    private static void checkBusyReplicas(Consumer<LoadedCluster> fault) {
+        List<Answer> answers = new ArrayList<>();
+        LoadedCluster.runScript(script -> {
+            script.stopRetries();
+            script.setSyncDelay(ALL, BUSY_SYNC_MICROS);
+            script.runLoad(ALL, RATE, 10, 2 * SECOND);
+            fault.accept(script);
+            script.runLoad(ALL, RATE, 10, 20 * SECOND);
+            script.scheduler.advanceTime(5 * SECOND);
+            answers.addAll(script.answers);
+        });
+
+        assertThat(countHealthyAnswers(answers, Outcome.EXECUTED)).isEqualTo(22 * RATE * 3 / 5);
     }
 
     private static long countHealthyAnswers(List<Answer> answers, Outcome outcome) {
