@@ -18,10 +18,29 @@ import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.testing.Settings;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Truncation of memory and log, and replicas that fall behind it. */
 class CompactionTest extends Scenario {
+    /** After a restart, a replica's feed begins at its snapshot, so some replica must have an older one at any time. */
+    @Test
+    void snapshotsStayStaggeredAfterAnIdlePeriod() {
+        startCluster(new Settings().setSnapshotIntervalMicros(3 * SECOND));
+        runFor(7 * SECOND);
+
+        for (int step = 0; step < 70; step++) {
+            submitRequest(R0, createRequest("x" + step, KEY));
+            runFor(100 * MILLISECOND);
+        }
+
+        long[] watermarks = IntStream.rangeClosed(R0, R4)
+                .mapToLong(replica -> getReplica(replica).savedSnapshot.watermark())
+                .sorted()
+                .toArray();
+        assertThat(watermarks[4] - watermarks[0]).isGreaterThan(1_500 * MILLISECOND);
+    }
+
     @Test
     void answersTruncatedInsteadOfUnused() {
         startCluster(new Settings().enableEagerCompaction());

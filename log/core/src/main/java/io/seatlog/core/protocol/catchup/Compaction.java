@@ -53,7 +53,10 @@ public final class Compaction {
         this.outbox = outbox;
     }
 
-    /** Staggers the replicas, so that those that share a disk do not all write at once. */
+    /**
+     * Staggers the replicas, so that those that share a disk do not all write at once, and so that after a restart of all,
+     * some replica replays the last seconds for the change feed.
+     */
     public void start(long snapshotWatermark) {
         highestSavedWatermark = snapshotWatermark;
         capturedAt = clock.getMonotonicMicros()
@@ -66,13 +69,13 @@ public final class Compaction {
         long commandCount = feed.getProgress().executedCommandCount();
         long elapsedMicros = Math.max(
                 now - capturedAt, (commandCount - capturedCommandCount) * 1000 / MAX_INTERVAL_COMMANDS_PER_MILLI);
-        if (!isCapturing
-                && savingCount == 0
-                && elapsedMicros >= config.snapshotIntervalMicros()
-                && (commandCount > capturedCommandCount
-                        || outbox.getPosition() - capturedPosition > IDLE_RECORD_COUNT)) {
+        if (isCapturing || savingCount > 0 || elapsedMicros < config.snapshotIntervalMicros()) {
+            return;
+        }
+        // An idle interval also ends here. Otherwise the next command would make all replicas capture at once.
+        capturedAt = now;
+        if (commandCount > capturedCommandCount || outbox.getPosition() - capturedPosition > IDLE_RECORD_COUNT) {
             isCapturing = true;
-            capturedAt = now;
             capturedCommandCount = commandCount;
             capturedPosition = outbox.getPosition();
             snapshotSender.requestCapture();
