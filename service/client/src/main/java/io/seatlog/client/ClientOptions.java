@@ -11,7 +11,8 @@ import java.util.function.Consumer;
  * @param requestTimeout the time after which a command gets its final status, executed or not
  * @param silenceTimeout after a replica has sent nothing for this long plus its round trip, its outstanding commands
  *     are also sent to another one
- * @param attemptTimeout the same for one command that a responsive replica has not answered, except in an overload
+ * @param attemptTimeout the same for one command that a responsive replica has not answered. In an overload, it
+ *     applies only to a command that a slow link delays.
  * @param maxAttempts how often one command is sent at most, if every attempt is refused
  * @param maxUnresolvedAttempts the same once an attempt may have executed. It is higher, because only a result settles
  *     such a command.

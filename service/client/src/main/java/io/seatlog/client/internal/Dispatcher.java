@@ -125,8 +125,10 @@ final class Dispatcher implements ReplicaConnection.Listener {
             replica.maintainStream(
                     nowNanos, sendQueue.hasWaitingCommands(), shortages.getSilenceExtensionNanos(nowNanos));
             hedgeIfFaulty(replica, nowNanos);
-            // In an overload a late answer is no sign of a fault, and a second copy would add to the load.
             if (!shortages.hasShortage(nowNanos)) {
+                hedger.hedgeAttempts(replica, attemptTimeoutNanos, nowNanos);
+            } else if (replica.health.isReady()) {
+                replica.sendDeliveryPingIfDue(nowNanos);
                 hedger.hedgeAttempts(replica, attemptTimeoutNanos, nowNanos);
             }
         }

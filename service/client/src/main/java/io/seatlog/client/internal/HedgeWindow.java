@@ -19,6 +19,9 @@ final class HedgeWindow {
     private static final int PAUSE_PER_TRANSFER_TIME = 15;
 
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** The first slow round after a fast one may have measured only a retransmission or a slow-start step. */
+    private static final long MAX_PAUSE_AFTER_FAST_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
     private static final long MEASUREMENT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private int roundCommandCount;
@@ -32,17 +35,15 @@ final class HedgeWindow {
     private long measuredCommandsPerSecond;
     private long measuredLimit;
     private long pauseEndNanos;
+    private long pauseLimitNanos = MAX_PAUSE_NANOS;
 
     HedgeWindow(long nowNanos) {
         pauseEndNanos = nowNanos;
     }
 
-    /**
-     * Returns how many commands the next hedge may have, if the original is still being transferred. A round at over
-     * twice {@code answersPerSecond} needs no pause, because it shows that the uplink is not saturated.
-     */
+    /** Returns how many commands the next hedge may have, if the original is still being transferred. */
     long getPacedCapacity(long answersPerSecond, long nowNanos) {
-        if (nowNanos - pauseEndNanos < 0 && measuredCommandsPerSecond <= 2 * answersPerSecond) {
+        if (nowNanos - pauseEndNanos < 0 && !wasLastRoundFast(answersPerSecond)) {
             return 0;
         }
         // The uplink carries at least the answered rate, and a smaller round would measure mostly jitter.
@@ -63,7 +64,14 @@ final class HedgeWindow {
         return roundCommandCount == 0;
     }
 
-    void startPacedRound(long sentNanos) {
+    void startPacedRound(long sentNanos, long answersPerSecond) {
+        if (!hasMeasurement(sentNanos)) {
+            pauseLimitNanos = MAX_PAUSE_NANOS;
+        } else if (wasLastRoundFast(answersPerSecond)) {
+            pauseLimitNanos = MAX_PAUSE_AFTER_FAST_ROUND_NANOS;
+        } else {
+            pauseLimitNanos = Math.min(2 * pauseLimitNanos, MAX_PAUSE_NANOS);
+        }
         isRoundPaced = true;
         isAwaitingStartPong = true;
         startPingNanos = sentNanos;
@@ -101,12 +109,17 @@ final class HedgeWindow {
                 roundCommandCount * TARGET_TRANSFER_NANOS / transferNanos,
                 (long) roundCommandCount * MAX_GROWTH_FACTOR);
         pauseEndNanos =
-                nowNanos + (isRoundPaced ? Math.min(transferNanos * PAUSE_PER_TRANSFER_TIME, MAX_PAUSE_NANOS) : 0);
+                nowNanos + (isRoundPaced ? Math.min(transferNanos * PAUSE_PER_TRANSFER_TIME, pauseLimitNanos) : 0);
         previousCommandCount = roundCommandCount;
         roundCommandCount = 0;
         isRoundPaced = false;
         isAwaitingPong = false;
         return true;
+    }
+
+    /** Such a round needs no pause, because it shows that the uplink is not saturated. */
+    private boolean wasLastRoundFast(long answersPerSecond) {
+        return measuredCommandsPerSecond > 2 * answersPerSecond;
     }
 
     private boolean hasMeasurement(long nowNanos) {

@@ -39,6 +39,10 @@ final class Hedger {
                 attempt != null && nowNanos - attempt.sentNanos >= minAgeNanos;
                 attempt = source.attempts.findOldestActiveAttempt()) {
             if (!requiresWindow(source, attempt, nowNanos)) {
+                // In an overload a late answer is no sign of a fault, and a second copy would add to the load.
+                if (source.health.isReady() && shortages.hasShortage(nowNanos)) {
+                    break;
+                }
                 sendQueue.addTransmission(supersedeCommands(source, attempt, Long.MAX_VALUE, nowNanos), nowNanos);
                 continue;
             }
@@ -52,7 +56,11 @@ final class Hedger {
             }
             Transmission hedge = supersedeCommands(source, attempt, capacity, nowNanos);
             if (!hedge.isObsolete(nowNanos)) {
-                target.prepareHedge(hedge.indexes.cardinality(), source.health.isReady(), nowNanos);
+                target.prepareHedge(
+                        hedge.indexes.cardinality(),
+                        source.health.isReady(),
+                        (long) computeAnswersPerSecond(nowNanos),
+                        nowNanos);
                 sendQueue.sendAttempt(hedge, target, nowNanos);
             }
         }
@@ -62,13 +70,13 @@ final class Hedger {
     }
 
     /**
-     * In an overload, a round would measure the replica's queue instead of the link. While no replica is ready, hedges
-     * wait in the {@link SendQueue} for the first that serves.
+     * In an overload, a round can measure the replica's queue instead of the link, which would delay a failover. While
+     * no replica is ready, hedges wait in the {@link SendQueue} for the first that serves.
      */
     private boolean requiresWindow(ReplicaConnection source, Attempt attempt, long nowNanos) {
         return source.mayBeDelayedByLink(attempt, nowNanos)
                 && !source.health.isHedgingAdvised()
-                && !shortages.hasShortage(nowNanos)
+                && (source.health.isReady() || !shortages.hasShortage(nowNanos))
                 && replicas.hasReadyUntriedReplica(0);
     }
 

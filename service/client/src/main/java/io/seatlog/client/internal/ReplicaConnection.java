@@ -72,6 +72,7 @@ public final class ReplicaConnection {
     private long probedPingNanos;
 
     private long failedProbePingNanos;
+    private long lastPingNanos;
     private long backlogThroughNanos;
     private long usedCredits;
     private long creditLimit;
@@ -102,6 +103,7 @@ public final class ReplicaConnection {
         linkDelayEndNanos = originNanos;
         probedPingNanos = originNanos;
         failedProbePingNanos = originNanos;
+        lastPingNanos = originNanos;
         backlogThroughNanos = originNanos;
         hedgeWindow = new HedgeWindow(reconnectNanos);
     }
@@ -164,14 +166,24 @@ public final class ReplicaConnection {
         return stream != null && (!hasDeliveryAfter(attempt.sentNanos) || nowNanos - linkDelayEndNanos < 0);
     }
 
+    /**
+     * Pings even while answers arrive, so that {@link #mayBeDelayedByLink} is false for an attempt that only waits in the
+     * replica. Requires a ready replica.
+     */
+    void sendDeliveryPingIfDue(long nowNanos) {
+        if (attempts.findOldestActiveAttempt() != null && nowNanos - lastPingNanos >= attemptTimeoutNanos / 4) {
+            writePing(nowNanos);
+        }
+    }
+
     HedgeWindow getHedgeWindow() {
         return hedgeWindow;
     }
 
     /** Counts a hedge that is about to be sent, and sends the ping that starts a paced round. */
-    void prepareHedge(int commandCount, boolean isPaced, long nowNanos) {
+    void prepareHedge(int commandCount, boolean isPaced, long answersPerSecond, long nowNanos) {
         if (isPaced && hedgeWindow.isRoundEmpty()) {
-            hedgeWindow.startPacedRound(nowNanos);
+            hedgeWindow.startPacedRound(nowNanos, answersPerSecond);
             writePing(nowNanos);
         }
         hedgeWindow.recordHedge(commandCount);
@@ -301,6 +313,7 @@ public final class ReplicaConnection {
     }
 
     private void writePing(long sentNanos) {
+        lastPingNanos = sentNanos;
         Objects.requireNonNull(stream)
                 .sendCommands(CommandBatch.newBuilder()
                         .setPing(sentNanos - originNanos)
