@@ -8,13 +8,16 @@ import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.AcceptNop;
 import io.seatlog.core.message.Message.AcceptNopOk;
 import io.seatlog.core.message.Message.Heartbeat;
+import io.seatlog.core.message.Message.LimitReport;
 import io.seatlog.core.message.Message.MembershipState;
+import io.seatlog.core.message.Message.ProbeReply;
 import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.Vote;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
@@ -207,6 +210,69 @@ class RejoinTest extends Scenario {
                 .extracting(attempt -> attempt.outcome)
                 .containsOnly(Outcome.OUTCOME_UNKNOWN, Outcome.NO_QUORUM);
         settleCluster();
+    }
+
+    /** Only R1 and R2 store the last limit of R0, and all three lose their disks, at most two at a time. */
+    @Test
+    void limitSurvivesSuccessiveDiskLossesOfAllReplicasThatStoredIt() {
+        startCluster();
+        cluster.addDropRule(packet -> packet.sender() == R0 && packet.receiver() >= R3);
+        runFor(5 * SECOND);
+        long limit = findRequestedLimit(R0);
+        runFor(10 * MILLISECOND);
+        crashReplicas(R0);
+        cluster.clearDropRules();
+        for (int replica : new int[] {R1, R2}) {
+            restartWithEmptyDisk(replica);
+            runUntilServing(replica);
+        }
+        cluster.sentPackets.clear();
+
+        restartWithEmptyDisk(R0);
+        runUntilServing(R0);
+
+        assertThat(listSent(ProbeReply.class, R2))
+                .isNotEmpty()
+                .allMatch(reply -> reply.limits().limits().get(R0) >= limit);
+        settleCluster();
+    }
+
+    /** The replies report a limit that slow syncs have extended. */
+    @Test
+    void waitsForItsOwnExtendedLimit() {
+        startCluster();
+        runFor(100 * MILLISECOND);
+        long limit = findRequestedLimit(R2) + 4 * SECOND;
+        var limits = TimestampVector.create(cluster.replicas.size(), replica -> replica == R2 ? limit : 0);
+        cluster.setRewriteRule(packet -> {
+            if (!(packet.message() instanceof ProbeReply reply)) {
+                return packet;
+            }
+            LimitReport report = reply.limits();
+            var extendedReport = new LimitReport(
+                    report.limits().union(limits),
+                    report.inheritedLimit(),
+                    report.usedThrough(),
+                    report.receiverDecidedThrough(),
+                    report.storedTime());
+            var extendedReply = new ProbeReply(
+                    reply.nonce(),
+                    reply.diskState(),
+                    reply.hasIncarnation(),
+                    reply.isVerified(),
+                    reply.position(),
+                    extendedReport,
+                    reply.incarnations());
+            return new Packet(
+                    packet.sender(), packet.receiver(), packet.incarnation(), packet.position(), extendedReply);
+        });
+
+        restartWithEmptyDisk(R2);
+        runFor(5 * SECOND);
+        runUntilServing(R2);
+
+        assertThat(getReplica(R2).listRecords(MembershipState.class).getLast().rejoinThrough())
+                .isGreaterThanOrEqualTo(limit + Proposal.STALENESS_BOUND_MICROS);
     }
 
     private long findRequestedLimit(int replica) {
