@@ -70,7 +70,8 @@ The replica has the same inputs as for a new request without a freeze (`retryWit
 proposal either: a leased proposal is its own Accept, so a recovery among three must commit it. Only a round trip before every
 proposal would close this. That doubles the latency of every command, and was not built.
 
-A replica whose round trips exceed 300 ms, by relays, queues or slow syncs, does not wait: an answer then took over 5 s in `RelayingTest`. Any retry that precedes all heartbeats is affected there.
+Skipping the wait over round trips above 300 ms kept one more schedule of a four-hop chain within 5 s, but left every such retry exposed, also on slow disks.
+That exception was removed, and the schedule is among the [expected failures](long-routes.md#still-open).
 
 By reading the code, the wait also ends too soon if two peers' heartbeats from the start of the freeze arrive over 100 ms after the retry, and before any later one.
 Only the echo of the first failed fix rules that out.

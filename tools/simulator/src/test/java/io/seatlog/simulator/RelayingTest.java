@@ -123,9 +123,15 @@ class RelayingTest {
                 .isZero();
     }
 
+    /** The first attempts at R0 and R1 end as unknown, and no quorum is up within their first 5 s. */
     @Test
     void outcomeDeadlineStartsOnceTheQuorumIsUp() {
-        restartEndOfChain(110 * MILLISECOND).assertProgress(ALL_MASK, 20 * SECOND);
+        ScriptedCluster script = startCluster(true);
+        script.dropMessages(ALL_MASK, ALL_MASK, Message.class, 5_500 * MILLISECOND);
+        for (int replica = 2; replica < 5; replica++) {
+            script.restartReplica(replica);
+        }
+        script.assertProgress(ALL_MASK, 20 * SECOND);
     }
 
     /** Only some of the schedules miss the bound. One miss is enough to fail. */

@@ -551,7 +551,6 @@ public final class ReplicaCore {
         snapshotSender.releaseIfOverBudget();
         compaction.runChecks();
         submissions.setMaxBatchBytes(proposer.getMaxBatchBytes());
-        submissions.setLongRoutes(detector.getRoundTripMicros() > Timeouts.LONG_ROUND_TRIP);
         admission.runChecks();
         if (feed.getProgress().graphInstanceCount() > 0) {
             policy.onExecutionLag(readiness.getExecutionLagMicros());

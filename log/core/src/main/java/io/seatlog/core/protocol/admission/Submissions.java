@@ -60,7 +60,6 @@ public final class Submissions {
     private long proposedCommandCount;
     private long maxProposedCommands = Long.MAX_VALUE;
     private long executedCommandCount;
-    private boolean hasLongRoutes;
 
     public Submissions(int maxBatchCommands, ClusterClock clock, Counters counters) {
         this.maxBatchCommands = maxBatchCommands;
@@ -94,11 +93,6 @@ public final class Submissions {
     /** A single command may exceed {@code byteCount}. */
     public void setMaxBatchBytes(int byteCount) {
         maxBatchBytes = byteCount;
-    }
-
-    /** Long routes leave no time within the promise of 5 s to verify the clock. */
-    public void setLongRoutes(boolean areRoutesLong) {
-        hasLongRoutes = areRoutesLong;
     }
 
     /** Commands stay queued while this many are proposed and unreported. */
@@ -154,7 +148,7 @@ public final class Submissions {
      * current is the only sign of that. See journal/slow-clock-shortens-holds.md.
      */
     boolean needsClockVerification(Batch commands, long arrivalMicros) {
-        if (hasLongRoutes || clock.isVerifiedAfter(arrivalMicros) || isBarrier(commands)) {
+        if (clock.isVerifiedAfter(arrivalMicros) || isBarrier(commands)) {
             return false;
         }
         reader.load(commands);
