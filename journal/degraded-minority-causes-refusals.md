@@ -25,6 +25,7 @@ Refusals of the healthy replicas, of 7,200 commands in 20 s. Each replica sends 
 **Still open.** The remaining refusals are `NO_QUORUM`. The degraded peers' round trips extend the timeouts of recovery up to threefold, so
 their open instances can stop execution for over 2.5 s. The slowest answer of a healthy replica took 3.5 s.
 `DegradedMinorityTest.healthyReplicasRefuseNothing` is expected to fail.
+Scaling those timeouts by a quorum's round trip alone halved the refusals in three runs, from 304 to 146. It was dropped, since it is untested on long routes.
 
 ## On processes
 

@@ -23,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Two replicas are degraded, and keep proposing. See journal/degraded-minority-causes-refusals.md. */
 class DegradedMinorityTest {
     private static final int DEGRADED_MASK = 0b00011;
+    private static final int SYDNEY_AND_FRANKFURT_MASK = 0b00101;
 
     /** Each replica sends 120,000 bytes/s of commands to each peer. */
     private static final int RATE = 600;
@@ -54,40 +55,63 @@ class DegradedMinorityTest {
         }
     }
 
-    /** See journal/slow-minority-delays-recovery.md. */
+    /** They execute 91% if the slow replicas delay recovery. See journal/slow-minority-delays-recovery.md. */
+    @Test
+    void busyReplicasExecuteNearlyEverythingBesideTwoSlowDisks() {
+        int rate = 300;
+        long executedCount = 0;
+        for (int slowMask : new int[] {SYDNEY_AND_FRANKFURT_MASK, DEGRADED_MASK, 0b11000}) {
+            List<Answer> answers = runBusyLoad(rate, script -> script.setSyncDelay(slowMask, 600 * MILLISECOND));
+            executedCount += countAnswers(answers, ~slowMask, Outcome.EXECUTED);
+        }
+
+        assertThat(executedCount / (3 * 22.0 * rate * 3 / 5)).isGreaterThan(0.97);
+    }
+
     @Test
     @ExpectedToFail(
-            value = "the recovery of the slow replicas' instances outlasts the request deadline",
+            value = "the recovery of the slow replicas' instances can outlast the request deadline",
             withExceptions = AssertionError.class)
     void busyReplicasExecuteEverythingBesideTwoSlowDisks() {
-        for (int syncMillis : new int[] {500, 600, 700}) {
-            checkBusyReplicas(script -> script.setSyncDelay(DEGRADED_MASK, syncMillis * MILLISECOND));
+        for (int slowMask : new int[] {SYDNEY_AND_FRANKFURT_MASK, DEGRADED_MASK}) {
+            for (int syncMillis : new int[] {600, 500, 700}) {
+                checkBusyReplicas(slowMask, script -> script.setSyncDelay(slowMask, syncMillis * MILLISECOND));
+            }
         }
     }
 
     @Test
     void busyReplicasExecuteEverythingBesideTwoCrashes() {
-        checkBusyReplicas(script -> script.cluster.listHosts(DEGRADED_MASK).forEach(Host::stopProcess));
+        checkBusyReplicas(
+                DEGRADED_MASK, script -> script.cluster.listHosts(DEGRADED_MASK).forEach(Host::stopProcess));
     }
 
-    private static void checkBusyReplicas(Consumer<LoadedCluster> fault) {
+    private static void checkBusyReplicas(int faultyMask, Consumer<LoadedCluster> fault) {
+        assertThat(countAnswers(runBusyLoad(RATE, fault), ~faultyMask, Outcome.EXECUTED))
+                .isEqualTo(22 * RATE * 3 / 5);
+    }
+
+    private static List<Answer> runBusyLoad(int rate, Consumer<LoadedCluster> fault) {
         List<Answer> answers = new ArrayList<>();
         LoadedCluster.runScript(script -> {
             script.stopRetries();
             script.setSyncDelay(ALL, BUSY_SYNC_MICROS);
-            script.runLoad(ALL, RATE, 10, 2 * SECOND);
+            script.runLoad(ALL, rate, 10, 2 * SECOND);
             fault.accept(script);
-            script.runLoad(ALL, RATE, 10, 20 * SECOND);
+            script.runLoad(ALL, rate, 10, 20 * SECOND);
             script.scheduler.advanceTime(5 * SECOND);
             answers.addAll(script.answers);
         });
-
-        assertThat(countHealthyAnswers(answers, Outcome.EXECUTED)).isEqualTo(22 * RATE * 3 / 5);
+        return answers;
     }
 
     private static long countHealthyAnswers(List<Answer> answers, Outcome outcome) {
+        return countAnswers(answers, ~DEGRADED_MASK, outcome);
+    }
+
+    private static long countAnswers(List<Answer> answers, int replicaMask, Outcome outcome) {
         return answers.stream()
-                .filter(answer -> (DEGRADED_MASK >> answer.replica() & 1) == 0 && answer.outcome() == outcome)
+                .filter(answer -> (replicaMask >> answer.replica() & 1) != 0 && answer.outcome() == outcome)
                 .count();
     }
 

@@ -8,6 +8,11 @@ package io.seatlog.core.model;
 public record StageDelay(long totalMicros, long queueingMicros) {
     public static final StageDelay NONE = new StageDelay(0, 0);
 
+    /** Returns the part that remains at any load. */
+    public long getSyncLatencyMicros() {
+        return totalMicros - queueingMicros;
+    }
+
     public StageDelay takeMaximum(StageDelay other) {
         return new StageDelay(Math.max(totalMicros, other.totalMicros), Math.max(queueingMicros, other.queueingMicros));
     }

@@ -44,6 +44,7 @@ public final class ClusterLoad {
 
     public void setOwnDelays(StageDelay stageDelay, IntToLongFunction newLinkDelayMicros) {
         ownDelay = stageDelay;
+        detector.setOwnSyncLatencyMicros(stageDelay.getSyncLatencyMicros());
         linkDelayMicros = newLinkDelayMicros;
     }
 
@@ -103,8 +104,8 @@ public final class ClusterLoad {
         // A report is up to two syncs old, so a peer that is as late as this replica is assumed to be so for the same
         // cause.
         long[] syncLatencies = delays.stream()
-                .mapToLong(delay ->
-                        Math.max(getSyncLatency(delay), Math.min(delay.totalMicros(), getSyncLatency(ownDelay))))
+                .mapToLong(delay -> Math.max(
+                        delay.getSyncLatencyMicros(), Math.min(delay.totalMicros(), ownDelay.getSyncLatencyMicros())))
                 .sorted()
                 .toArray();
         updateSyncDelay(syncLatencies[Math.min(quorumSize, delays.size()) - 1], syncWaitMicros, elapsedMicros);
@@ -138,10 +139,6 @@ public final class ClusterLoad {
         // Syncs are measured only once they end. Until then, the peers' silence may have the same cause as the own one.
         detector.setSyncDelayMicros(Math.clamp(
                 ownWaitMicros > Timeouts.HEALTHY_SYNC ? ownWaitMicros : 0, syncDelayMicros, Timeouts.MAX_SYNC_DELAY));
-    }
-
-    private static long getSyncLatency(StageDelay delay) {
-        return delay.totalMicros() - delay.queueingMicros();
     }
 
     private long getLinkDelayMicros(Peer peer) {

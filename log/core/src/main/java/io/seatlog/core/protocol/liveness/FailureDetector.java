@@ -24,6 +24,7 @@ public final class FailureDetector {
     private long startedAt;
     private long lastCheckAt;
     private long syncDelayMicros;
+    private long ownSyncLatencyMicros;
 
     /** Since when this replica has been running and connected, and so able to judge the silence of others. */
     private long observingSince;
@@ -201,6 +202,35 @@ public final class FailureDetector {
         return getRetransmissionTimeout() - Timeouts.RETRANSMISSION_MARGIN;
     }
 
+    /**
+     * Like {@link #getRoundTripMicros}, without {@link #getSlowMinorityMask}. The round trips of those replicas would delay the
+     * recovery of their own instances, for which all replicas wait.
+     */
+    public long getRecoveryRoundTripMicros() {
+        int slowMask = getSlowMinorityMask();
+        if (slowMask == 0) {
+            return getRoundTripMicros();
+        }
+        int healthyMask = getContactMask() & ~slowMask;
+        long roundTrip = 0;
+        for (Peer peer : peers) {
+            roundTrip = Math.max(roundTrip, (healthyMask >> peer.index & 1) != 0 ? peer.roundTripMicros : 0);
+        }
+        return Math.min(roundTrip, getRoundTripMicros());
+    }
+
+    /** Returns the replicas with slow syncs, this one included; 0 unless the other voters in contact are a quorum. */
+    public int getSlowMinorityMask() {
+        int mask = ownSyncLatencyMicros > Timeouts.SLOW_SYNC ? 1 << config.self() : 0;
+        mask |= getPeerMask(peer ->
+                peer.heartbeat != null && peer.heartbeat.load().delay().getSyncLatencyMicros() > Timeouts.SLOW_SYNC);
+        return mask != 0 && config.thresholds().isQuorum((getContactMask() | 1 << config.self()) & ~mask) ? mask : 0;
+    }
+
+    public void setOwnSyncLatencyMicros(long latencyMicros) {
+        ownSyncLatencyMicros = latencyMicros;
+    }
+
     /** Returns the time within which an instance commits, on either path, unless the links are congested. */
     public long getCommitTimeout() {
         long now = clock.getMonotonicMicros();
@@ -217,8 +247,17 @@ public final class FailureDetector {
 
     /** Extends a timeout that stands for a number of round trips. */
     public long scaleTimeout(long timeoutMicros) {
+        return scaleTimeout(timeoutMicros, getRoundTripMicros());
+    }
+
+    /** Like {@link #scaleTimeout(long)}, for {@link #getRecoveryRoundTripMicros}. */
+    public long scaleRecoveryTimeout(long timeoutMicros) {
+        return scaleTimeout(timeoutMicros, getRecoveryRoundTripMicros());
+    }
+
+    private long scaleTimeout(long timeoutMicros, long measuredRoundTripMicros) {
         // The measured round trip follows slow syncs only after several of them.
-        long roundTrip = Math.max(getRoundTripMicros(), 2 * syncDelayMicros);
+        long roundTrip = Math.max(measuredRoundTripMicros, 2 * syncDelayMicros);
         return Math.max(timeoutMicros, timeoutMicros * roundTrip / Timeouts.REFERENCE_ROUND_TRIP);
     }
 

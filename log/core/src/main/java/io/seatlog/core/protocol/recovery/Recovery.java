@@ -373,7 +373,7 @@ public final class Recovery {
 
     private boolean isPaused(Slot slot) {
         long now = clock.getMonotonicMicros();
-        return now < slot.pausedUntil || now - slot.preemptedAt < detector.scaleTimeout(slot.yieldMicros);
+        return now < slot.pausedUntil || now - slot.preemptedAt < detector.scaleRecoveryTimeout(slot.yieldMicros);
     }
 
     private boolean isRivalActive(Slot slot, int laggingMask) {
@@ -383,7 +383,7 @@ public final class Recovery {
         }
         long now = clock.getMonotonicMicros();
         boolean hasJustFailed = now - detector.getPeer(owner).failedAt < Timeouts.RECOVERY_BALLOT;
-        return now - slot.rivalSeenAt < detector.scaleTimeout(slot.backoffMicros) / (hasJustFailed ? 2 : 1);
+        return now - slot.rivalSeenAt < detector.scaleRecoveryTimeout(slot.backoffMicros) / (hasJustFailed ? 2 : 1);
     }
 
     private @Nullable RecoveryBallot findBallot(int coordinator, long number) {

@@ -61,7 +61,7 @@ public final class RecoveryTrigger {
 
     /**
      * Returns the coordinators that are stuck at a quorum while a quorum of others is not. The cause is then probably
-     * their own links or disk, so nobody relies on their recovery ballots.
+     * their own links or disk, so nobody relies on their recovery ballots. It includes a minority that reports slow syncs.
      */
     int getLaggingMask() {
         return laggingMask;
@@ -75,7 +75,8 @@ public final class RecoveryTrigger {
         long now = clock.getMonotonicMicros();
         // On the slow path, a decision takes four messages, each of which a slow sync or a long route delays.
         long syncMicros = Math.max(
-                4 * detector.getSyncDelayMicros(), 2 * (detector.getRoundTripMicros() - Timeouts.REFERENCE_ROUND_TRIP));
+                4 * detector.getSyncDelayMicros(),
+                2 * (detector.getRecoveryRoundTripMicros() - Timeouts.REFERENCE_ROUND_TRIP));
         long maxLag = Timeouts.STUCK_LAG + syncMicros;
         stuckMask = isOwnInstanceBlocked ? 1 << config.self() : 0;
         long quorumThrough = Math.min(clock.getClusterMicros(), findQuorumDecidedThrough());
@@ -126,8 +127,8 @@ public final class RecoveryTrigger {
             neededSince[coordinator] = now;
         }
         int instanceCount = store.getLog(coordinator).instances.countEntries(decidedThrough[coordinator], through);
-        long stagger =
-                detector.scaleTimeout(Timeouts.RECOVERY_STAGGER) + instanceCount * Timeouts.RECOVERY_PER_INSTANCE;
+        long stagger = detector.scaleRecoveryTimeout(Timeouts.RECOVERY_STAGGER)
+                + instanceCount * Timeouts.RECOVERY_PER_INSTANCE;
         return now - neededSince[coordinator] >= getRank(coordinator) * stagger ? through : 0;
     }
 
@@ -166,6 +167,8 @@ public final class RecoveryTrigger {
         for (Peer peer : detector.getPeers()) {
             peer.failedAt = (laggingMask >> peer.index & 1) != 0 ? clock.getMonotonicMicros() : peer.failedAt;
         }
+        // Slow syncs alone are no failure, so they leave failedAt unchanged.
+        laggingMask |= detector.getSlowMinorityMask();
     }
 
     private boolean isStuckAtQuorum(int coordinator) {

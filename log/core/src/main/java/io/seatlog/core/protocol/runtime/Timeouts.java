@@ -46,6 +46,9 @@ public final class Timeouts {
     /** The timeouts allow for syncs up to this duration, and grow if every quorum has a slower one. */
     public static final long HEALTHY_SYNC = 100_000;
 
+    /** A minority with slower syncs recovers last. The margin keeps disks near {@link #HEALTHY_SYNC} from changing the order. */
+    public static final long SLOW_SYNC = 2 * HEALTHY_SYNC;
+
     /** The most by which slow syncs extend a timeout per message. */
     public static final long MAX_SYNC_DELAY = 20_000_000;
 
