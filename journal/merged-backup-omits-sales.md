@@ -13,4 +13,8 @@ a directory that ends before the latest snapshot, unless the log of that snapsho
 **Snapshots of 0.3.0** have no sums, so a fork before one was merged once its log was truncated. A developer (a model) showed that in `OfflineExecutorTest`.
 A directory with an older snapshot and later commits must now share one of those with that log. Otherwise each is backed up alone, even within one history.
 
-**Test.** `OfflineExecutionTest.rejectsHistoriesThatHaveForked`.
+An independent tester (a model) then got past both checks with a directory that had been started without a command: its Nops reached the snapshot,
+and it had no later commit. Refusing all such directories would refuse an idle cluster. Each is now executed alone, and its state must equal that of the snapshot.
+That costs one more replay, and refuses a directory of the same history that lacks some of the snapshot's commands.
+
+**Test.** `OfflineExecutionTest.rejectsHistoriesThatHaveForked` and `OfflineExecutorTest.mergesIdleDirectoryOnlyIfSnapshotWithoutSumsHasItsState`.

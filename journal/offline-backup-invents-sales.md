@@ -28,6 +28,14 @@ The second row is wrong only if three disks were rolled back, one of them to a m
 Five processes of each release were stopped, killed at once and killed in turn, under load. All five directories always gave every acknowledged sale with exit code 0.
 One to three lacked up to 74, always with exit code 1, and the option listed and recovered each.
 
+**Open: three old copies.** An independent tester (a model) showed the exception of the second row on both releases: a sale was invented with exit code 0.
+The files cannot show it. In `OfflineExecutionTest.threeOldCopiesOfEarlierReleaseCanEqualIntactLogsOfAnotherHistory`, two runs leave equal records in all five logs.
+In one, the logs are intact and the command executed first. In the other, three are copies and it executed second. Any rule that omits it from the second omits it from the first.
+
+An attempt required every directory, not a majority, to reach the command. It reported the tester's commands as undetermined. But after five replicas of 0.3.0 were killed
+0.3 s apart, their intact directories lacked 25 of 444 acknowledged sales, with exit code 1. It was not kept.
+`threeOldCopiesOfEarlierReleaseOmitNoPredecessor` is expected to fail. Logs of release 0.4.0 are not affected.
+
 **A failed version.** Blocking on all keys of the coordinator's own earlier instances omitted an acknowledged command, since part of those had executed early too.
 
 **A regression,** found by another independent tester (a model): up to 120 acknowledged purchases were missing after staggered kills. The whole log

@@ -220,6 +220,11 @@ public final class CommandApplier {
         return parts;
     }
 
+    /** Returns the state without the table, whose bytes differ between replicas. */
+    public List<byte[]> captureStateMachineParts() {
+        return stateMachine.captureSnapshot();
+    }
+
     /**
      * Replaces the table and the state machine's state. Keeps the arrays of {@code parts}, and never modifies them.
      *

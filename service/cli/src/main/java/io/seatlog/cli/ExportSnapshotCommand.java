@@ -26,6 +26,6 @@ final class ExportSnapshotCommand extends ExportCommand {
                 .getErr()
                 .println(
                         "The seats are as of " + time
-                                + ", with every later command that the replica acknowledged. Those after its last snapshot were executed again, without any fault that was only in memory");
+                                + ", with every later command that the replica acknowledged, unless this directory is an old copy or replaced a lost disk. Those after its last snapshot were executed again, without any fault that was only in memory");
     }
 }

@@ -43,9 +43,9 @@ class OfflineBackupTest {
 
             List<Object> arguments = new ArrayList<>(List.of("backup", backup, "--config", source.configFile));
             for (String name : NAMES) {
-                assertThat(exportSnapshot(source, source.directory.resolve(name))
-                                .output())
-                        .contains("\n" + NAMES.indexOf(name) + ",SOLD,7,\n");
+                CliResult export = exportSnapshot(source, source.directory.resolve(name));
+                assertThat(export.output()).contains("\n" + NAMES.indexOf(name) + ",SOLD,7,\n");
+                assertThat(export.errors()).contains("unless this directory is an old copy or replaced a lost disk");
                 arguments.add("--data-dir=" + source.directory.resolve(name));
             }
             requireSuccess(CliResult.runCommand(arguments.toArray()));

@@ -51,6 +51,8 @@ public final class OfflineExecutor {
     private final List<IntervalSet> decidedByCoordinator;
     private final NavigableMap<InstanceId, Proposal> proposals = new TreeMap<>();
     private final NavigableMap<InstanceId, TimestampVector> committedDeps = new TreeMap<>();
+    private final List<StoredHistory> histories;
+    private final StoredHistory latest;
     private final @Nullable Snapshot latestSnapshot;
 
     /** The commands whose results the logs determine. */
@@ -61,8 +63,8 @@ public final class OfflineExecutor {
 
     /** @throws IllegalArgumentException if {@code histories} have forked, or one is too old to tell */
     public OfflineExecutor(List<StoredHistory> histories) {
-        StoredHistory latest =
-                Collections.max(histories, Comparator.comparingLong(StoredHistory::getSnapshotWatermark));
+        this.histories = histories;
+        latest = Collections.max(histories, Comparator.comparingLong(StoredHistory::getSnapshotWatermark));
         latestSnapshot = latest.snapshot;
         decidedByCoordinator = Stream.generate(IntervalSet::new)
                 .limit(latest.decidedByCoordinator.size())
@@ -81,8 +83,7 @@ public final class OfflineExecutor {
             }
         }
         long earlierReleaseEnd = findEarlierReleaseEnd();
-        TimestampVector determinedThrough =
-                findKnownThrough(Math.min(earlierReleaseEnd, findCompleteThrough(histories)));
+        TimestampVector determinedThrough = findKnownThrough(Math.min(earlierReleaseEnd, findCompleteThrough()));
         TimestampVector assumedThrough = findKnownThrough(earlierReleaseEnd);
         determined = selectCommands(determinedThrough);
         assumed = assumedThrough.equals(determinedThrough) ? determined : selectCommands(assumedThrough);
@@ -113,9 +114,11 @@ public final class OfflineExecutor {
      * Returns the timestamp through which the new {@code applier} then has every command.
      *
      * @param assumesIdlePeers whether to execute the undetermined commands too, which can give them other results than the cluster did
+     * @throws IllegalArgumentException if only the states of the histories can show a fork, and they differ
      */
     public long executeInstances(CommandApplier applier, boolean assumesIdlePeers) {
         if (latestSnapshot != null) {
+            checkStates(applier, latestSnapshot);
             applier.restoreSnapshot(latestSnapshot.applierParts());
         }
         (assumesIdlePeers ? assumed : determined)
@@ -127,6 +130,20 @@ public final class OfflineExecutor {
                 .reduce(determined.watermark, Math::min);
         applier.expireResults(watermark);
         return watermark;
+    }
+
+    /** Overwrites the state of the new {@code applier}. Refusing these histories instead would refuse an idle cluster. */
+    private void checkStates(CommandApplier applier, Snapshot snapshot) {
+        List<byte[]> initialParts = applier.captureSnapshot();
+        for (StoredHistory history : histories) {
+            if (history.requiresStateComparison(latest)) {
+                applier.restoreSnapshot(initialParts);
+                new OfflineExecutor(List.of(history)).executeInstances(applier, true);
+                List<byte[]> stateParts = applier.captureStateMachineParts();
+                applier.restoreSnapshot(snapshot.applierParts());
+                history.checkEqualState(latest, stateParts, applier.captureStateMachineParts());
+            }
+        }
     }
 
     /** Returns the latest timestamp for which a committed instance of an earlier release waits, or 0. */
@@ -146,7 +163,7 @@ public final class OfflineExecutor {
      * ballot, that takes every replica, since any of a mere quorum can be an old copy. A majority must reach the
      * timestamp, which a majority of old copies does not.
      */
-    private long findCompleteThrough(List<StoredHistory> histories) {
+    private long findCompleteThrough() {
         Map<Long, Long> endsByIdentity = new HashMap<>();
         for (StoredHistory history : histories) {
             history.getVotedThrough().ifPresent(end -> endsByIdentity.merge(history.getIdentity(), end, Math::max));

@@ -10,6 +10,7 @@ import io.seatlog.core.model.IntervalSet;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.TimestampVector;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,29 +72,52 @@ public final class StoredHistory {
         long end = decidedByCoordinator.stream()
                 .mapToLong(IntervalSet::getMaximum)
                 .reduce(getSnapshotWatermark(), Math::max);
-        boolean isContained =
-                committedDeps.isEmpty() ? snapshot == null : latest.committedDeps.containsKey(committedDeps.lastKey());
         checkArgument(
-                isContained || end >= latest.getSnapshotWatermark(),
+                isContainedIn(latest) || end >= latest.getSnapshotWatermark(),
                 "%s ends before the snapshot in %s, so nothing shows that the snapshot has its commands. Leave it out; if"
                         + " the cluster has ever run from old copies, also back it up alone, and compare the exports",
                 name,
                 latest.name);
         // Without sums, only a shared commit after that snapshot shows that the commits here continue it.
-        boolean lacksSums = latest.snapshot != null
-                && latest.snapshot.resultSums().origin() > getSnapshotWatermark() + Proposal.STALENESS_BOUND_MICROS;
-        Set<InstanceId> laterIds = committedDeps
-                .tailMap(new InstanceId(0, latest.getSnapshotWatermark() + 1))
-                .keySet();
+        Set<InstanceId> laterIds = getCommitIdsAfterSnapshot(latest);
         checkArgument(
-                equals(latest)
-                        || !lacksSums
+                !lacksComparableSums(latest)
                         || laterIds.isEmpty()
                         || laterIds.stream().anyMatch(latest.committedDeps::containsKey),
                 "nothing shows that the commands in %s follow the snapshot in %s, which has no result sums for that time;"
                         + " back up each alone, and compare the exports",
                 name,
                 latest.name);
+    }
+
+    /** Whether all commands precede the snapshot of {@code latest}, and neither sums nor a shared commit show that it has them. */
+    boolean requiresStateComparison(StoredHistory latest) {
+        return lacksComparableSums(latest) && getCommitIdsAfterSnapshot(latest).isEmpty() && !isContainedIn(latest);
+    }
+
+    void checkEqualState(StoredHistory latest, List<byte[]> stateParts, List<byte[]> latestStateParts) {
+        checkArgument(
+                Arrays.deepEquals(stateParts.toArray(), latestStateParts.toArray()),
+                "%s ends in another state than the snapshot in %s, which has no result sums for that time, so nothing shows"
+                        + " that the snapshot has its commands; back up each alone, and compare the exports",
+                name,
+                latest.name);
+    }
+
+    private boolean isContainedIn(StoredHistory latest) {
+        return committedDeps.isEmpty() ? snapshot == null : latest.committedDeps.containsKey(committedDeps.lastKey());
+    }
+
+    private boolean lacksComparableSums(StoredHistory latest) {
+        return !equals(latest)
+                && latest.snapshot != null
+                && latest.snapshot.resultSums().origin() > getSnapshotWatermark() + Proposal.STALENESS_BOUND_MICROS;
+    }
+
+    private Set<InstanceId> getCommitIdsAfterSnapshot(StoredHistory latest) {
+        return committedDeps
+                .tailMap(new InstanceId(0, latest.getSnapshotWatermark() + 1))
+                .keySet();
     }
 
     private boolean contradictsSums(ResultSums sums) {

@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OfflineExecutorTest {
     private static final int REPLICA_COUNT = 5;
@@ -154,6 +156,34 @@ class OfflineExecutorTest {
                 .withMessageContaining("compare the exports");
         assertThat(executeCommands(new OfflineExecutor(List.of(older, overlapping)), true))
                 .containsExactly("later");
+    }
+
+    @ParameterizedTest(name = "command in the older snapshot: {0}")
+    @ValueSource(booleans = {false, true})
+    void mergesIdleDirectoryOnlyIfSnapshotWithoutSumsHasItsState(boolean isInOlderSnapshot) {
+        var applier = new CommandApplier(new HistoryStateMachine(), 60_000_000);
+        new OfflineExecutor(List.of(createHistory(0, createCommit(900_000)))).executeInstances(applier, true);
+        List<byte[]> parts = applier.captureSnapshot();
+        List<Message> nops = IntStream.range(0, REPLICA_COUNT)
+                .<Message>mapToObj(
+                        coordinator -> new Message.CommitNop(coordinator, List.of(new Interval(2_000_000, 30_000_000))))
+                .toList();
+        StoredHistory idle = isInOlderSnapshot
+                ? createHistoryWithoutSums(2_000_000, parts, nops)
+                : createHistory(0, createCommit(900_000), nops);
+        StoredHistory continued = createHistoryWithoutSums(20_000_000, parts, List.of());
+        StoredHistory forked =
+                createHistoryWithoutSums(20_000_000, createSnapshot().applierParts(), List.of());
+
+        assertThat(executeCommands(new OfflineExecutor(List.of(idle, continued)), false))
+                .containsExactly("later");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> executeCommands(new OfflineExecutor(List.of(idle, forked)), false))
+                .withMessageContaining("compare the exports");
+    }
+
+    private static StoredHistory createHistoryWithoutSums(long watermark, List<byte[]> parts, List<Message> records) {
+        return new StoredHistory("replica", REPLICA_COUNT, new Snapshot(watermark, new TreeMap<>(), parts), records);
     }
 
     private static void requireUndeterminedCommand(OfflineExecutor executor) {

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfflineExecutionTest extends Scenario {
     private static final int KEY_COUNT = 4;
@@ -112,20 +113,75 @@ class OfflineExecutionTest extends Scenario {
                 .containsExactly("last");
     }
 
+    @Test
+    void threeOldCopiesOfEarlierReleaseCanEqualIntactLogsOfAnotherHistory() {
+        List<List<Message>> oldCopies = copyLogsWhileInstanceIsInFlight(true);
+
+        startIdleCluster();
+        runUntilLaterCommandCommits();
+
+        assertThat(getReplica(R0).stateMachine.listNames(KEY)).containsExactly("later");
+        assertThat(copyLogs(cluster.replicas, true)).isEqualTo(oldCopies);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Intact logs of another history are identical", withExceptions = AssertionError.class)
+    void threeOldCopiesOfEarlierReleaseOmitNoPredecessor() {
+        assertNoPredecessorIsMissing(executeLogs(copyLogsWhileInstanceIsInFlight(true), false));
+    }
+
+    @Test
+    void threeOldCopiesOfThisReleaseOmitNoPredecessor() {
+        assertNoPredecessorIsMissing(executeLogs(copyLogsWhileInstanceIsInFlight(false), false));
+    }
+
+    /** Returns the final logs of R1 and R2, and old copies of the others, which go on to execute both commands. */
+    private List<List<Message>> copyLogsWhileInstanceIsInFlight(boolean isFromEarlierRelease) {
+        startIdleCluster();
+        List<List<Message>> logs = new ArrayList<>(copyLogs(cluster.replicas.subList(R3, R5), isFromEarlierRelease));
+        cluster.addDropRule(packet -> packet.sender() == R4);
+        submitRequest(R4, createRequest("earlier", KEY));
+        runUntilLaterCommandCommits();
+        logs.addAll(0, copyLogs(cluster.replicas.subList(R0, R3), isFromEarlierRelease));
+
+        crashReplicas(R1, R2);
+        cluster.clearDropRules();
+        runFor(5 * SECOND);
+        assertThat(getReplica(R0).stateMachine.listNames(KEY)).containsExactly("earlier", "later");
+        return logs;
+    }
+
+    private void startIdleCluster() {
+        startCluster(new Settings().setLookahead(Lookahead.ON));
+        runFor(2500 * MILLISECOND);
+    }
+
+    /** No message reaches R3 or R4 meanwhile. */
+    private void runUntilLaterCommandCommits() {
+        cluster.addDropRule(packet -> packet.receiver() >= R3);
+        runFor(2 * MILLISECOND);
+        submitRequest(R0, createRequest("later", KEY));
+        runFor(20 * MILLISECOND);
+    }
+
     private HistoryStateMachine executeRecords(
             List<ScriptedReplica> replicas, boolean isFromEarlierRelease, boolean assumesIdlePeers) {
+        return executeLogs(copyLogs(replicas, isFromEarlierRelease), assumesIdlePeers);
+    }
+
+    private List<List<Message>> copyLogs(List<ScriptedReplica> replicas, boolean isFromEarlierRelease) {
+        return replicas.stream()
+                .map(replica -> convertRecords(replica, isFromEarlierRelease))
+                .toList();
+    }
+
+    private HistoryStateMachine executeLogs(List<List<Message>> logs, boolean assumesIdlePeers) {
         var stateMachine = new HistoryStateMachine();
-        new OfflineExecutor(replicas.stream()
-                        .map(replica -> new StoredHistory(
-                                "replica",
-                                cluster.replicas.size(),
-                                null,
-                                convertRecords(replica, isFromEarlierRelease)))
+        new OfflineExecutor(logs.stream()
+                        .map(records -> new StoredHistory("replica", cluster.replicas.size(), null, records))
                         .toList())
                 .executeInstances(
-                        new CommandApplier(
-                                stateMachine, replicas.getFirst().config.retryWindowMicros()),
-                        assumesIdlePeers);
+                        new CommandApplier(stateMachine, getReplica(R0).config.retryWindowMicros()), assumesIdlePeers);
         return stateMachine;
     }
 
