@@ -5,12 +5,11 @@ after the links had healed. With the default of 10 s they took 0.9 s.
 
 **Cause.** The client kept a silent connection for `requestTimeout`, and TCP's retransmission timer had backed off to 26 s.
 
-**Fix.** After 2 s of silence, a client with a timeout above 10 s opens a second connection as a probe. If that fails, it replaces the silent
-one after 10 s, as at the default. A fixed limit of 10 s would instead interrupt every batch that needs longer on a slow link.
+**Failed fix** (3470c93). After 2 s of silence, the client opened a second connection as a probe, and replaced the silent one after 10 s if that failed.
+Another independent tester (a model) broke it twice. On an uplink of 2 to 3 KB/s with a deep queue, the client's own burst failed the probe: 70 to 99% of
+commands that had executed within 24 s ended as unknown. And one successful probe early in an outage brought back the delay, at 28 s. It was undone, since
+unknown outcomes are worse than the delay.
 
-**Cost.** One handshake per silence of 2 s. A link that queues packets for over 5 s fails the probe too, and then gets only 10 s of silence.
+**Still open.** A fixed limit of 10 s would likewise interrupt every batch that needs longer on a slow link. Untried: open a second stream, and keep the first.
 
-**Limit.** If old connections drop packets while new ones work, as after a NAT has lost its state, the probe succeeds. That looks like a slow
-link, so the client still waits for `requestTimeout`.
-
-**Test.** `StreamTimeoutTest`.
+**Test.** `StreamTimeoutTest.replacesConnectionAfterTenSecondsIfTheLinkDropsPackets` is expected to fail.

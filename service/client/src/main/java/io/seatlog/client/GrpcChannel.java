@@ -31,15 +31,12 @@ final class GrpcChannel implements ReplicaChannel {
     private static final int MAX_UNSENT_BYTES = 4 << 20;
 
     private final Endpoint endpoint;
-    private final ClientCredentials credentials;
     private final EventLoop loop;
     private final ManagedChannel channel;
-    private @Nullable ManagedChannel probeChannel;
     private boolean credentialFailureLogged;
 
     GrpcChannel(Endpoint endpoint, ClientCredentials credentials, EventLoop loop) {
         this.endpoint = endpoint;
-        this.credentials = credentials;
         this.loop = loop;
         channel = ChannelFactory.createChannel(endpoint, credentials, loop);
     }
@@ -63,34 +60,7 @@ final class GrpcChannel implements ReplicaChannel {
         channel.enterIdle();
     }
 
-    @Override
-    public void probeConnection(Runnable onFailure) {
-        closeProbeChannel();
-        probeChannel = ChannelFactory.createChannel(endpoint, credentials, loop);
-        awaitProbeResult(probeChannel, onFailure);
-    }
-
-    private static void awaitProbeResult(ManagedChannel probe, Runnable onFailure) {
-        ConnectivityState state = probe.getState(/* requestConnection= */ true);
-        if (state == ConnectivityState.IDLE || state == ConnectivityState.CONNECTING) {
-            probe.notifyWhenStateChanged(state, () -> awaitProbeResult(probe, onFailure));
-            return;
-        }
-        probe.shutdownNow();
-        if (state == ConnectivityState.TRANSIENT_FAILURE) {
-            onFailure.run();
-        }
-    }
-
-    /** A probe of a paused replica has no result until the replica resumes. */
-    private void closeProbeChannel() {
-        if (probeChannel != null) {
-            probeChannel.shutdownNow();
-        }
-    }
-
     void closeChannel() {
-        closeProbeChannel();
         channel.shutdownNow();
     }
 

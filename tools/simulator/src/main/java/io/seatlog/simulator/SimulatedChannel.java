@@ -26,9 +26,6 @@ final class SimulatedChannel implements ReplicaChannel {
     @Override
     public void resetConnection() {}
 
-    @Override
-    public void probeConnection(Runnable onFailure) {}
-
     /** Carries one event in either direction. */
     private void transmitEvent(Runnable onArrival) {
         scheduler.schedule(oneWayMicros.getAsLong(), onArrival);

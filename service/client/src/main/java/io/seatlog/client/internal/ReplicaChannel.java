@@ -30,7 +30,4 @@ public interface ReplicaChannel {
 
     /** Makes the next stream use a new connection. */
     void resetConnection();
-
-    /** Opens a separate connection, and closes it again. Runs {@code onFailure} if that is refused or times out. */
-    void probeConnection(Runnable onFailure);
 }

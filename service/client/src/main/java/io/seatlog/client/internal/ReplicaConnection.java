@@ -29,10 +29,6 @@ public final class ReplicaConnection {
     private static final System.Logger LOGGER = System.getLogger("io.seatlog.client.BatchClient");
     private static final long IDLE_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_STREAM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
-    private static final long PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** Replaces a longer stream timeout after a failed probe, which shows that the link is down rather than slow. */
-    private static final long OUTAGE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** The index in {@link ClientOptions#endpoints}. */
     public final int index;
@@ -68,10 +64,6 @@ public final class ReplicaConnection {
     /** One attempt timeout after the last late pong. */
     private long linkDelayEndNanos;
 
-    /** The send times of the last ping whose delay started a probe, and of the last whose probe failed. */
-    private long probedPingNanos;
-
-    private long failedProbePingNanos;
     private long lastPingNanos;
     private long backlogThroughNanos;
     private long usedCredits;
@@ -101,8 +93,6 @@ public final class ReplicaConnection {
         originNanos = reconnectNanos - 1;
         deliveredThroughNanos = originNanos;
         linkDelayEndNanos = originNanos;
-        probedPingNanos = originNanos;
-        failedProbePingNanos = originNanos;
         lastPingNanos = originNanos;
         backlogThroughNanos = originNanos;
         hedgeWindow = new HedgeWindow(reconnectNanos);
@@ -256,10 +246,8 @@ public final class ReplicaConnection {
             return;
         }
         silence.recordTick(nowNanos);
-        probeSilentLink();
-        boolean isLinkDown = failedProbePingNanos == silence.getPingNanos();
-        if (silence.isPingOverdue(isLinkDown ? OUTAGE_TIMEOUT_NANOS : streamTimeoutNanos)) {
-            // TCP takes minutes to notice that its peer has lost power, and after an outage waits about as long again.
+        if (silence.isPingOverdue(streamTimeoutNanos)) {
+            // TCP takes minutes to notice that its peer has lost power.
             closeStream("the replica does not read or answer");
             channel.resetConnection();
         } else if (health.isReachable() && detectSilence(nowNanos, silenceExtensionNanos)) {
@@ -267,16 +255,6 @@ public final class ReplicaConnection {
             health.recordUnreachable(nowNanos);
         } else if (silence.isPingDue(nowNanos, getPingIntervalNanos(hasWaitingCommands))) {
             sendPing(nowNanos);
-        }
-    }
-
-    private void probeSilentLink() {
-        long pingNanos = silence.getPingNanos();
-        if (streamTimeoutNanos > OUTAGE_TIMEOUT_NANOS
-                && probedPingNanos != pingNanos
-                && silence.isPingOverdue(PROBE_DELAY_NANOS)) {
-            probedPingNanos = pingNanos;
-            channel.probeConnection(() -> failedProbePingNanos = pingNanos);
         }
     }
 

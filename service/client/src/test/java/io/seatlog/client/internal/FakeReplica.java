@@ -30,9 +30,6 @@ final class FakeReplica implements ReplicaChannel {
     /** Whether the replica serves, and so grants credits, while it advises hedging. */
     boolean isOnlySlow;
 
-    /** Whether an attempt to connect times out, after 5 s. */
-    boolean failsProbes;
-
     int pingCount;
     int resetCount;
     int reportedRefusalCount;
@@ -69,13 +66,6 @@ final class FakeReplica implements ReplicaChannel {
     @Override
     public void resetConnection() {
         resetCount++;
-    }
-
-    @Override
-    public void probeConnection(Runnable onFailure) {
-        if (failsProbes) {
-            scheduler.scheduleTask(TimeUnit.SECONDS.toNanos(5), onFailure);
-        }
     }
 
     private void scheduleTask(long delayNanos, Runnable task) {
