@@ -183,7 +183,8 @@ export const SHORT_FAULTS = {
   },
   async 'wrong-clock-and-two-down'({ cluster, random, intervals }, [a, b, c]) {
     await cluster.stopReplicas([b, c]);
-    await cluster.setFaults([a], { clockOffsetMs: random.drawItem([HOUR_MS, -HOUR_MS]) });
+    const clockOffsetMs = random.drawItem([HOUR_MS, -HOUR_MS]);
+    await cluster.setFaults([a], { clockOffsetMs });
     await sleep(3000);
     await recordInterval(intervals, 'fast-clock', 'wrong-clock-and-two-down', [a], async () => {
       await cluster.setFaults([a], { clockOffsetMs: FAST_CLOCK_LEAD_MS });
@@ -191,6 +192,8 @@ export const SHORT_FAULTS = {
       await cluster.setFaults([a], {});
       await sleep(SETTLING_TIME_MS);
     });
+    // The two replicas must start beside a clock that is off by an hour.
+    await cluster.setFaults([a], { clockOffsetMs });
     cluster.startReplicas([b, c]);
   },
   async 'two-wrong-clocks'(context, [a, b, c, d, e]) {
