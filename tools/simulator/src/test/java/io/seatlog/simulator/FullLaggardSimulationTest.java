@@ -32,7 +32,8 @@ class FullLaggardSimulationTest {
         long fullBytes = getLaggardBytes();
         script.getHost(1).stopProcess();
 
-        submitRetries(12 * SECOND, 20 * MILLISECOND);
+        // Retries that await the verification of the clock share a proposal, so each adds few bytes.
+        submitRetries(12 * SECOND, 5 * MILLISECOND);
 
         assertThat(getLaggardBytes())
                 .isGreaterThan(Math.max(
