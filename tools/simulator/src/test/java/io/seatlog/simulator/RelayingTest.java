@@ -134,6 +134,30 @@ class RelayingTest {
         script.assertProgress(ALL_MASK, 20 * SECOND);
     }
 
+    /** R0 stays cut off, so its first command never has an outcome. No quorum is up for the first 6 s. */
+    @Test
+    void outcomeDeadlineExpiresFiveSecondsAfterTheQuorumIsUp() {
+        ScriptedCluster script = startCluster(true);
+        script.dropMessages(0b00001, ALL_MASK, Message.class, FOREVER);
+        script.dropMessages(ALL_MASK, 0b00001, Message.class, FOREVER);
+        script.dropMessages(ALL_MASK, ALL_MASK, Message.class, 6 * SECOND);
+        for (int replica = 2; replica < 5; replica++) {
+            script.restartReplica(replica);
+        }
+        script.startProbes(ALL_MASK, 60 * SECOND);
+        script.scheduler.advanceTime(6 * SECOND);
+        assertThat(script.cluster.getUpMask()).isEqualTo(0b00011);
+        while (Integer.bitCount(script.cluster.getUpMask()) < 3) {
+            assertThat(script.scheduler.getTime()).isLessThan(30 * SECOND);
+            script.scheduler.advanceTime(MILLISECOND);
+        }
+
+        script.scheduler.advanceTime(5 * SECOND - 2 * MILLISECOND);
+        assertThatThrownBy(() -> script.scheduler.advanceTime(4 * MILLISECOND))
+                .isInstanceOf(Violation.class)
+                .hasMessageContaining("R0 has neither executed nor refused");
+    }
+
     /** Only some of the schedules miss the bound. One miss is enough to fail. */
     @Test
     @ExpectedToFail(
