@@ -38,7 +38,7 @@ a heartbeat that reported no such truncation. Both laggards had to vote, so the 
 sender's last heartbeat is recent and reports no truncation of what the process lacks. The earlier check also credited proposals that never
 arrived, and those that followed the report.
 
-**Cost.** While heartbeats are lost, the credit lasts up to 0.65 s after the last one, or 3.65 s in a scenario with slow syncs, stalls or pauses.
+**Cost.** While heartbeats are lost, the credit lasts up to 0.65 s after the last one, or 3.65 s during a slow disk, a stall or a pause of any replica and for 5 s after it.
 
 **Tests.** `FullLaggardSimulationTest.fullLaggardVotesUntilTruncationReportsArrive` fails with the earlier check. `StoreCreditTest` has the cases that are rejected.
 
@@ -53,3 +53,16 @@ The credit ends 5 s after the sender's first request (`ReserveRequests`), and wh
 
 **Tests.** `StoreCreditTest`. If `ReserveRequest` lasts 7 s instead of 5 s, `FullLaggardSimulationTest.storeGrowsOnlyWhileTheReserveIsRequested` fails, which it did not with the earlier check.
 The simulator's load never fills the reserve of 16 MiB, so only `BoundedStateTest` takes the protocol to the cap.
+
+## The credit trusted the heartbeats, and outlasted slow syncs
+
+**Found by** a reviewer (a model): with heartbeats that always report a truncation of 0, `storeGrowsOnlyWhileTheReserveIsRequested` passed.
+
+**Cause.** `StoreCredit` took the reported truncation as true. It also allowed 3.65 s without heartbeats throughout any run that could have slow syncs.
+
+**Fix.** `TruncationReportChecker` compares each heartbeat with its sender's instance store. `ContactTimeout` adds the 3 s only while such a fault is recent.
+
+**Tests.** Both cases of `FullLaggardSimulationTest` fail with that planted error. `StoreCreditTest.extendsCreditOnlyWhileSyncFaultIsRecent` has the time limits.
+
+Since late retries await the verification of the clock, several share a proposal, and `storeGrowsOnlyWhileTheReserveIsRequested` no longer reached twice the limit.
+It now submits four times as many, with the same assertions, and still fails if the request lasts 7 s.

@@ -9,6 +9,7 @@ import java.util.List;
 final class Checkers {
     final Coverage coverage = new Coverage();
     final ReserveRequests reserveRequests = new ReserveRequests();
+    final ContactTimeout contactTimeout;
     final History history;
     final ConsensusChecker consensus;
     final ExecutionChecker executions;
@@ -21,6 +22,7 @@ final class Checkers {
     Checkers(Context context, PlantedBug bug) {
         this.context = context;
         times = new ClusterTimeChecker(context);
+        contactTimeout = new ContactTimeout(context.scheduler());
         history = new History(context);
         consensus = new ConsensusChecker(context.scenario().thresholds());
         executions = new ExecutionChecker(context, history);

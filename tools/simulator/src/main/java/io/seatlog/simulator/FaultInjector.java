@@ -204,6 +204,7 @@ final class FaultInjector {
     private void delaySyncs(int replicaMask, long duration) {
         long delayMicros = random.drawLogUniform(10 * MILLISECOND, 1_500 * MILLISECOND);
         for (Host host : cluster.listHosts(replicaMask)) {
+            cluster.checkers.contactTimeout.recordSyncFault(duration);
             host.extraSyncMicros = delayMicros;
             host.printEvent("needs " + delayMicros + " us more per sync");
             context.scheduler().schedule(duration, () -> host.extraSyncMicros = 0);
@@ -256,6 +257,7 @@ final class FaultInjector {
         }
         int index = random.drawIndex(process.listThreads().size());
         host.printEvent((isPause ? "pauses" : "stalls thread " + index) + " for " + Trace.formatSeconds(duration));
+        cluster.checkers.contactTimeout.recordSyncFault(duration);
         if (isPause) {
             process.setPaused(true);
         } else {

@@ -13,6 +13,7 @@ import io.seatlog.core.message.EnvelopeEncoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.Disputes;
 import io.seatlog.core.message.Message.Diverged;
+import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
@@ -31,6 +32,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One run of a replica, from its start to its crash: the production pipeline on simulated threads, clocks and links. */
 final class ReplicaProcess implements Environment, History.Target {
@@ -49,6 +51,7 @@ final class ReplicaProcess implements Environment, History.Target {
     private final List<SimulatedThread<?>> threads = new ArrayList<>();
     private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
     private final RoundTripMeter roundTripMeter;
+    private final TruncationReportChecker truncationReports;
     final StoreCredit storeCredit;
     private long monotonicOriginMicros;
     private long suspendedAt = Long.MAX_VALUE;
@@ -65,8 +68,8 @@ final class ReplicaProcess implements Environment, History.Target {
         CoreConfig config = scenario.createConfig(
                 machine.index, random.chooseElement(scenario.lookaheads()), machine.admissionStep);
         machine.printEvent("starts with lookahead " + config.lookahead());
-        storeCredit =
-                new StoreCredit(machine.index, config.heap(), scenario.getMaxContactMicros(), checkers.reserveRequests);
+        storeCredit = new StoreCredit(
+                machine.index, config.heap(), checkers.contactTimeout::getMaxMicros, checkers.reserveRequests);
         inventory = new SeatInventory(scenario.seatCount());
         ReplicaStorage storage = ReplicaStorage.open(
                 machine.disk,
@@ -77,6 +80,7 @@ final class ReplicaProcess implements Environment, History.Target {
                 inventory,
                 checkers.executions.createView(machine.index, () -> readSnapshot(config)));
         core = storage.core();
+        truncationReports = new TruncationReportChecker(machine.index, core);
         executionView = checkers.executions.createView(machine.index, queuedSnapshots::remove);
         monotonicOriginMicros = machine.getWallMicros() - context.getTime();
         roundTripMeter = new RoundTripMeter(scenario.getReplicaCount(), machine.getWallMicros());
@@ -210,7 +214,14 @@ final class ReplicaProcess implements Environment, History.Target {
         checkers.times.onSyncDelay(machine.index, machine.extraSyncMicros);
         checkers.times.onRoundTrip(roundTripMeter.takeMaxMicros(readMonotonicMicros()));
         checkers.times.checkOutput(machine.index, output, roundTripMeter.findEchoingMask(readMonotonicMicros()));
-        checkers.reserveRequests.onOutput(machine.index, output);
+        Stream.concat(output.earlyTransmissions().stream(), output.transmissions().stream())
+                .flatMap(transmission -> transmission.envelope().messages().stream())
+                .filter(Heartbeat.class::isInstance)
+                .map(Heartbeat.class::cast)
+                .forEach(heartbeat -> {
+                    truncationReports.checkHeartbeat(heartbeat);
+                    checkers.reserveRequests.onHeartbeatSent(machine.index, heartbeat);
+                });
         List<Message> records = output.records().stream()
                 .flatMap(record -> record.envelope().messages().stream())
                 .toList();

@@ -3,10 +3,8 @@ package io.seatlog.simulator;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.core.message.Message.Heartbeat;
-import io.seatlog.core.protocol.runtime.Output;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +20,6 @@ final class ReserveRequests {
     private final Map<Integer, Heartbeat> firstHeartbeats = new HashMap<>();
 
     private final Map<HeartbeatId, Long> openTimestamps = new HashMap<>();
-
-    void onOutput(int sender, Output output) {
-        Stream.concat(output.earlyTransmissions().stream(), output.transmissions().stream())
-                .flatMap(transmission -> transmission.envelope().messages().stream())
-                .filter(Heartbeat.class::isInstance)
-                .forEach(heartbeat -> onHeartbeatSent(sender, (Heartbeat) heartbeat));
-    }
 
     void onHeartbeatSent(int sender, Heartbeat heartbeat) {
         if (!heartbeat.backlog().requestsReserve()) {

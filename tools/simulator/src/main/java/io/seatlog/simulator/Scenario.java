@@ -7,7 +7,6 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -141,13 +140,6 @@ record Scenario(
     /** Returns the longest one-way delay between two replicas over healthy links. */
     long getMaxRouteMicros() {
         return maxLatencyMicros * (isRelaying ? getReplicaCount() - 1 : 1);
-    }
-
-    /** Returns for how long after a heartbeat's arrival its sender can count as heard. Slow syncs of 1.5 s add twice that. */
-    long getMaxContactMicros() {
-        boolean hasSlowSyncs =
-                !Collections.disjoint(faultKinds, Set.of(FaultKind.SLOW_DISK, FaultKind.THREAD_STALL, FaultKind.PAUSE));
-        return 650 * MILLISECOND + (hasSlowSyncs ? 3 * SECOND : 0);
     }
 
     /** Just enough for the load, probes included, during a snapshot transfer over healthy links. */

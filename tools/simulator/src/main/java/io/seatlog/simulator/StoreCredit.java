@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ final class StoreCredit {
 
     private final int self;
     private final HeapBudget heap;
-    private final long contactMicros;
+    private final LongSupplier contactMicros;
     private final ReserveRequests requests;
     private final Map<Integer, PeerState> peers = new HashMap<>();
     private final Map<InstanceId, Delivery> deliveries = new HashMap<>();
@@ -50,7 +51,7 @@ final class StoreCredit {
     private long outputCount;
 
     /** @param contactMicros for how long after its arrival a heartbeat gives credit */
-    StoreCredit(int self, HeapBudget heap, long contactMicros, ReserveRequests requests) {
+    StoreCredit(int self, HeapBudget heap, LongSupplier contactMicros, ReserveRequests requests) {
         this.self = self;
         this.heap = heap;
         this.contactMicros = contactMicros;
@@ -66,7 +67,7 @@ final class StoreCredit {
                         heartbeat,
                         new LogPosition(envelope.incarnation(), envelope.position()),
                         monotonicMicros);
-            } else if (peer != null && monotonicMicros - peer.receivedAt <= contactMicros) {
+            } else if (peer != null && monotonicMicros - peer.receivedAt <= contactMicros.getAsLong()) {
                 listVotedProposals(message).forEach(proposal -> recordDelivery(proposal, peer.report));
                 if (message instanceof Message.Payload(Proposal proposal)) {
                     // The reserve is not for pulls.

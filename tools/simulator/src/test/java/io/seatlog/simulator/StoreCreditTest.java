@@ -34,10 +34,12 @@ class StoreCreditTest {
     private static final TimestampVector ZERO = TimestampVector.createZero(3);
 
     private final ReserveRequests requests = new ReserveRequests();
+    private final Scheduler scheduler = new Scheduler();
+    private final ContactTimeout contactTimeout = new ContactTimeout(scheduler);
     private final StoreCredit credit = new StoreCredit(
             0,
             new HeapBudget(0, MAX_STORE_BYTES, RESERVE_BYTES, 0, 0, 0, 0, StoredLimits.UNLIMITED),
-            CONTACT_MICROS,
+            contactTimeout::getMaxMicros,
             requests);
     private long now = 50 * SECOND;
 
@@ -72,6 +74,18 @@ class StoreCreditTest {
         storeProposal(now, PreAccept::new);
 
         assertThat(takeCreditedCount()).isZero();
+    }
+
+    @Test
+    void extendsCreditOnlyWhileSyncFaultIsRecent() {
+        contactTimeout.recordSyncFault(2 * SECOND);
+        scheduler.advanceTime(7 * SECOND - 1);
+        assertThat(countCreditAfterSilence(CONTACT_MICROS + 3 * SECOND)).isOne();
+        assertThat(countCreditAfterSilence(CONTACT_MICROS + 3 * SECOND + 1)).isZero();
+
+        scheduler.advanceTime(1);
+        assertThat(countCreditAfterSilence(CONTACT_MICROS)).isOne();
+        assertThat(countCreditAfterSilence(CONTACT_MICROS + 1)).isZero();
     }
 
     @Test
@@ -132,6 +146,13 @@ class StoreCreditTest {
         deliverMessage(sendHeartbeat(TRUNCATED, true));
         storeProposal(now, PreAccept::new);
         assertThat(takeCreditedCount()).isOne();
+    }
+
+    private long countCreditAfterSilence(long silenceMicros) {
+        deliverMessage(sendHeartbeat(RETAINING, false));
+        now += silenceMicros;
+        storeProposal(now, PreAccept::new);
+        return takeCreditedCount();
     }
 
     private long takeCreditedCount() {
