@@ -7,7 +7,6 @@ import io.grpc.StatusRuntimeException;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.client.ClientCredentials;
-import io.seatlog.command.UndeterminedCommand;
 import io.seatlog.config.FileErrors;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.backup.BackupFile;
@@ -91,13 +90,11 @@ final class BackupCommand extends ClientCommand {
         output.printResult(
                 "Wrote %s from %s: %s".formatted(file, dataDirectories, VerifyBackupCommand.formatText(backup.file())),
                 VerifyBackupCommand.formatJson(backup.file()));
-        List<UndeterminedCommand> commands = backup.undeterminedCommands();
-        if (!assumesIdlePeers && !commands.isEmpty()) {
-            output.printError(OfflineBackup.describeOmission(file.toString(), commands));
+        if (!assumesIdlePeers && !backup.undeterminedCommands().isEmpty()) {
+            output.printError(OfflineBackup.describeOmission(file.toString(), backup.undeterminedCommands()));
             return ExitCode.ERROR;
         }
-        commands.forEach(command -> output.printError("assumed the result of request %s at %s on seats %s"
-                .formatted(command.requestId(), command.timestamp(), command.keys())));
+        backup.describeAssumptions().forEach(output::printError);
         return ExitCode.OK;
     }
 

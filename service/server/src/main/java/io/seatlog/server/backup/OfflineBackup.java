@@ -41,4 +41,12 @@ public record OfflineBackup(BackupFile file, List<UndeterminedCommand> undetermi
                 new SeatInventory(config.getSeatCount()),
                 assumesIdlePeers);
     }
+
+    /** Returns one line per undetermined command, for a backup that has assumed idle peers. */
+    public List<String> describeAssumptions() {
+        return undeterminedCommands.stream()
+                .map(command -> "assumed the result of request %s at %s on seats %s"
+                        .formatted(command.requestId(), command.timestamp(), command.keys()))
+                .toList();
+    }
 }
