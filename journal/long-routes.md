@@ -79,6 +79,8 @@ Of 18 scripted schedules with slow disks outside the quorum, 14 missed the bound
 
 **Cost.** A replica with a stuck prefix refuses from a lag of 1 s instead of 2.5 s, also on direct routes. With any relayed route, `OUTCOME_UNKNOWN` comes
 after 4.7 s instead of 2.5 s, which delays a client that does not hedge.
+An independent tester (a model) measured the first cost: with two replicas down and 100 commands/s, a replica whose syncs rise to 120 to 180 ms refuses 6 to 32
+of the next 300 commands, and refused none before. It also made the client [refuse its backlog](short-outage-refuses-backlog.md) after a short outage.
 
 **What failed.** Refusing by the time since the own prefix last advanced left 15 of those 18 schedules failing. Counting no coordinator as lagging on long routes, or not
 halving the backoff there for a rival that has just failed, changed nothing beyond noise. Recoverers still preempt each other.

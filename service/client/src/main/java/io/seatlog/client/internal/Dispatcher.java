@@ -236,7 +236,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
             batch.recordRefusal(index, status, retryDelayMillis);
         }
         if (status == Status.OVERLOADED) {
-            shortages.recordShortage(nowNanos);
+            shortages.recordShortage(status, nowNanos);
         }
         Transmission retry = openRetry;
         if (retry == null

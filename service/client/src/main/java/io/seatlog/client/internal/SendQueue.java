@@ -126,7 +126,7 @@ final class SendQueue {
 
     /** Returns false if the commands may wait longer. */
     private boolean refuseIfDue(Transmission transmission, Status refusal, long nowNanos) {
-        shortages.recordShortage(nowNanos);
+        shortages.recordShortage(refusal, nowNanos);
         boolean isDue = nowNanos - transmission.batch.flushNanos >= shortages.getMaxWaitNanos(refusal, nowNanos);
         if (isDue) {
             refuseCommands.accept(transmission, refusal);

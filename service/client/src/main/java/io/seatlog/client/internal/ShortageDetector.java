@@ -13,17 +13,24 @@ final class ShortageDetector {
     private long firstShortageNanos;
     private long lastShortageNanos;
 
+    /** Until then, overload counts as part of the last outage, since replicas refuse commands until they have recovered. */
+    private long outageLimitEndNanos;
+
     ShortageDetector(long requestTimeoutNanos, long nowNanos) {
         maxBriefOverloadNanos = requestTimeoutNanos / 10;
         maxBriefOutageNanos = requestTimeoutNanos / 4;
         sustainedWaitNanos = requestTimeoutNanos / 40;
         lastShortageNanos = nowNanos - sustainedWaitNanos;
+        outageLimitEndNanos = nowNanos;
     }
 
     /** Records that no replica could take a command, or that one answered with OVERLOADED. */
-    void recordShortage(long nowNanos) {
+    void recordShortage(Status refusal, long nowNanos) {
         if (!hasShortage(nowNanos)) {
             firstShortageNanos = nowNanos;
+        }
+        if (refusal == Status.NO_QUORUM) {
+            outageLimitEndNanos = nowNanos + maxBriefOutageNanos;
         }
         lastShortageNanos = nowNanos;
     }
@@ -34,7 +41,8 @@ final class ShortageDetector {
 
     /** Returns the time from its flush after which a command that cannot have executed ends as {@code refusal}. */
     long getMaxWaitNanos(Status refusal, long nowNanos) {
-        long maxBriefNanos = refusal == Status.OVERLOADED ? maxBriefOverloadNanos : maxBriefOutageNanos;
+        boolean isOutage = refusal != Status.OVERLOADED || nowNanos - outageLimitEndNanos < 0;
+        long maxBriefNanos = isOutage ? maxBriefOutageNanos : maxBriefOverloadNanos;
         return getDurationNanos(nowNanos) < maxBriefNanos ? maxBriefNanos : sustainedWaitNanos;
     }
 

@@ -121,6 +121,57 @@ class CreditsTest {
         assertThat(client.awaitResults()).allMatch(result -> result.latencyMillis() < 3_000);
     }
 
+    /** The replicas are ready after the heal, but grant no credits until their own prefixes are recovered. */
+    @Test
+    void backlogOfAShortOutageWaitsForCredits() {
+        runOutageWithoutCredits(1_500);
+        client.runLoad(600);
+        setCredits(10_000, 10_000, 10_000);
+
+        assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
+    }
+
+    /** No command waits while the backlog is in transit, so the refusals start a new shortage. */
+    @Test
+    void backlogOfAShortOutageIsRetriedAfterARefusal() {
+        runOutageWithoutCredits(1_200);
+        client.replicas.forEach(replica -> {
+            replica.credits = 10_000;
+            replica.status = Status.OVERLOADED;
+            replica.uplinkDelayNanos = batch -> batch.getPing() == 0 ? 300_000_000 : 0;
+        });
+        client.scheduler.runTasksFor(800);
+        client.replicas.forEach(replica -> replica.status = Status.OK);
+
+        assertThat(client.awaitResults())
+                .extracting(Result::status)
+                .containsOnly(Status.OK);
+    }
+
+    @Test
+    void overloadAfterAnOutageIsRefusedWithinTheOutageLimit() {
+        runOutageWithoutCredits(1_500);
+        client.runLoad(2_000);
+
+        assertThat(client.awaitResults())
+                .allMatch(result -> result.status() == Status.OVERLOADED && result.latencyMillis() <= 2_505)
+                .filteredOn(result -> result.tag() > 2_500)
+                .allMatch(result -> result.latencyMillis() <= 255);
+        client.scheduler.runTasksFor(300);
+        client.sendCommand();
+        assertThat(client.awaitResults())
+                .last()
+                .extracting(Result::latencyMillis)
+                .isEqualTo(1_000L);
+    }
+
+    private void runOutageWithoutCredits(int durationMillis) {
+        client.replicas.forEach(replica -> replica.advisesHedging = true);
+        setCredits(0, 0, 0);
+        client.runLoad(durationMillis);
+        client.replicas.forEach(replica -> replica.advisesHedging = false);
+    }
+
     @Test
     void longOutageLeavesOnlyAShortBacklog() {
         client.replicas.forEach(replica -> replica.advisesHedging = true);
