@@ -73,7 +73,7 @@ With that fix, one run of the command above on 8 idle cores took 6.2 s. Traces o
 
 | Cause | Fix | Cost |
 |---|---|---|
-| The first round trip of a burst, 550,000 commands, was admitted before any delay showed | New commands wait while the cluster has 40,000 more unexecuted ones than it has recently executed (`ExecutionWindow`). That admitted about 200,000 | In the simulator, the slowest command of a step from idle to the peak takes 340 instead of 213 ms. None is refused |
+| The first round trip of a burst, 550,000 commands, was admitted before any delay showed | New commands wait while the cluster has 40,000 more unexecuted ones than it has recently executed (`ExecutionWindow`). That admitted about 200,000 | In the simulator, the slowest command of a step from idle to the peak takes 340 instead of 213 ms. None is refused, except [on slow disks](burst-on-slow-disks-is-refused.md) |
 | Each idle stream held a grant of 327,000 commands for up to 1 s. Clients spent those on all other replicas at once, and answers on these streams took 2 to 3 s. The hedges of those commands were lost in the crash, or filled the queues of retries | A grant is at most 24,000 plus twice the stream's pending commands | A client that moves over 80,000 commands/s to a distant replica can wait a round trip more |
 | Replicas without CPU time fell silent in turn, which clients took for [congestion](hedge-storm.md). They left the killed replica only when its sockets closed, after 1.2 s | While a replica grants no credits, congestion extends the silence timeout by 500 ms instead of 2 s | A client with a slow uplink hedges sooner in an overload |
 

@@ -25,12 +25,18 @@ final class LatencySimulation {
     /**
      * @param rate commands per second, over all regions
      * @param bottleneck a disk becomes one in the first 5 s of the load, and another resource is one from the start
+     * @param extraSyncMicros added to each sync of every replica, from {@link #SLOW_SYNC_START_MICROS}
      */
     record Options(
             FaultSchedule faults,
             int rate,
             PlantedBug bug,
-            @Nullable Bottleneck bottleneck) {
+            @Nullable Bottleneck bottleneck,
+            long extraSyncMicros) {
+        Options(FaultSchedule faults, int rate, PlantedBug bug, @Nullable Bottleneck bottleneck) {
+            this(faults, rate, bug, bottleneck, 0);
+        }
+
         Options(FaultSchedule faults, int rate, PlantedBug bug) {
             this(faults, rate, bug, null);
         }
@@ -38,6 +44,8 @@ final class LatencySimulation {
 
     /** The suspicion timeouts are longer for 5 s after the message gaps of a start. */
     private static final long LOAD_START_MICROS = 7 * SECOND;
+
+    private static final long SLOW_SYNC_START_MICROS = 2 * SECOND;
 
     private static final long LOAD_END_MICROS = LOAD_START_MICROS + 20 * SECOND;
 
@@ -133,6 +141,11 @@ final class LatencySimulation {
         cluster.network.setLatencies(Regions::getOneWayMicros);
         servers.forEach(SimulatedServer::startProcess);
         StateBoundsChecker.startSampling(cluster);
+        if (options.extraSyncMicros > 0) {
+            scheduler.schedule(
+                    SLOW_SYNC_START_MICROS,
+                    () -> cluster.hosts.forEach(host -> host.extraSyncMicros = options.extraSyncMicros));
+        }
         options.faults.scheduleCuts(
                 new LinkCuts(scheduler, cluster.network, new SeededRandom(~seed), LOAD_START_MICROS));
         if (options.faults == FaultSchedule.ISOLATED_REGIONS) {
