@@ -143,9 +143,7 @@ class CreditsTest {
         client.scheduler.runTasksFor(800);
         client.replicas.forEach(replica -> replica.status = Status.OK);
 
-        assertThat(client.awaitResults())
-                .extracting(Result::status)
-                .containsOnly(Status.OK);
+        assertThat(client.awaitResults()).extracting(Result::status).containsOnly(Status.OK);
     }
 
     @Test
