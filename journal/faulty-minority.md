@@ -43,6 +43,27 @@ pulls for a fixed 2.2 s, which could use up most of the extra second too, and fa
 The other two cases failed before the fix, with one and two snapshots and 34 and 67 unknown commands, but a review found that they now pass
 with `PullRetention` disabled. These tests show the removal of this step, not that no other schedule can miss the bound.
 
+## One lost pull used up the retention
+
+**Found by** a developer (a model): `FaultyMinorityTest.quorumNeedsNoSnapshotForTheDecisionsOfLossyReplicas` failed with 70% loss and lost pulls,
+after unrelated changes had shifted its schedule.
+
+**Cause.** A pull for a gap of over 1 s counted as large and got three timeouts, even for a few proposals. Between regions that is 0.76 to 1.04 s,
+so `PullRetention` could end before a second source had answered. Here a pull was lost 0.2 s before the loss ended, and blocked the next for 0.76 s.
+The next two went to the lossy replicas, whose failures were longest ago.
+
+**Fix.** A pull gets one timeout if the coordinator's byte rate puts the gap at 8 KiB or less, and its source has delivered no more than that.
+
+**Cost.** If a burst follows a low rate and its answer is late, it is requested from another peer after one timeout instead of three.
+
+**Test.** `CatchUpTest.repeatsLostPullOfFewBytesAfterOneTimeout` fails without the fix. The simulator test is unchanged. Of 50 schedules each, 5 failed with
+70% loss and 2 with 60% before the fix, and 1 and 0 with it. Without `PullRetention`, 10 of 10 still fail. The fix has not been shown on processes.
+
+**Limit.** In the remaining schedule, both lossy replicas are asked before a healthy one, which takes longer than the retention. The replica installs a
+snapshot, and its commands still execute within 5 s.
+
+**Failed fixes.** With 70% loss, 5 of 50 still failed if a source that had answered a later pull did not count as failed, and 3 if any delivered byte kept the three timeouts.
+
 ## Two crashes beside a full laggard
 
 **Found by** a developer (a model).

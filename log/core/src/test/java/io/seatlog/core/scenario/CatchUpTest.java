@@ -62,6 +62,27 @@ class CatchUpTest extends Scenario {
         settleCluster();
     }
 
+    @Test
+    void repeatsLostPullOfFewBytesAfterOneTimeout() {
+        startCluster();
+        submitRequest(R0, createRequest("known", KEY));
+        runFor(200 * MILLISECOND);
+        cluster.addDropRule(CatchUpTest::isDataForR4);
+        for (int index = 0; index < 10; index++) {
+            submitRequest(R0, createRequest("x" + index, KEY));
+            runFor(200 * MILLISECOND);
+        }
+        cluster.sentPackets.clear();
+        runUntil(() -> !listPulls(R0).isEmpty());
+
+        // Without latency, the retransmission timeout is about 150 ms.
+        runFor(250 * MILLISECOND);
+
+        assertThat(listPulls(R0)).hasSize(2);
+        cluster.clearDropRules();
+        settleCluster();
+    }
+
     /** The source of the last pull of R0's instances delivers one proposal every 100 ms, for a second. */
     private void deliverPayloadsSlowly() {
         int source = listPulls(R0).getLast().receiver();

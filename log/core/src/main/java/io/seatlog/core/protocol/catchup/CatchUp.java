@@ -41,6 +41,9 @@ public final class CatchUp {
 
     private static final long MIN_ANSWER_BYTES = 16 << 10;
 
+    /** An answer of this size fits into TCP's initial congestion window, so it takes one round trip. */
+    private static final long SMALL_ANSWER_BYTES = 8 << 10;
+
     /** The span of timestamps from which the bytes of a gap are estimated. */
     private static final long RATE_SAMPLE = 1_000_000;
 
@@ -71,6 +74,10 @@ public final class CatchUp {
 
         boolean isAnswered;
         boolean isLarge;
+
+        /** Whether the gap spans enough time for {@link #isLarge}, but is estimated at {@link #SMALL_ANSWER_BYTES} or less. */
+        boolean expectsSmallAnswer;
+
         long pulledAt;
 
         /** The proposals that the source has delivered since, for any pull. */
@@ -259,10 +266,14 @@ public final class CatchUp {
         // A peer that is the only route to the coordinator is asked for all it has. Otherwise newer data is in flight.
         boolean isRelayed = (detector.getSuspectedMask() >> coordinator & 1) != 0;
         var bounds = new Interval(decidedThrough, isRelayed ? reportedKnown + Timeouts.CONTACT : reportedKnown);
-        long sliceEnd = findSliceEnd(coordinator, knownThrough);
+        long sliceEnd = findSliceEnd(coordinator, knownThrough, SLICE_BYTES);
         boolean isSlice = sliceEnd < reportedKnown;
         var pull = new OpenPull(source, isSlice ? bounds.intersect(0, sliceEnd) : bounds, isSlice);
         pull.isLarge = isSlice || reportedKnown - knownThrough > Timeouts.STUCK_LAG;
+        // Without a byte rate, the size of the gap is unknown.
+        pull.expectsSmallAnswer = pull.isLarge
+                && sliceEnd != Long.MAX_VALUE
+                && reportedKnown <= findSliceEnd(coordinator, knownThrough, SMALL_ANSWER_BYTES);
         sendPull(coordinator, pull);
     }
 
@@ -291,7 +302,7 @@ public final class CatchUp {
             long through = pulls.stream()
                     .mapToLong(pull -> pull.bounds.after())
                     .filter(start -> start > after)
-                    .reduce(Math.min(findSliceEnd(coordinator, after), bounds.through()), Math::min);
+                    .reduce(Math.min(findSliceEnd(coordinator, after, SLICE_BYTES), bounds.through()), Math::min);
             var pull = new OpenPull(source, new Interval(after, through), true);
             pull.isLarge = true;
             sendPull(coordinator, pull);
@@ -299,14 +310,14 @@ public final class CatchUp {
     }
 
     /** Assumes that the coordinator has kept the byte rate that it had at the end of its known prefix. */
-    private long findSliceEnd(int coordinator, long after) {
+    private long findSliceEnd(int coordinator, long after, long sliceBytes) {
         long knownThrough = store.getKnownThrough(coordinator);
         long byteCount = 0;
         for (Instance instance :
                 store.getLog(coordinator).instances.listEntries(knownThrough - RATE_SAMPLE, knownThrough)) {
             byteCount += MessageSizes.estimateBytes(instance.proposal);
         }
-        return byteCount == 0 ? Long.MAX_VALUE : after + RATE_SAMPLE * SLICE_BYTES / byteCount;
+        return byteCount == 0 ? Long.MAX_VALUE : after + RATE_SAMPLE * sliceBytes / byteCount;
     }
 
     private void sendPull(int coordinator, OpenPull pull) {
@@ -366,7 +377,9 @@ public final class CatchUp {
             return false;
         }
         long timeout = Math.min(pull.source.getRetransmissionTimeout(), detector.getRetransmissionTimeout());
-        boolean mayBeSending = pull.isSlice || (pull.isLarge && pull.source.failedAt <= pull.pulledAt);
+        // Three timeouts for a lost pull can exceed PULL_RETENTION, so a small answer gets only one.
+        boolean isSmall = pull.expectsSmallAnswer && pull.receivedBytes <= SMALL_ANSWER_BYTES;
+        boolean mayBeSending = pull.isSlice || (pull.isLarge && !isSmall && pull.source.failedAt <= pull.pulledAt);
         return clock.getMonotonicMicros() - pull.progressAt >= timeout * (mayBeSending ? 3 : 1);
     }
 
