@@ -196,7 +196,11 @@ public final class AdmissionController {
     }
 
     private void addTokens(PacedQueue queue, long elapsedMicros) {
-        queue.addTokens(limit.computeRate(getRecentRate(queue)), elapsedMicros);
+        // A saturated link carries only one replica's share. Retries above that rate become Nop and are proposed again.
+        double recentRate = load.hasSaturatedLinks()
+                ? Math.max(queue.getAverageRate(), (double) load.getMeanRate())
+                : getRecentRate(queue);
+        queue.addTokens(limit.computeRate(recentRate), elapsedMicros);
     }
 
     /** Each replica is entitled to an equal share for new commands, and to half of the cluster's rate for retries. */

@@ -80,6 +80,11 @@ public final class ClusterLoad {
         return totalRate / Math.max(1, delays.size());
     }
 
+    /** Whether this replica's links to every quorum exceeded the target delay within {@link Timeouts#MAX_QUEUE_DELAY}. */
+    boolean hasSaturatedLinks() {
+        return clock.getMonotonicMicros() < linksSaturatedUntil;
+    }
+
     /** Returns the delay from which a replica counts as faulty. */
     long getOutlierMicros() {
         return Timeouts.TARGET_QUEUE_DELAY + OUTLIER_FACTOR * quorumDelayMicros;
@@ -120,7 +125,7 @@ public final class ClusterLoad {
         }
         // At the rate that saturates a quorum's links, a longer queue on a link of the same bandwidth would never
         // drain.
-        if (clock.getMonotonicMicros() < linksSaturatedUntil
+        if (hasSaturatedLinks()
                 || !containsPunctualQuorum(config.thresholds().getAllMask(), detector.getCommitTimeout())) {
             // Each sender may have a different congested link. None of them is then a fault of a minority.
             for (Peer peer : detector.getPeers()) {
