@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -38,9 +39,6 @@ public final class ClusterClock {
     /** After a majority has been sampled, the time left for a distant peer to report an established time. */
     private static final long SAMPLE_GRACE = 400_000;
 
-    /** A peer's monotonic clock that gains more than this on the own one shows that the own one may have stood still. */
-    private static final long STANDSTILL_THRESHOLD = 100_000;
-
     private static final long NO_OFFSET = Long.MIN_VALUE;
 
     private enum Phase {
@@ -62,8 +60,10 @@ public final class ClusterClock {
     /** 0 before the first sample. A jump of the own clock lengthens a round trip, so only the shortest counts. */
     private final long[] minRoundTripByPeer;
 
-    /** The upper bound of the peer's monotonic clock minus the own one, by its last sample. */
-    private final Map<Integer, Long> maxMonotonicOffsetByPeer = new TreeMap<>();
+    private final ClockJumpFilter jumpFilter;
+
+    /** The peers that were sampled since the last discard. Only they can show or rule out another standstill. */
+    private final Set<Integer> sampledPeers = new TreeSet<>();
 
     /** When a heartbeat of the peer last showed no standstill. */
     private final long[] verifiedAtByPeer;
@@ -97,6 +97,7 @@ public final class ClusterClock {
         reportedMicrosByPeer = new long[replicaCount];
         minRoundTripByPeer = new long[replicaCount];
         verifiedAtByPeer = new long[replicaCount];
+        jumpFilter = new ClockJumpFilter(majoritySize);
     }
 
     public void setConnectMicros(long micros) {
@@ -152,7 +153,7 @@ public final class ClusterClock {
     public boolean isVerifiedAfter(long micros) {
         int clockCount = 1;
         for (long verifiedAt : verifiedAtByPeer) {
-            clockCount += verifiedAt > micros + STANDSTILL_THRESHOLD ? 1 : 0;
+            clockCount += verifiedAt > micros + ClockJumpFilter.STANDSTILL_THRESHOLD ? 1 : 0;
         }
         return clockCount >= majoritySize;
     }
@@ -244,11 +245,12 @@ public final class ClusterClock {
 
     /** Takes the monotonic time of any heartbeat. A delay can only make it seem earlier. */
     public void detectStandstill(int peer, long peerMonotonicMicros) {
-        Long maxOffset = maxMonotonicOffsetByPeer.get(peer);
-        if (maxOffset == null) {
+        boolean hasGained = jumpFilter.detectGain(peer, peerMonotonicMicros - monotonicMicros);
+        if (!sampledPeers.contains(peer)) {
             return;
         }
-        if (peerMonotonicMicros - monotonicMicros > maxOffset + STANDSTILL_THRESHOLD) {
+        if (hasGained) {
+            jumpFilter.recordJump(peer, monotonicMicros);
             discardSamples();
         } else {
             verifiedAtByPeer[peer] = monotonicMicros;
@@ -258,13 +260,18 @@ public final class ClusterClock {
     /** After a standstill, queued heartbeats would pass as fresh, so only echoes of later samples count. */
     private void discardSamples() {
         samplesByPeer.clear();
-        maxMonotonicOffsetByPeer.clear();
+        sampledPeers.clear();
+        lackedMajorityAt = monotonicMicros;
         recentSendTimes.clear();
         hasAppliedSamples = false;
     }
 
     public void addSample(int peer, ClockSample sample, long roundTripMicros) {
-        maxMonotonicOffsetByPeer.put(peer, sample.monotonicMicros() - monotonicMicros + roundTripMicros);
+        if (jumpFilter.isExcluded(peer, monotonicMicros)) {
+            return;
+        }
+        sampledPeers.add(peer);
+        jumpFilter.recordSample(peer, sample.monotonicMicros() - monotonicMicros + roundTripMicros, monotonicMicros);
         long previousMinimum = minRoundTripByPeer[peer] == 0 ? Long.MAX_VALUE : minRoundTripByPeer[peer];
         minRoundTripByPeer[peer] = Math.min(previousMinimum, Math.max(1, roundTripMicros));
         long wall = sample.wallMicros() - monotonicMicros;
@@ -320,7 +327,11 @@ public final class ClusterClock {
         maxLagMicros =
                 readings.findMajorityUpperBound(offset, offset + FutureRequestId.MAX_LEAD_MICROS + retryWindowMicros)
                         - offset;
-        hasAppliedSamples = true;
+        // The first majority after a discard may include a fast clock, which the remaining samples would outvote.
+        hasAppliedSamples = hasAppliedSamples
+                || getMaxLagMicros() == 0
+                || !isAwaitingPeers
+                || samplesByPeer.size() >= jumpFilter.countRecentPeers(monotonicMicros);
     }
 
     /**
