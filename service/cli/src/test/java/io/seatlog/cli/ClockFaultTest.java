@@ -106,16 +106,16 @@ class ClockFaultTest {
     void rewoundBackupRestoresClusterWhoseTimeIsAhead() throws Exception {
         Path backup = directory.resolve("ahead.backup");
         String expiredId = "--request-id=" + RequestIds.createRequestId();
-        try (TestDeployment ahead =
-                restoreCluster("ahead", writeEmptyBackup(Instant.now().plus(DAY)))) {
+        Instant storedTime = Instant.now().plus(DAY);
+        try (TestDeployment ahead = restoreCluster("ahead", writeEmptyBackup(storedTime))) {
             ahead.startReplicas();
             Path config = ahead.configFile;
             waitForNotice(config, "tokyo: The stored cluster time is more than 1 s ahead");
             assertThat(runClient(config, "hold", 4, "--owner", 7, expiredId).output())
                     .contains("REQUEST_EXPIRED");
-            submitFromFuture(config, "hold", 1, 2, "--owner", 7, "--ttl", "1h");
-            submitFromFuture(config, "purchase", 1, "--owner", 7);
-            submitFromFuture(config, "hold", 3, "--owner", 7, "--ttl", "1ms");
+            submitFromFuture(config, storedTime, "hold", 1, 2, "--owner", 7, "--ttl", "1h");
+            submitFromFuture(config, storedTime, "purchase", 1, "--owner", 7);
+            submitFromFuture(config, storedTime, "hold", 3, "--owner", 7, "--ttl", "1ms");
             requireSuccess(runClient(config, "backup", backup));
         }
 
@@ -159,9 +159,10 @@ class ClockFaultTest {
         return deployment;
     }
 
-    /** Submits a command as a client whose clock is a day ahead. */
-    private static void submitFromFuture(Path config, Object... arguments) {
-        requireSuccess(runClient(config, ObjectArrays.concat(arguments, "--request-id=" + createFutureRequestId(DAY))));
+    /** The ID has the time at which the cluster started. One that leads cluster time would lengthen a hold. */
+    private static void submitFromFuture(Path config, Instant storedTime, Object... arguments) {
+        UUID requestId = createFutureRequestId(Duration.between(Instant.now(), storedTime));
+        requireSuccess(runClient(config, ObjectArrays.concat(arguments, "--request-id=" + requestId)));
     }
 
     private static UUID createFutureRequestId(Duration lead) {
