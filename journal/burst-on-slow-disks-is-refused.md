@@ -17,7 +17,8 @@ In the simulator, at a hundredth of the real rates and 300 ms per sync:
 
 Before the first commands execute, a replica cannot tell the first case from the others. A timely refusal breaks no promise, so the step stays fixed.
 
-**Cost.** The refusals above.
+**Cost.** The refusals above. The window also costs on healthy disks, in `bench --workload step --rate 400000 --duration 12s`. On 16 idle cores nothing was refused, and the
+slowest answer took 0.6 and 1.1 s, against 0.4 s without it. On 10 cores of a contended host, 1.03 and 1.06 million commands executed, against 1.30 and 1.40 million.
 
 **Also open.** The last row exceeds 5 s with the fixed step too, and takes 6.5 s at 200 ms per sync. A developer (a model) found that in the simulator. It has not been traced, or tried on processes.
 

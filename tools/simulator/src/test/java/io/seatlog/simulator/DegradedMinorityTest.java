@@ -65,7 +65,7 @@ class DegradedMinorityTest {
             executedCount += countAnswers(answers, ~slowMask, Outcome.EXECUTED);
         }
 
-        assertThat(executedCount / (3 * 22.0 * rate * 3 / 5)).isGreaterThan(0.97);
+        assertThat(executedCount / (3 * 22.0 * rate * 3 / 5)).isGreaterThan(0.985);
     }
 
     @Test

@@ -94,6 +94,24 @@ class SlowDiskTest {
         });
     }
 
+    /** A later rejoin of that replica would wait for the extended limit. */
+    @Test
+    @ExpectedToFail(
+            value = "the estimate of the sync delay does not decay in a pause",
+            withExceptions = Violation.class)
+    void replicaExtendsNoLimitForSlowSyncsThatEndedDuringItsPause() {
+        var script = new ScriptedCluster(3);
+        script.cluster.hosts.forEach(host -> host.extraSyncMicros = 800 * MILLISECOND);
+        script.scheduler.advanceTime(6 * SECOND);
+        script.getHost(1).getProcess().setPaused(true);
+        script.cluster.hosts.forEach(host -> host.extraSyncMicros = 0);
+        script.scheduler.advanceTime(12 * SECOND);
+
+        script.getHost(1).getProcess().setPaused(false);
+
+        script.assertProgress(0b101);
+    }
+
     /** The limits still lead by over 20 s when the clock jumps. */
     @Test
     void replicaServesAfterMonotonicJumpWithinExtendedLimit() {

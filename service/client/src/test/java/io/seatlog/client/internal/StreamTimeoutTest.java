@@ -18,9 +18,11 @@ class StreamTimeoutTest {
     @Test
     @ExpectedToFail(value = "a dead link looks like a slow one", withExceptions = AssertionError.class)
     void replacesConnectionAfterTenSecondsIfTheLinkDropsPackets() {
-        client.first.pauseProcess();
-        client.runLoad(10_100);
+        client.replicas.forEach(FakeReplica::pauseProcess);
+        client.runLoad(9_900);
+        assertThat(client.first.resetCount).isZero();
 
+        client.runLoad(200);
         assertThat(client.first.resetCount).isOne();
     }
 
