@@ -10,6 +10,11 @@
   <artifactId>seatlog-simulator</artifactId>
   <description>Deterministic simulation of the core and the storage code.</description>
 
+  <properties>
+    <!-- These tests run in virtual time and share nothing. In one JVM they take 16 minutes. -->
+    <forkCount>4</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.seatlog</groupId>
