@@ -15,7 +15,6 @@ import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.ProposerState;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.model.CoreConfig;
-import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
@@ -33,7 +32,6 @@ import io.seatlog.core.protocol.catchup.CatchUpMonitor;
 import io.seatlog.core.protocol.catchup.Compaction;
 import io.seatlog.core.protocol.catchup.SnapshotFetcher;
 import io.seatlog.core.protocol.catchup.SnapshotSender;
-import io.seatlog.core.protocol.clock.ClockNotices;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.Acceptor;
 import io.seatlog.core.protocol.commit.EarlyMessages;
@@ -58,10 +56,8 @@ import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.InstanceStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -82,7 +78,6 @@ public final class ReplicaCore {
     private static final int MAX_PROPOSALS_PER_TURN = 250;
 
     private final int self;
-    private final HeapBudget heap;
     private final Counters counters = new Counters();
     private final Inbox inbox;
     private final Outbox outbox;
@@ -100,7 +95,6 @@ public final class ReplicaCore {
     private final Abstentions abstentions;
     private final RecoveryTrigger trigger;
     private final Recovery recovery;
-    private final RejoinNotices rejoinNotices;
     private final SnapshotFetcher snapshotFetcher;
     private final SnapshotSender snapshotSender;
     private final CatchUp catchUp;
@@ -111,21 +105,13 @@ public final class ReplicaCore {
     private final Compaction compaction;
     private final Submissions submissions;
     private final ClusterLoad load;
-    private final TableLimit tableLimit;
     private final Readiness readiness;
     private final AdmissionController admission;
     private final Heartbeats heartbeats;
     private final ResultComparison comparison;
+    private final StatusReporter statusReporter;
+    private final SnapshotInstaller snapshots;
     private final MessageDispatcher dispatcher;
-
-    /** The snapshot to restore at the start, or a peer's snapshot that is being saved. */
-    private @Nullable Snapshot pendingSnapshot;
-
-    /** A peer's snapshot that waits for the executor's last results, with which it must be compared. */
-    private @Nullable Snapshot fetchedSnapshot;
-
-    /** The log continues no snapshot with a lower watermark. */
-    private long requiredWatermark;
 
     private boolean hasWarmedUp;
     private boolean isRelaying;
@@ -142,7 +128,7 @@ public final class ReplicaCore {
     public ReplicaCore(CoreConfig config, @Nullable Snapshot snapshot, long seed) {
         var random = new SplittableRandom(seed);
         self = config.self();
-        heap = config.heap();
+        HeapBudget heap = config.heap();
         outbox = new Outbox(self, config.getReplicaCount());
         clock = new ClusterClock(config);
         store = new InstanceStore(config.getReplicaCount(), outbox);
@@ -159,7 +145,6 @@ public final class ReplicaCore {
         abstentions = new Abstentions(config, store, acceptor, detector, clock, counters);
         trigger = new RecoveryTrigger(config, store, detector, abstentions, clock);
         recovery = new Recovery(config, store, rejoin, detector, clock, outbox, counters, random);
-        rejoinNotices = new RejoinNotices(config.thresholds(), rejoin, detector, recovery);
         snapshotFetcher = new SnapshotFetcher(heap, detector, clock, outbox);
         snapshotSender = new SnapshotSender(config, snapshotFetcher, store, detector, clock, outbox, random);
         backlogLimit = new BacklogLimit(config, store, detector, clock, outbox);
@@ -170,7 +155,7 @@ public final class ReplicaCore {
         submissions = new Submissions(
                 Math.min(config.maxBatchCommands(), config.heap().getMaxBatchCommands()), clock, counters);
         load = new ClusterLoad(config, detector, clock);
-        tableLimit = new TableLimit(config, detector, feed, clock);
+        var tableLimit = new TableLimit(config, detector, feed, clock);
         catchUp = new CatchUp(store, detector, snapshotFetcher, backlogLimit, tableLimit, clock, outbox);
         comparison = new ResultComparison(config, feed, rejoin, clock, outbox, this::onComparisonChanged);
         readiness = new Readiness(
@@ -198,6 +183,38 @@ public final class ReplicaCore {
                 outbox,
                 counters);
         heartbeats = new Heartbeats(config, store, allocator, rejoin, detector, load, tableLimit, clock, outbox);
+        statusReporter = new StatusReporter(
+                heap,
+                counters,
+                clock,
+                store,
+                detector,
+                rejoin,
+                new RejoinNotices(config.thresholds(), rejoin, detector, recovery),
+                policy,
+                snapshotFetcher,
+                snapshotSender,
+                catchUpMonitor,
+                feed,
+                comparison,
+                load,
+                tableLimit,
+                readiness,
+                admission);
+        snapshots = new SnapshotInstaller(
+                store,
+                rejoin,
+                allocator,
+                proposer,
+                submissions,
+                snapshotFetcher,
+                snapshotSender,
+                compaction,
+                feed,
+                comparison,
+                clock,
+                outbox,
+                counters);
         dispatcher = new MessageDispatcher(
                 self,
                 store,
@@ -216,13 +233,9 @@ public final class ReplicaCore {
                 feed,
                 comparison,
                 outbox,
-                this::onSnapshotFetched);
+                snapshots::onSnapshotFetched);
         inbox = new Inbox(config.getReplicaCount(), heap.getMaxDeferredBytes(), dispatcher::handleEnvelope);
-        pendingSnapshot = snapshot;
-        if (snapshot != null) {
-            store.adoptSnapshot(snapshot.watermark());
-            clock.setLastKnownMicros(snapshot.watermark());
-        }
+        snapshots.loadSnapshot(snapshot);
     }
 
     /** Returns the first log record of a replica of a new cluster. With an empty log, a replica rejoins instead. */
@@ -237,7 +250,7 @@ public final class ReplicaCore {
             switch (message) {
                 case MembershipState state -> rejoin.restoreState(state);
                 case ProposerState state -> allocator.restoreState(state);
-                case SnapshotSaved(long watermark) -> requiredWatermark = watermark;
+                case SnapshotSaved(long watermark) -> snapshots.setRequiredWatermark(watermark);
                 case Diverged diverged -> comparison.markDiverged(diverged);
                 case Message.Disputes disputes -> comparison.restoreState(disputes);
                 case Message.StateLoss stateLoss -> comparison.restoreState(stateLoss);
@@ -253,7 +266,7 @@ public final class ReplicaCore {
 
     /** Whether the snapshot is as recent as the replayed log requires. Otherwise state has been lost. */
     public boolean isLogComplete() {
-        return requiredWatermark <= (pendingSnapshot == null ? 0 : pendingSnapshot.watermark());
+        return snapshots.isLogComplete();
     }
 
     /** Compares the replayed log with the last {@link Output#marker} since the machine booted, or null if there is none. */
@@ -311,11 +324,7 @@ public final class ReplicaCore {
         detector.start();
         rejoin.start();
         allocator.start();
-        compaction.start(pendingSnapshot == null ? 0 : pendingSnapshot.watermark());
-        if (pendingSnapshot != null) {
-            feed.restoreSnapshot(pendingSnapshot);
-            pendingSnapshot = null;
-        }
+        snapshots.start();
     }
 
     /** See {@link io.seatlog.command.CommandLog#submit}. The listener is called on the thread that owns this object. */
@@ -330,7 +339,7 @@ public final class ReplicaCore {
 
     /** Whether the snapshot to save is a peer's, for which this replica waits, or its final one. */
     public boolean isSnapshotUrgent() {
-        return pendingSnapshot != null || comparison.hasDiverged();
+        return snapshots.isSnapshotUrgent();
     }
 
     /** See {@link io.seatlog.command.CommandLog#getCredits}. */
@@ -374,40 +383,14 @@ public final class ReplicaCore {
             case ExecutorOutput.RetryJoined joined -> admission.onRetryJoined(joined.sequence(), joined.results());
             case ExecutorOutput.NotExecuted(long timestamp) -> submissions.onNotExecuted(timestamp);
             case ExecutorOutput.Progress progress -> feed.onProgress(progress);
-            case ExecutorOutput.Flushed _ -> saveFetchedSnapshot();
-            case ExecutorOutput.SnapshotCaptured(Snapshot snapshot)
-            when comparison.hasDiverged() -> saveFinalSnapshot(snapshot);
-            case ExecutorOutput.SnapshotCaptured(Snapshot snapshot) -> {
-                snapshotSender.onSnapshotCaptured(snapshot, feed.getProgress().deduplicationBytes());
-                compaction.onSnapshotCaptured(snapshot);
-            }
+            case ExecutorOutput.Flushed _ -> snapshots.saveFetchedSnapshot();
+            case ExecutorOutput.SnapshotCaptured(Snapshot snapshot) -> snapshots.onSnapshotCaptured(snapshot);
         }
     }
 
     /** Reports that an element of {@link Output#snapshots} is durable. */
     public void onSnapshotSaved(Snapshot snapshot) {
-        counters.add(Metric.SNAPSHOTS_SAVED_TOTAL, 1);
-        if (comparison.hasDiverged()) {
-            return;
-        }
-        compaction.onSnapshotSaved(snapshot);
-        requiredWatermark = snapshot.watermark();
-        store.logAnnouncements();
-        rejoin.appendState();
-        comparison.appendState();
-        outbox.appendRecord(allocator.getState(), 0);
-        if (snapshot != pendingSnapshot) {
-            return;
-        }
-        pendingSnapshot = null;
-        finishInstallation();
-        if (snapshot.watermark() > store.getDecidedWatermark()) {
-            counters.add(Metric.SNAPSHOTS_INSTALLED_TOTAL, 1);
-            store.adoptSnapshot(snapshot.watermark());
-            proposer.removeRounds(snapshot.watermark());
-            submissions.expireFlights(Long.MAX_VALUE);
-            feed.restoreSnapshot(snapshot);
-        }
+        snapshots.onSnapshotSaved(snapshot);
     }
 
     /** Proposes the queued commands and runs what is due. */
@@ -477,40 +460,7 @@ public final class ReplicaCore {
     }
 
     public LogStatus getStatus() {
-        ExecutorOutput.Progress progress = feed.getProgress();
-        Map<Metric, Long> metrics = counters.copyMetrics();
-        metrics.put(Metric.EXECUTED_COMMANDS_TOTAL, progress.executedCommandCount());
-        metrics.put(Metric.IN_FLIGHT_COMMANDS, admission.getInFlightCommandCount());
-        metrics.put(Metric.ADMISSION_RATE_LIMIT, admission.getRateLimit());
-        metrics.put(Metric.QUEUE_DELAY_MICROS, load.getOwnDelayMicros());
-        metrics.put(Metric.EXECUTION_LAG_MICROS, progress.watermark() == 0 ? 0 : readiness.getExecutionLagMicros());
-        metrics.put(Metric.EXECUTED_WATERMARK_MICROS, progress.watermark());
-        metrics.put(Metric.DECIDED_WATERMARK_MICROS, store.getDecidedWatermark());
-        metrics.put(Metric.CLOCK_OFFSET_MICROS, clock.getWallClockLeadMicros());
-        metrics.put(Metric.CLUSTER_TIME_OFFSET_MICROS, clock.getLeadOverMajorityMicros());
-        metrics.put(Metric.CLUSTER_TIME_DISAGREEMENTS_TOTAL, clock.getDisagreementCount());
-        metrics.put(Metric.GRAPH_INSTANCES, (long) progress.graphInstanceCount());
-        metrics.put(Metric.LARGEST_COMPONENT_INSTANCES, (long) progress.largestComponentSize());
-        metrics.put(Metric.LOOKAHEAD_ON, policy.isOn() ? 1L : 0L);
-        metrics.put(Metric.WARM_PEERS, (long) Integer.bitCount(getWarmPeerMask()));
-        metrics.put(Metric.DISK_LOST, rejoin.getDiskState() == DiskState.LOST ? 1L : 0L);
-        metrics.put(Metric.RETAINED_BYTES, store.getRetainedBytes());
-        long transferBytes = snapshotSender.countBytes() + snapshotFetcher.getRetainedBytes();
-        metrics.put(Metric.SNAPSHOT_TRANSFER_BYTES, transferBytes);
-        metrics.put(
-                Metric.SPARE_HEAP_BYTES,
-                heap.computeSpareBytes(store.getRetainedBytes(), progress.deduplicationBytes(), transferBytes));
-        metrics.put(Metric.DEDUPLICATION_BYTES, progress.deduplicationBytes());
-        metrics.put(Metric.DEDUPLICATION_LIMIT_BYTES, tableLimit.findMaxBytes());
-        List<Integer> suspected = detector.getPeers().stream()
-                .filter(peer -> peer.isSuspected)
-                .map(peer -> peer.index)
-                .toList();
-        List<String> notices = new ArrayList<>(rejoinNotices.listNotices());
-        notices.addAll(ClockNotices.listNotices(clock));
-        comparison.addStatus(metrics, notices);
-        catchUpMonitor.addNotices(notices, comparison.hasDisputedPeer());
-        return new LogStatus(admission.getState(), suspected, metrics, notices);
+        return statusReporter.getStatus();
     }
 
     public Map<RecoveryBranch, Long> getRecoveryBranchCounts() {
@@ -598,11 +548,6 @@ public final class ReplicaCore {
         return hasWarmedUp && admission.getState().isServing();
     }
 
-    private int getWarmPeerMask() {
-        return detector.getContactMask()
-                & detector.getPeerMask(peer -> peer.heartbeat != null && peer.heartbeat.isWarm());
-    }
-
     /** A diverged replica takes no part in the protocol. A disputed one does, but answers no command with a result. */
     private void onComparisonChanged() {
         if (comparison.hasDiverged()) {
@@ -614,33 +559,6 @@ public final class ReplicaCore {
             store.logAnnouncements();
             admission.refuseQueued();
             submissions.expireFlights(Long.MAX_VALUE);
-        }
-    }
-
-    private void onSnapshotFetched(Snapshot snapshot) {
-        fetchedSnapshot = snapshot;
-        feed.pauseExecution();
-    }
-
-    private void saveFetchedSnapshot() {
-        Snapshot snapshot = Objects.requireNonNull(fetchedSnapshot);
-        fetchedSnapshot = null;
-        if (comparison.checkSnapshot(snapshot) && compaction.saveSnapshot(snapshot)) {
-            pendingSnapshot = snapshot;
-        } else {
-            finishInstallation();
-        }
-    }
-
-    private void finishInstallation() {
-        snapshotFetcher.finishInstallation();
-        feed.resumeExecution();
-    }
-
-    /** Also replaces a peer's later snapshot that is being saved, since a diverged replica does not truncate its log. */
-    private void saveFinalSnapshot(Snapshot snapshot) {
-        if (snapshot.watermark() >= requiredWatermark) {
-            outbox.saveSnapshot(snapshot);
         }
     }
 }
