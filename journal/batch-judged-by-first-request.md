@@ -9,4 +9,4 @@ and its [use of a full laggard's reserve](unmarked-retries-miss-the-reserve.md).
 
 **Cost.** The protocol thread decodes each submission once more.
 
-**Tests.** `AdmissionTest.onlyTheOldRequestsOfABatchPassTheQueueOfNewCommands` and `BoundedStateTest.onlyRequestsFromBeforeTheQuorumLossUseTheReserveWithoutAMark`.
+**Tests.** `AdmissionTest.onlyTheOldRequestsOfABatchPassTheQueueOfNewCommands` and `LaggardReserveTest.onlyRequestsFromBeforeTheQuorumLossUseTheReserveWithoutAMark`.

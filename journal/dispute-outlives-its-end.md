@@ -14,7 +14,7 @@ overlap, of which a snapshot has 4,096, or three peers with independent states.
 
 **Cost.** One log record type.
 
-**Test.** `DivergenceTest.replicaThatMissedTheEndOfADisputeCatchesUpAfterAnyAbsence`.
+**Test.** `DisputeTest.replicaThatMissedTheEndOfADisputeCatchesUpAfterAnyAbsence`.
 
 ## After a repair by a restart
 
@@ -26,4 +26,4 @@ now serves after an absence of 18 minutes.
 
 **Rejected.** A logged withdrawal by the repaired replica: it may have crashed before it heard of the dispute.
 
-**Test.** `DivergenceTest.replicaThatMissedTheRepairByARestartCatchesUpAfterAnyAbsence`.
+**Test.** `DisputeTest.replicaThatMissedTheRepairByARestartCatchesUpAfterAnyAbsence`.

@@ -93,7 +93,7 @@ The fix has not been shown on processes: in four attempts, the laggard was not f
 **Cost.** The wire format changed, and a laggard can exceed its limit by the reserve. Only a snapshot frees the reserve, so repeated losses of the
 quorum during one transfer can use it up. Open commands then stay unknown as before.
 
-**Tests.** `FaultyMinorityTest.proposedCommandsAreDecidedWhileTheQuorumNeedsAFullLaggard`, and in `BoundedStateTest`
+**Tests.** `FaultyMinorityTest.proposedCommandsAreDecidedWhileTheQuorumNeedsAFullLaggard`, and in `LaggardReserveTest`
 `fullLaggardVotesOnOpenCommandsAndRetriesAfterTwoCrashes`, `everyCommandHasAnOutcomeIfTheLaggardBecomesFullInTheOnlyQuorum` and
 `retriesCannotExceedTheReserveOfAFullLaggard`.
 
@@ -104,9 +104,9 @@ the fourth and fifth ended as unknown.
 
 **Fix.** The reserve is larger by half, and that part takes no proposal that its coordinator stamped after requesting it.
 
-**Test.** `BoundedStateTest.fullLaggardVotesOnOpenCommandsAfterRepeatedQuorumLosses`.
+**Test.** `LaggardReserveTest.fullLaggardVotesOnOpenCommandsAfterRepeatedQuorumLosses`.
 
-**Still open.** The open commands alone can fill it (`BoundedStateTest.fullLaggardVotesAfterOpenCommandsHaveFilledTheReserve`, expected to fail).
+**Still open.** The open commands alone can fill it (`LaggardReserveTest.fullLaggardVotesAfterOpenCommandsHaveFilledTheReserve`, expected to fail).
 No finite reserve avoids that, since each loss adds commands that cannot be refused. Two ways remain, and neither was built: refusing all
 commands until the laggard has a snapshot lets one slow replica stop the sale, and forgetting votes needs a new safety argument.
 

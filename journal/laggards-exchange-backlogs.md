@@ -24,4 +24,4 @@ each fail without their part of the fix.
 
 **Still open.** With at most f ignored peers, it must vote on late proposals, and the simulator's check allows only recent ones. No seed has shown that.
 
-**Test.** `BoundedStateTest.laggardThatNeedsASnapshotStoresNoProposalOfARetainingPeerOutsideItsReserve`.
+**Test.** `LaggardReserveTest.laggardThatNeedsASnapshotStoresNoProposalOfARetainingPeerOutsideItsReserve`.

@@ -11,7 +11,7 @@ survivors got 503 for 12 to 22 s, until the laggard had its snapshot, although t
 
 **Cost.** The new commands of a client with a slow clock also use the reserve.
 
-**Test.** `BoundedStateTest.onlyRequestsFromBeforeTheQuorumLossUseTheReserveWithoutAMark`. In three runs on processes, all 18 HTTP clients
+**Test.** `LaggardReserveTest.onlyRequestsFromBeforeTheQuorumLossUseTheReserveWithoutAMark`. In three runs on processes, all 18 HTTP clients
 had their results within 4.3 s.
 
 **An exit.** In one of four reruns of the tester's script, the laggard, with a heap of 450 MiB on busy cores, exited with 1 before its backlog was

@@ -26,6 +26,6 @@ until the quorum's reports arrive, one every 250 ms. Snapshots have format 3, an
 
 **Limit.** Transfers before format 3 are unknown, so those states count as independent. A disk that is lost during a dispute withdraws its side.
 
-**Tests.** `DivergenceTest`: `disputeOutlivesSilenceAndRestarts`, `disputeOutlivesLogTruncation`, `copiesOfCorruptedStateDoNotOutvoteCorrectReplicas`,
+**Tests.** `DisputeTest` and `DivergenceTest`: `disputeOutlivesSilenceAndRestarts`, `disputeOutlivesLogTruncation`, `copiesOfCorruptedStateDoNotOutvoteCorrectReplicas`,
 `copiesDoNotOutvoteSourceThatHasLostTheirFault`, `neitherSideOfDisputeAcknowledgesCommands` and `replicaLearnsOfDisputeWithSilentPeersFromOtherReplica`.
 `BackupCaptureTest` covers a backup during which a dispute begins.
