@@ -13,6 +13,14 @@ A ping every quarter of `attemptTimeout` shows which commands only wait in the r
 
 **Cost.** Those pings. A replica that answers pings over half of `attemptTimeout` late looks like a slow link, and causes paced hedges.
 
-**Left open.** With the fix, one run took at most 2.8 s, but the other still had 14,568 commands over 5 s, and at most 5.9 s. That was not traced.
+**Left open.** With the fix, one run took at most 2.8 s, but the other still had 14,568 commands over 5 s, and at most 5.9 s. That run was not traced.
+In virtual time, two things miss 5 s:
+
+- A hedge follows `attemptTimeout` (1.8 s) and its rounds, and then waits in another overloaded replica. If replicas answer after 2.7 s,
+  as the slowest answers of an overload on processes do, commands take 5.2 s. With 2.2 s they meet the bound.
+- With answers after 2.2 s and other links that carry 5,000 commands/s each, a load of 8,000/s took up to 8.3 s.
+
+No fix was tried. Earlier or unpaced hedges would add to the overload, as in the [hedge storm](hedge-storm.md).
 
 **Tests.** `SlowLinkBacklogTest.hedgesBacklogInAnOverload` and `sendsNoHedgeInAnOverloadForCommandsThatWaitInTheReplica`.
+`hedgesBacklogIfOverloadedReplicasAnswerAfter2700Millis` shows the first case, and is expected to fail.

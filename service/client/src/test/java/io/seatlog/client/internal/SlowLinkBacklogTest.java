@@ -82,6 +82,34 @@ class SlowLinkBacklogTest {
         assertThat(getMaxLatencyMillis()).isLessThan(5_000);
     }
 
+    /** The nearest replica has taken thousands of commands, and every replica answers after {@code commitMillis}. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 2_200})
+    void hedgesBacklogInAnOverloadWithSlowAnswers(int commitMillis) {
+        client.replicas.forEach(replica -> {
+            replica.credits = 1_100;
+            replica.commitMillis = commitMillis;
+        });
+        client.first.credits = 4L * commitMillis;
+        client.refreshStates();
+        sendLoad(8, 3_000);
+        assertThat(client.results).extracting(Result::status).contains(Status.OVERLOADED);
+        new FairUplink(client.scheduler, 1).connectReplica(client.first);
+
+        sendLoad(8, 8_000);
+
+        assertThat(client.awaitResults().stream().map(Result::status).distinct())
+                .containsOnly(Status.OK, Status.OVERLOADED);
+        assertThat(getMaxLatencyMillis()).isLessThan(5_000);
+    }
+
+    /** Replica processes answer this late in an overload. The hedge follows attemptTimeout, and then takes that time too. */
+    @Test
+    @ExpectedToFail("journal/slow-link-in-overload.md")
+    void hedgesBacklogIfOverloadedReplicasAnswerAfter2700Millis() {
+        hedgesBacklogInAnOverloadWithSlowAnswers(2_700);
+    }
+
     /** The third replica answers every millisecond, so the silence timeout causes no ping. */
     @Test
     void sendsNoHedgeInAnOverloadForCommandsThatWaitInTheReplica() {
