@@ -6,11 +6,14 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
  * A monotonic clock that includes suspends of the machine, in microseconds. {@link System#nanoTime} excludes them, and the
  * protocol could not tell a suspend from a step of the wall clock. Linux reports CLOCK_BOOTTIME in /proc/uptime.
+ *
+ * <p>It never decreases, even if a faulty clock source or hypervisor makes {@link System#nanoTime} step back.
  */
 final class MonotonicClock {
     private static final long UPTIME_RESOLUTION = 10_000;
@@ -19,6 +22,10 @@ final class MonotonicClock {
     /** A resume advances the wall clock, so a larger change of its offset triggers a check at once. */
     private static final long MAX_WALL_OFFSET_CHANGE = 20_000;
 
+    /** The clock stands still for a backward step up to this size. Compensating the skew between processors would speed it up. */
+    private static final long MAX_UNCOMPENSATED_STEP = 20_000;
+
+    /** @param suspendedMicros includes the compensation of backward steps */
     private record Check(long awakeMicros, long wallOffset, long suspendedMicros) {}
 
     private final LongSupplier awakeClock;
@@ -31,6 +38,7 @@ final class MonotonicClock {
     /** An upper bound of the uptime minus the awake time at the start, so that no suspend is overestimated. */
     private final OptionalLong initialUptimeOffset;
 
+    private final AtomicLong latestMicros = new AtomicLong();
     private volatile Check lastCheck;
 
     /** @param awakeClock a monotonic clock that stands still during a suspend */
@@ -54,18 +62,30 @@ final class MonotonicClock {
     }
 
     long readMicros() {
+        // Both are read before the clock, so that a concurrent call neither looks like a step nor compensates one
+        // twice.
+        long previousMicros = latestMicros.get();
+        Check check = lastCheck;
         long awakeMicros = awakeClock.getAsLong();
         long wallOffset = wallClock.getAsLong() - awakeMicros;
-        Check check = lastCheck;
+        long micros = originOffset + awakeMicros + check.suspendedMicros;
         if (awakeMicros - check.awakeMicros >= CHECK_INTERVAL
-                || Math.abs(wallOffset - check.wallOffset) > MAX_WALL_OFFSET_CHANGE) {
-            check = measureSuspendedTime(awakeMicros, wallOffset);
+                || Math.abs(wallOffset - check.wallOffset) > MAX_WALL_OFFSET_CHANGE
+                || previousMicros - micros > MAX_UNCOMPENSATED_STEP) {
+            check = measureSuspendedTime(wallOffset);
+            micros = originOffset + check.awakeMicros + check.suspendedMicros;
         }
-        return originOffset + awakeMicros + check.suspendedMicros;
+        return micros > previousMicros ? latestMicros.accumulateAndGet(micros, Math::max) : previousMicros;
     }
 
-    private synchronized Check measureSuspendedTime(long awakeMicros, long wallOffset) {
+    private synchronized Check measureSuspendedTime(long wallOffset) {
+        long previousMicros = latestMicros.get();
+        long awakeMicros = awakeClock.getAsLong();
         long suspendedMicros = lastCheck.suspendedMicros;
+        long stepMicros = previousMicros - (originOffset + awakeMicros + suspendedMicros);
+        if (stepMicros > MAX_UNCOMPENSATED_STEP) {
+            suspendedMicros += stepMicros;
+        }
         if (initialUptimeOffset.isPresent()) {
             OptionalLong uptime = readUptimeMicros(uptimeFile);
             if (uptime.isPresent()) {

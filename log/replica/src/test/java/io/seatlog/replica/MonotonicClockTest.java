@@ -41,6 +41,31 @@ class MonotonicClockTest {
         assertThat(clock.readMicros()).isEqualTo(EPOCH + expectedMicros);
     }
 
+    @ParameterizedTest(name = "awake -{0} ms, wall -{1} ms, uptime {2}")
+    @CsvSource({
+        "300, 0, 100.00, 0",
+        "300, 300, 100.00, 0",
+        "30000, 0, 70.00, 0",
+        "30000, 30000, 70.00, 0",
+        "5, 0, 100.00, 5" // Skew between processors, which must not accumulate.
+    })
+    void continuesAfterBackwardStepOfAwakeClock(long awakeMillis, long wallMillis, String uptime, long lostMillis)
+            throws IOException {
+        Path file = Files.writeString(directory.resolve("uptime"), "100.00 7.00\n");
+        var clock = new MonotonicClock(() -> awakeMicros, () -> wallMicros, file);
+        assertThat(clock.readMicros()).isEqualTo(EPOCH);
+
+        awakeMicros -= awakeMillis * 1000;
+        wallMicros -= wallMillis * 1000;
+        Files.writeString(file, uptime + " 7.00\n");
+        assertThat(clock.readMicros()).isEqualTo(EPOCH);
+
+        awakeMicros += SECOND;
+        wallMicros += SECOND;
+        Files.writeString(file, (Double.parseDouble(uptime) + 1) + " 7.00\n");
+        assertThat(clock.readMicros()).isEqualTo(EPOCH + SECOND - lostMillis * 1000);
+    }
+
     @Test
     void countsAwakeTimeWithoutUptimeFile() {
         var clock = new MonotonicClock(() -> awakeMicros, () -> wallMicros, directory.resolve("missing"));

@@ -1,0 +1,19 @@
+# A backward step of the monotonic clock stopped a replica
+
+**Found by** a developer (a model), who followed a lead about a negative sync duration.
+
+**How it showed.** libfaketime set one replica's clocks back by 0.3 s at a time, under load. It stopped with `IllegalArgumentException: 0 > -289655` in `SyncLatency`.
+
+**Cause.** A sync is measured by `MonotonicClock`, which passed on a backward step of `System.nanoTime`. That takes a faulty clock source or hypervisor; a step of the
+wall clock alone cannot cause it. The whole pipeline and the core assume that this clock never decreases.
+
+**Fix.** `MonotonicClock` continues from its latest reading after a step of over 20 ms, and stands still for a smaller one. A check in `SyncLatency` would have left the other readers exposed.
+
+**Rejected.** Standing still for every step would stop all timers for an hour after a step of an hour. Compensating every step would speed up a clock that differs between processors.
+
+**Cost.** One atomic update per reading; not measured. If `/proc/uptime` stepped back too, later suspends are undercounted by that step.
+The transport and Netty read `System.nanoTime` directly, so by the code their pending timers are still late by the step.
+
+**Rerun.** On three processes, all served after 60 such steps, and after one step of an hour.
+
+**Test.** `MonotonicClockTest.continuesAfterBackwardStepOfAwakeClock`.
