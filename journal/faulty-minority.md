@@ -62,6 +62,10 @@ The next two went to the lossy replicas, whose failures were longest ago.
 **Limit.** In the remaining schedule, both lossy replicas are asked before a healthy one, which takes longer than the retention. The replica installs a
 snapshot, and its commands still execute within 5 s.
 
+That breaks no promise, so it has no test that is expected to fail. The promises allow a snapshot for a replica that is behind its peers' retention, and the script
+sets that retention to 0 instead of 256 MiB. In 200 schedules each at 14be403, 3 installed one snapshot with 70% loss and 2 with 60%. In all 400, every checker passed and every probe
+executed within 5 s. `replicaExecutesInTimeAlthoughItNeedsASnapshotForMissedDecisions` and `retryAfterALateSnapshotNeedsNoFaultyPrefix` force the snapshot, and require that bound.
+
 **Failed fixes.** With 70% loss, 5 of 50 still failed if a source that had answered a later pull did not count as failed, and 3 if any delivered byte kept the three timeouts.
 
 ## Two crashes beside a full laggard

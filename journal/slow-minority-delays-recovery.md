@@ -32,7 +32,7 @@ A run with that admission and without this fix had about 580,000, of up to 10.9 
 
 **Cost.** If a healthy replica fails beside two slow ones, the order of the candidates changes once its contact has lapsed, after 600 ms.
 
-**Test.** `DegradedMinorityTest.busyReplicasExecuteNearlyEverythingBesideTwoSlowDisks`.
+**Test.** `DegradedMinorityTest.busyReplicasExecuteNearlyEverythingBesideTwoSlowDisks` requires 98.5% executed. At 14be403 its schedule gave 99.3%, and seven others 97.8 to 99.5%, two of them below the threshold.
 
 **Still open.** The 5 s bound on saturated cores. On busy replicas, the detection and a ballot of three round trips can still outlast the request deadline. In nine runs at 600 commands/s,
 113 of the healthy replicas' 74,520 commands ended as unknown, and 399 were refused. `DegradedMinorityTest.busyReplicasExecuteEverythingBesideTwoSlowDisks`

@@ -19,11 +19,18 @@ class StreamTimeoutTest {
     @ExpectedToFail(value = "a dead link looks like a slow one", withExceptions = AssertionError.class)
     void replacesConnectionAfterTenSecondsIfTheLinkDropsPackets() {
         client.replicas.forEach(FakeReplica::pauseProcess);
-        client.runLoad(9_900);
-        assertThat(client.first.resetCount).isZero();
+        client.runLoad(10_100);
 
-        client.runLoad(200);
         assertThat(client.first.resetCount).isOne();
+    }
+
+    /** In the test above, a failure of this assertion would count as the expected one. */
+    @Test
+    void keepsSilentConnectionForTenSeconds() {
+        client.replicas.forEach(FakeReplica::pauseProcess);
+        client.runLoad(9_900);
+
+        assertThat(client.replicas).allMatch(replica -> replica.resetCount == 0);
     }
 
     @Test
