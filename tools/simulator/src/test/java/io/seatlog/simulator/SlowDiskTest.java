@@ -96,9 +96,6 @@ class SlowDiskTest {
 
     /** A later rejoin of that replica would wait for the extended limit. */
     @Test
-    @ExpectedToFail(
-            value = "the estimate of the sync delay does not decay in a pause",
-            withExceptions = Violation.class)
     void replicaExtendsNoLimitForSlowSyncsThatEndedDuringItsPause() {
         var script = new ScriptedCluster(3);
         script.cluster.hosts.forEach(host -> host.extraSyncMicros = 800 * MILLISECOND);

@@ -468,7 +468,8 @@ public final class ReplicaCore {
     }
 
     private void runChecks() {
-        rejoin.runChecks(decisionMonitor.checkDecisionsPossible(rejoin.isVoting()), load.getSyncDelayMicros());
+        rejoin.runChecks(
+                decisionMonitor.checkDecisionsPossible(rejoin.isVoting()), load.computeCurrentSyncDelayMicros());
         clock.adjustOffset();
         detector.updateSuspicions(
                 inbox.getDeferredMask(), recovery.estimateBusyMicros() + 2 * load.getQuorumStallMicros());

@@ -33,6 +33,7 @@ public final class ClusterLoad {
     private long quorumDelayMicros;
     private long queueingMicros;
     private long syncDelayMicros;
+    private long syncDelayUpdatedAt;
     private long linksSaturatedUntil;
 
     public ClusterLoad(CoreConfig config, FailureDetector detector, ClusterClock clock) {
@@ -64,6 +65,12 @@ public final class ClusterLoad {
     /** Returns what slow syncs in every quorum add to each message. Slow disks of a minority count as a fault instead. */
     public long getSyncDelayMicros() {
         return syncDelayMicros;
+    }
+
+    /** Returns {@link #getSyncDelayMicros} less any pause of this process since its update, in which syncs may have become fast. */
+    public long computeCurrentSyncDelayMicros() {
+        long pauseMicros = clock.getMonotonicMicros() - syncDelayUpdatedAt - Timeouts.IDLE_HEARTBEAT_INTERVAL;
+        return Math.max(0, syncDelayMicros - Math.max(0, pauseMicros));
     }
 
     /** Returns the longest queueing delay among the replicas that are not faulty. */
@@ -140,7 +147,8 @@ public final class ClusterLoad {
         long decayMicros = Math.max(elapsedMicros, syncDelayMicros * elapsedMicros / Timeouts.CONTACT);
         syncDelayMicros = Math.max(
                 Math.clamp(2 * (quorumLatencyMicros - Timeouts.HEALTHY_SYNC), 0, Timeouts.MAX_SYNC_DELAY),
-                syncDelayMicros - decayMicros);
+                computeCurrentSyncDelayMicros() - decayMicros);
+        syncDelayUpdatedAt = clock.getMonotonicMicros();
         // Syncs are measured only once they end. Until then, the peers' silence may have the same cause as the own one.
         detector.setSyncDelayMicros(Math.clamp(
                 ownWaitMicros > Timeouts.HEALTHY_SYNC ? ownWaitMicros : 0, syncDelayMicros, Timeouts.MAX_SYNC_DELAY));
