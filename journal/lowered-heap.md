@@ -37,9 +37,25 @@ With 3,000,000 seats and 700 MiB, a replica refused a table of 272 MiB, although
 
 **Cost.** From about 1.5 GiB, some tables that were accepted and may have fitted need the larger heap once more.
 
-**Still open.** The largest accepted table, an incoming snapshot with its index and a full instance store add up to about 105% of a heap of 4 GiB. That was not run.
-
 **Test.** `HeapBudgetTest.startsWithTableThatEarlierReleaseAdmittedOnSameHeap`.
+
+## An oversized table, a snapshot and a full backlog did not fit
+
+**Found by** a developer (a model), by arithmetic: on 4 GiB, the largest accepted table (2,304 MiB), an incoming table with its index (1,088), the instances (841) and the fixed part (64) are 105%.
+
+**Cause.** The index does not belong in that sum, since it is built only after the old table has been dropped. But the seats do, which gives 103%, and the rest can coincide.
+A laggard executes nothing, so the table from its directory does not expire, while its peers' tables do and they admit commands again. A script showed it, at a small scale.
+
+**Fix.** The excess of an oversized table is subtracted from the laggard's backlog limit, down to an eighth of that limit (`HeapBudget.computeMaxBacklogBytes`).
+The sum is then 88%. The limits of admission and of a start are unchanged. Not run on processes.
+
+**Cost.** Such a laggard stops voting sooner, at 88 instead of 701 MiB in the worst case, and needs a faster link to finish a transfer under load.
+
+**Tests.** `OversizedTableTest.excessOfTheTableCountsTowardsTheBacklogLimit` fails without the fix. `HeapBudgetTest.largestStoredTableFitsBesideASnapshotAndAFullBacklog` has the sum.
+
+**Still open.** The remaining 12% must also hold the feed, the queues and the collector's share, whose limits together are larger. A backlog that is already in the log is loaded as before.
+And for one retry window after all heaps were lowered, or after an upgrade, the incoming table can be oversized too: two of the largest accepted size do not fit.
+`OversizedTableTest.laggardFetchesNoOversizedTableBesideItsOwn` is expected to fail. Waiting for a smaller table was not built: if the quorum needs a rejoining laggard, the peers' tables would never shrink.
 
 ## An embedded replica refused its own snapshot
 

@@ -64,6 +64,9 @@ public record HeapBudget(
     /** Commands in flight and the granularity of the index take a table beyond its limit by up to the limit divided by this. */
     private static final int TABLE_EXCESS_DIVISOR = 8;
 
+    /** Beside any table, a laggard may store its usual limit divided by this, so that it can pull the gaps above a snapshot. */
+    private static final int MIN_BACKLOG_DIVISOR = 8;
+
     /** Creates a budget with the reserve for the reference load, which accepts any data directory. */
     public HeapBudget(
             long retentionBytes,
@@ -167,6 +170,15 @@ public record HeapBudget(
     /** Like {@link #isTableOversized(long)}, for a replica whose limit is {@code limitBytes}. */
     public static boolean isTableOversized(long tableBytes, long limitBytes) {
         return tableBytes - limitBytes > limitBytes / TABLE_EXCESS_DIVISOR;
+    }
+
+    /**
+     * Returns what a laggard may store beside a table of {@code tableBytes}. An oversized table from its data directory
+     * expires only with execution, so it stays until a snapshot has arrived.
+     */
+    public long computeMaxBacklogBytes(long tableBytes) {
+        long excessBytes = isTableOversized(tableBytes) ? tableBytes - maxDeduplicationBytes : 0;
+        return Math.max(maxStoreBytes / MIN_BACKLOG_DIVISOR, maxStoreBytes - excessBytes);
     }
 
     /** Returns the limit of all queues to peers together. */

@@ -147,10 +147,10 @@ public final class ReplicaCore {
         recovery = new Recovery(config, store, rejoin, detector, clock, outbox, counters, random);
         snapshotFetcher = new SnapshotFetcher(heap, detector, clock, outbox);
         snapshotSender = new SnapshotSender(config, snapshotFetcher, store, detector, clock, outbox, random);
-        backlogLimit = new BacklogLimit(config, store, detector, clock, outbox);
+        feed = new ExecutorFeed(store, clock, outbox);
+        backlogLimit = new BacklogLimit(config, store, feed, detector, clock, outbox);
         reserveRequest = new ReserveRequest(config, detector, clock);
         catchUpMonitor = new CatchUpMonitor(config, store, detector, backlogLimit, snapshotFetcher, clock);
-        feed = new ExecutorFeed(store, clock, outbox);
         compaction = new Compaction(config, store, feed, snapshotSender, detector, clock, outbox);
         submissions = new Submissions(
                 Math.min(config.maxBatchCommands(), config.heap().getMaxBatchCommands()), clock, counters);

@@ -47,6 +47,27 @@ class HeapBudgetTest {
                 .isThrownBy(() -> budget.storedLimits().checkTable((heapMib * 3 / 5) << 20));
     }
 
+    /** The incoming snapshot has no index until it has replaced the table. */
+    @Test
+    void largestStoredTableFitsBesideASnapshotAndAFullBacklog() {
+        long heapBytes = 4L << 30;
+        long stateBytes = 16 * 3_000_000;
+        var budget = HeapBudget.divideHeap(heapBytes, stateBytes, 0, 512 << 20, 17);
+        long tableBytes = budget.storedLimits().maxTableBytes();
+
+        long fixedBytes = 64 << 20;
+        long totalBytes = fixedBytes
+                + 2 * stateBytes
+                + tableBytes
+                + budget.maxSnapshotBytes() * 9 / 8
+                + budget.computeMaxBacklogBytes(tableBytes)
+                + budget.reserveBytes()
+                + budget.getOpenReserveBytes();
+        assertThat(totalBytes).isLessThan(heapBytes * 8 / 9);
+        assertThat(budget.computeMaxBacklogBytes(budget.maxDeduplicationBytes() * 9 / 8))
+                .isEqualTo(budget.maxStoreBytes());
+    }
+
     @Test
     void documentedHeapHoldsTheReferenceLoad() {
         var budget = HeapBudget.divideHeap(4L << 30, 16 * 3_000_000, 0, 512 << 20, 17);

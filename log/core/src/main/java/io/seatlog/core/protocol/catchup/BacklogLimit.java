@@ -13,6 +13,7 @@ import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.liveness.ReserveRequest;
+import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.store.CoordinatorLog;
 import io.seatlog.core.protocol.store.InstanceStore;
@@ -35,6 +36,7 @@ public final class BacklogLimit {
 
     private final CoreConfig config;
     private final InstanceStore store;
+    private final ExecutorFeed feed;
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
@@ -48,9 +50,15 @@ public final class BacklogLimit {
     private long advancedPosition;
 
     public BacklogLimit(
-            CoreConfig config, InstanceStore store, FailureDetector detector, ClusterClock clock, Outbox outbox) {
+            CoreConfig config,
+            InstanceStore store,
+            ExecutorFeed feed,
+            FailureDetector detector,
+            ClusterClock clock,
+            Outbox outbox) {
         this.config = config;
         this.store = store;
+        this.feed = feed;
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
@@ -87,9 +95,7 @@ public final class BacklogLimit {
     }
 
     private long countBytesAboveReserve() {
-        return countBacklogBytes()
-                - config.heap().maxStoreBytes()
-                - config.heap().reserveBytes();
+        return countBacklogBytes() - computeMaxBytes() - config.heap().reserveBytes();
     }
 
     /** Retries leave the last part of the reserve to the commands that are open at later losses of the quorum. */
@@ -178,7 +184,11 @@ public final class BacklogLimit {
     }
 
     private boolean isFull() {
-        return countBacklogBytes() > config.heap().maxStoreBytes();
+        return countBacklogBytes() > computeMaxBytes();
+    }
+
+    private long computeMaxBytes() {
+        return config.heap().computeMaxBacklogBytes(feed.getProgress().deduplicationBytes());
     }
 
     private long countBacklogBytes() {
