@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.ProtocolException;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,8 +17,8 @@ class SharedBottleneckTest {
     private static final double MAX_OVERFLOW_RATIO = 0.02;
 
     private final SimulatedPath path = new SimulatedPath(1);
-    private final List<SimulatedPath.Stream> streams = Stream.generate(() -> path.new Stream(StreamPolicy.URGENT))
-            .limit(PEER_COUNT)
+    private final List<SimulatedPath.Stream> streams = IntStream.range(0, PEER_COUNT)
+            .mapToObj(_ -> path.new Stream(StreamPolicy.URGENT))
             .toList();
 
     /** The overload has 500 KB/s of messages, and the traffic before and after it has 25 KB/s. */
