@@ -4,6 +4,7 @@
 
 **How it showed.** With 280 KB/s into each replica, 10,000 commands/s ran for 3 s. The cluster then refused every command:
 for 32 s until the limit was lifted in one run, and for 26 to 47 s in another. At 50 commands/s under the same limit, all executed.
+[Sizing](../docs/sizing.md#what-to-provide) has the times at other bandwidths.
 
 **Cause.** The datagram streams do not slow down to such a path, so it keeps dropping 30 to 60% of what they send. Counters in a patched build showed:
 
