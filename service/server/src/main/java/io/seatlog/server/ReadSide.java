@@ -8,6 +8,7 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
+import io.seatlog.replica.Replica;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.feed.ChangeFeedService;
 import io.seatlog.server.feed.CursorCodec;
@@ -44,6 +45,9 @@ final class ReadSide implements AutoCloseable {
     /** The ports open before {@link #startSampling}, and until then the replica may be in any state. */
     private volatile Supplier<@Nullable LogStatus> getStatus = () -> null;
 
+    /** The state before the warm-up's gate, which also reports STARTING. */
+    private volatile Supplier<@Nullable LogStatus> getUngatedStatus = () -> null;
+
     private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
     ReadSide(ClusterConfig config, String name, SeatInventory inventory) {
@@ -60,7 +64,7 @@ final class ReadSide implements AutoCloseable {
                 executionLog::getWatermarkMicros,
                 () -> readClusterMicros.getAsLong(),
                 cursors,
-                () -> getStatus.get());
+                () -> getUngatedStatus.get());
         overview = new Overview(name, config.getReplicaNames(), config.getSeatCount());
     }
 
@@ -93,8 +97,9 @@ final class ReadSide implements AutoCloseable {
                 executionLog::getRetainedMicros);
     }
 
-    void startSampling(CommandLog log, LongSupplier clusterClock, FrontEnd frontEnd) {
-        readClusterMicros = clusterClock;
+    void startSampling(CommandLog log, Replica replica, FrontEnd frontEnd) {
+        readClusterMicros = replica::readClusterMicros;
+        getUngatedStatus = replica::getStatus;
         getStatus = log::getStatus;
         var _ = sampler.scheduleWithFixedDelay(
                 () -> takeSample(log, frontEnd), 0, Overview.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

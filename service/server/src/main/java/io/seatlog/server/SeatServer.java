@@ -44,7 +44,7 @@ public final class SeatServer implements AutoCloseable {
         this.frontEnd = frontEnd;
         this.readSide = readSide;
         readSide.registerMetrics(frontEnd.getMetrics());
-        readSide.startSampling(warmup.getGatedLog(), replica::readClusterMicros, frontEnd);
+        readSide.startSampling(warmup.getGatedLog(), replica, frontEnd);
     }
 
     /**

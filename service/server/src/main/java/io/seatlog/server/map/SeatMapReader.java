@@ -110,8 +110,9 @@ public final class SeatMapReader implements AutoCloseable {
             return createFailure(
                     Status.UNAVAILABLE, "the replica has diverged or is rejoining, or its results are disputed");
         }
-        // STOPPING replaces every other state, REJOINING too.
+        // STOPPING replaces every other state, REJOINING too. While STARTING, cluster time may be the own wall clock.
         if (status == null
+                || status.state() == LogStatus.State.STARTING
                 || status.state() == LogStatus.State.STOPPING
                 || getWatermarkMicros.getAsLong() == 0
                 || executor.isShutdown()) {

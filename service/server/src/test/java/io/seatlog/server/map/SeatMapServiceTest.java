@@ -106,6 +106,8 @@ class SeatMapServiceTest {
     void servesNoMapUnlessTheReplicaIsKnownNotToRejoin() {
         status = createStatus(LogStatus.State.NO_QUORUM);
         assertThat(getStatusCode()).isEqualTo(Status.Code.OK);
+        status = createStatus(LogStatus.State.STARTING);
+        assertThat(getStatusCode()).as("without cluster time").isEqualTo(Status.Code.UNAVAILABLE);
         status = createStatus(LogStatus.State.REJOINING);
         assertThat(getStatusCode()).isEqualTo(Status.Code.UNAVAILABLE);
         status = createStatus(LogStatus.State.STOPPING);
