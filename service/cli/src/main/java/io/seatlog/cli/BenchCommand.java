@@ -59,8 +59,15 @@ final class BenchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--config", paramLabel = "F", description = "The cluster.toml of a running cluster.")
     private @Nullable Path configFile;
+
+    @Option(
+            names = "--config",
+            paramLabel = "F",
+            description = "The cluster.toml of a running cluster, or its directory.")
+    void setConfigFile(Path path) {
+        configFile = ConnectionOptions.resolveConfigFile(path);
+    }
 
     @Option(
             names = "--allow-inventory-changes",

@@ -62,7 +62,11 @@ final class ConnectionOptions {
 
     /** Loads a cluster.toml, or the one in a directory. */
     static ClusterConfig loadConfig(Path path) throws IOException {
-        return ConfigFile.loadConfig(Files.isDirectory(path) ? path.resolve(LocalCluster.CONFIG_FILE_NAME) : path);
+        return ConfigFile.loadConfig(resolveConfigFile(path));
+    }
+
+    static Path resolveConfigFile(Path path) {
+        return Files.isDirectory(path) ? path.resolve(LocalCluster.CONFIG_FILE_NAME) : path;
     }
 
     ClientCredentials loadCredentials() throws IOException {

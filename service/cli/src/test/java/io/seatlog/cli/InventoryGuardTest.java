@@ -42,6 +42,12 @@ class InventoryGuardTest {
     }
 
     @Test
+    void benchReadsTheConfigurationInADirectory() throws Exception {
+        TestDeployment.createPlaintext(directory).close();
+        assertRefused(CliResult.runCommand("bench", "--config", directory, "--rate=200", "--duration=1s"));
+    }
+
+    @Test
     void featureBenchmarkRefusesConfiguredCluster() throws Exception {
         TestDeployment.createPlaintext(directory).close();
         Process process = new ProcessBuilder("../../bin/bench-features", directory.toString())
