@@ -52,7 +52,8 @@ final class BackupCommand extends ClientCommand {
             names = "--assume-idle-peers",
             description =
                     "With --data-dir: also execute and list the commands whose results a log of a release before 0.4.0"
-                            + " does not determine. This can invent or undo sales.")
+                            + " does not determine. This can invent or undo sales, unless the directories of a"
+                            + " majority of the replicas are given and intact.")
     private boolean assumesIdlePeers;
 
     @Override

@@ -82,7 +82,7 @@ class OfflineBackupTest {
 
     /** Release 0.3.0 sold seat 1, and seat 2 just before its three replicas were killed. */
     @Test
-    void recoversLastSaleOfEarlierReleaseOnlyWithEvidenceOrOnRequest() throws IOException {
+    void recoversLastSaleOfEarlierReleaseOnlyOnRequest() throws IOException {
         try (var archive =
                 new ZipInputStream(Objects.requireNonNull(getClass().getResourceAsStream("9333c9f-killed.zip")))) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
@@ -108,12 +108,15 @@ class OfflineBackupTest {
         assertThat(assumed.errors().lines()).hasSize(2).allMatch(line -> line.endsWith("on seats [2]"));
         assertThat(exportBackup("assumed")).isEqualTo(HEADER + "1,SOLD,7,\n2,SOLD,8,\n");
 
-        requireSuccess(writeBackup(
-                "all",
-                tokyo,
-                "--data-dir=" + directory.resolve("sydney"),
-                "--data-dir=" + directory.resolve("frankfurt")));
-        assertThat(exportBackup("all")).isEqualTo(exportBackup("assumed"));
+        String sydney = "--data-dir=" + directory.resolve("sydney");
+        String frankfurt = "--data-dir=" + directory.resolve("frankfurt");
+        CliResult all = writeBackup("all", tokyo, sydney, frankfurt);
+        assertThat(all.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(all.errors()).contains("lacks 2 committed command(s)", "--assume-idle-peers", "old copy");
+        assertThat(exportBackup("all")).isEqualTo(exportBackup("single"));
+
+        requireSuccess(writeBackup("all-assumed", tokyo, sydney, frankfurt, "--assume-idle-peers"));
+        assertThat(exportBackup("all-assumed")).isEqualTo(exportBackup("assumed"));
     }
 
     private CliResult writeBackup(String fileName, String... options) {

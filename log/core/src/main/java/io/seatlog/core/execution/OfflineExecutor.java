@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,7 +57,10 @@ public final class OfflineExecutor {
     /** The commands whose results the logs determine. */
     private final Selection determined;
 
-    /** The same if each gap that an earlier release can have left unlogged is unused. */
+    /**
+     * The same if each gap that an earlier release can have left unlogged is unused. That holds if a majority of the
+     * replicas have an intact log here, but old copies can have the same records as intact logs.
+     */
     private final Selection assumed;
 
     /** @throws IllegalArgumentException if {@code histories} have forked, or one is too old to tell */
@@ -82,9 +84,8 @@ public final class OfflineExecutor {
                         .forEach(decidedByCoordinator.get(coordinator)::add);
             }
         }
-        long earlierReleaseEnd = findEarlierReleaseEnd();
-        TimestampVector determinedThrough = findKnownThrough(Math.min(earlierReleaseEnd, findCompleteThrough()));
-        TimestampVector assumedThrough = findKnownThrough(earlierReleaseEnd);
+        TimestampVector determinedThrough = findKnownThrough(0);
+        TimestampVector assumedThrough = findKnownThrough(findEarlierReleaseEnd());
         determined = selectCommands(determinedThrough);
         assumed = assumedThrough.equals(determinedThrough) ? determined : selectCommands(assumedThrough);
     }
@@ -156,22 +157,6 @@ public final class OfflineExecutor {
             }
         }
         return end;
-    }
-
-    /**
-     * Returns the timestamp through which an instance that no history has was never committed, or 0. As in a unanimous
-     * ballot, that takes every replica, since any of a mere quorum can be an old copy. A majority must reach the
-     * timestamp, which a majority of old copies does not.
-     */
-    private long findCompleteThrough() {
-        Map<Long, Long> endsByIdentity = new HashMap<>();
-        for (StoredHistory history : histories) {
-            history.getVotedThrough().ifPresent(end -> endsByIdentity.merge(history.getIdentity(), end, Math::max));
-        }
-        int replicaCount = decidedByCoordinator.size();
-        return endsByIdentity.size() < replicaCount
-                ? 0
-                : endsByIdentity.values().stream().sorted().toList().get((replicaCount - 1) / 2);
     }
 
     /** Takes the start of each gap as unused, as far as it can have been announced and up to {@code unusedThrough}. */

@@ -3,7 +3,6 @@ package io.seatlog.core.execution;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.core.message.Message;
-import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -28,10 +26,6 @@ public final class StoredHistory {
     final Map<InstanceId, Proposal> proposals = new HashMap<>();
     final NavigableMap<InstanceId, TimestampVector> committedDeps = new TreeMap<>();
     private final String name;
-    private long identity;
-    private boolean hasAllVotes;
-    private long highestTimestamp;
-    private OptionalLong votedThrough = OptionalLong.empty();
 
     /** @param name identifies the directory in errors */
     public StoredHistory(String name, int replicaCount, @Nullable Snapshot snapshot, List<Message> records) {
@@ -44,15 +38,6 @@ public final class StoredHistory {
 
     long getSnapshotWatermark() {
         return snapshot == null ? 0 : snapshot.watermark();
-    }
-
-    long getIdentity() {
-        return identity;
-    }
-
-    /** Returns the latest proposal's timestamp at the last record at which this log had all votes of its replica, if it ever did. */
-    OptionalLong getVotedThrough() {
-        return votedThrough;
     }
 
     /** Histories fork if a whole cluster runs again from old copies. A merge would then drop or change results. */
@@ -145,7 +130,6 @@ public final class StoredHistory {
         if (record instanceof Message.Payload(Proposal proposal)) {
             InstanceId id = proposal.id();
             proposals.putIfAbsent(id, proposal);
-            highestTimestamp = Math.max(highestTimestamp, id.timestamp());
             decidedByCoordinator
                     .get(id.coordinator())
                     .add(new Interval(proposal.previousTimestamp(), id.timestamp() - 1));
@@ -154,13 +138,6 @@ public final class StoredHistory {
             decidedByCoordinator.get(id.coordinator()).add(Interval.createSingleton(id.timestamp()));
         } else if (record instanceof Message.CommitNop(int coordinator, List<Interval> intervals)) {
             intervals.forEach(decidedByCoordinator.get(coordinator)::add);
-        } else if (record instanceof Message.MembershipState state) {
-            identity = state.identity();
-            // Release 0.3.0 marked a rejoining disk as current before it had learned what it may have voted on.
-            hasAllVotes = state.diskState() == DiskState.CURRENT && state.rejoinThrough() <= getSnapshotWatermark();
-        }
-        if (hasAllVotes) {
-            votedThrough = OptionalLong.of(highestTimestamp);
         }
     }
 }

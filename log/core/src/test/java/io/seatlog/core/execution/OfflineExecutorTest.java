@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,40 +106,13 @@ class OfflineExecutorTest {
                 List.of(createHistory(0, createCommit(900_000), List.of(new Message.Payload(successor))))));
     }
 
-    @Test
-    void directoriesOfAllReplicasDetermineUnloggedSecond() {
-        var executor = createExecutor(3, createHistory(3), createHistory(4));
-
-        assertThat(executor.listUndeterminedCommands()).isEmpty();
-        assertThat(executeCommands(executor, false)).containsExactly("later");
-    }
-
-    @Test
-    void directoriesThatCanLackVotesDetermineNothing() {
-        requireUndeterminedCommand(createExecutor(4));
-        // Two copies of one directory.
-        requireUndeterminedCommand(createExecutor(4, createHistory(3, createCommit(900_000))));
-        // A majority of old copies.
-        requireUndeterminedCommand(createExecutor(2, createHistory(2), createHistory(3), createHistory(4)));
-        for (Message state : List.of(createState(4, DiskState.LOST, 0), createState(4, DiskState.CURRENT, 4_000_000))) {
-            List<Message> records = new ArrayList<>(List.of(state));
-            records.addAll(createCommit(900_000));
-            requireUndeterminedCommand(
-                    createExecutor(4, new StoredHistory("rejoining", REPLICA_COUNT, createSnapshot(), records)));
-        }
-    }
-
-    @Test
-    void directoryCountsOnlyUntilItsRollbackWasDetected() {
-        List<Message> loss = List.of(createState(2, DiskState.LOST, 0));
-
-        assertThat(executeCommands(
-                        createExecutor(
-                                2, createHistory(2, createCommit(900_000), loss), createHistory(3), createHistory(4)),
-                        false))
-                .containsExactly("later");
-        requireUndeterminedCommand(
-                createExecutor(2, createHistory(2, loss, createCommit(900_000)), createHistory(3), createHistory(4)));
+    /** Any three of them can be old copies. */
+    @ParameterizedTest(name = "{0} directories have the commit")
+    @ValueSource(ints = {1, 3, 5})
+    void directoriesOfAllReplicasLeaveUnloggedSecondUndetermined(int voterCount) {
+        requireUndeterminedCommand(new OfflineExecutor(IntStream.range(0, REPLICA_COUNT)
+                .mapToObj(replica -> createHistory(replica, replica < voterCount ? createCommit(900_000) : List.of()))
+                .toList()));
     }
 
     @Test
@@ -192,28 +164,19 @@ class OfflineExecutorTest {
         assertThat(executeCommands(executor, true)).containsExactly("later");
     }
 
-    /** The first {@code voterCount} replicas have logged the commit. */
-    private static OfflineExecutor createExecutor(int voterCount, StoredHistory... others) {
-        return new OfflineExecutor(Stream.concat(
-                        IntStream.range(0, voterCount)
-                                .mapToObj(replica -> createHistory(replica, createCommit(900_000))),
-                        Stream.of(others))
-                .toList());
-    }
-
     @SafeVarargs
     private static StoredHistory createHistory(int replica, List<Message>... recordLists) {
-        List<Message> records = new ArrayList<>(List.of(createState(replica, DiskState.CURRENT, 0)));
+        List<Message> records = new ArrayList<>(List.of(createState(replica)));
         for (List<Message> recordList : recordLists) {
             records.addAll(recordList);
         }
         return new StoredHistory("replica " + replica, REPLICA_COUNT, createSnapshot(), records);
     }
 
-    private static Message createState(long identity, DiskState diskState, long rejoinThrough) {
+    private static Message createState(long identity) {
         var zero = TimestampVector.createZero(REPLICA_COUNT);
         return new Message.MembershipState(
-                identity, diskState, rejoinThrough, zero, zero, zero, zero, 0, StoredTime.UNKNOWN);
+                identity, DiskState.CURRENT, 0, zero, zero, zero, zero, 0, StoredTime.UNKNOWN);
     }
 
     private static Snapshot createSnapshot() {

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfflineExecutionTest extends Scenario {
     private static final int KEY_COUNT = 4;
@@ -109,7 +108,8 @@ class OfflineExecutionTest extends Scenario {
         assertThat(executeRecords(List.of(getReplica(R0)), isFromEarlierRelease, isFromEarlierRelease)
                         .listNames(0))
                 .containsExactly("last");
-        assertThat(executeRecords(cluster.replicas, isFromEarlierRelease, false).listNames(0))
+        assertThat(executeRecords(cluster.replicas, isFromEarlierRelease, isFromEarlierRelease)
+                        .listNames(0))
                 .containsExactly("last");
     }
 
@@ -125,7 +125,6 @@ class OfflineExecutionTest extends Scenario {
     }
 
     @Test
-    @ExpectedToFail(value = "Intact logs of another history are identical", withExceptions = AssertionError.class)
     void threeOldCopiesOfEarlierReleaseOmitNoPredecessor() {
         assertNoPredecessorIsMissing(executeLogs(copyLogsWhileInstanceIsInFlight(true), false));
     }

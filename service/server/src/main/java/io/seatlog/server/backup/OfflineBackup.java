@@ -24,8 +24,10 @@ public record OfflineBackup(BackupFile file, List<UndeterminedCommand> undetermi
     /** Returns the error message for a result that lacks {@code commands}, of which there is at least one. */
     public static String describeOmission(String resultName, List<UndeterminedCommand> commands) {
         return ("%s lacks %d committed command(s) from %s to %s, which may have been acknowledged: a release before 0.4.0 did not log"
-                        + " whether its peers were idle then, so their results are undetermined. Run 'seatlog backup' with the --data-dir of every"
-                        + " replica, or with --assume-idle-peers, which lists them and can invent or undo sales; see docs/operations.md#logs-of-earlier-releases")
+                        + " whether its peers were idle then, so their results are undetermined. To execute and list them, run"
+                        + " 'seatlog backup' with a new FILE, the --data-dir of every replica and --assume-idle-peers. That is exact if a"
+                        + " majority of the replicas have an intact directory there, which is no old copy and has replaced no lost disk."
+                        + " Otherwise it can invent or undo sales; see docs/operations.md#logs-of-earlier-releases")
                 .formatted(
                         resultName,
                         commands.size(),
