@@ -17,4 +17,18 @@ An independent tester (a model) then got past both checks with a directory that 
 and it had no later commit. Refusing all such directories would refuse an idle cluster. Each is now executed alone, and its state must equal that of the snapshot.
 That costs one more replay, and refuses a directory of the same history that lacks some of the snapshot's commands.
 
-**Test.** `OfflineExecutionTest.rejectsHistoriesThatHaveForked` and `OfflineExecutorTest.mergesIdleDirectoryOnlyIfSnapshotWithoutSumsHasItsState`.
+**Sums that show nothing.** An independent tester (a model) suspected that different origins or dropped entries hide a fork, and a developer (a model) showed it on processes.
+A cluster of 0.3.0 sold a seat, and two replicas received that sale in a snapshot. Earlier copies were upgraded, ran without a command, and wrote snapshots. The first cluster was then started once more.
+Three of seven merges of two such directories exited with 0 and lacked the sale. The checks took a comparison that was impossible for one that had passed, in four ways:
+
+| The older directory has a command that the latest snapshot lacks, and | Now |
+|---|---|
+| The latest sums have an earlier origin than its own, as in that run | The rules for snapshots without sums apply. |
+| The latest sums have dropped their entries for that time | The same. |
+| The latest sums cover the commit in its log, and have no entry for it | Refused as a fork. Only the converse was checked. |
+| It got the command in a snapshot of 0.3.0, and the last commit in its log is an earlier, shared one | The states must be equal. |
+
+The last three were shown only in a test. Those three merges now exit with 2. The cost is that of snapshots without sums, for more pairs: a directory of the same history is refused if it
+shares no later commit and ends in another state. Sixteen merges within one history of 0.3.0 or d081118, with a crash, a return and a rejoin, kept every sale and exit code 0.
+
+**Test.** `OfflineForkTest`, of which four cases failed before, `OfflineExecutionTest.rejectsHistoriesThatHaveForked` and `OfflineExecutorTest.mergesIdleDirectoryOnlyIfSnapshotWithoutSumsHasItsState`.

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OfflineExecutor {
     /** Release 0.3.0 and the build d081118 logged announcements in steps of this length. */
-    private static final long MAX_UNLOGGED_MICROS = 1_000_000;
+    static final long MAX_UNLOGGED_MICROS = 1_000_000;
 
     /**
      * @param indexesByInstance the commands to execute, in execution order

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +78,9 @@ public final class StoredHistory {
 
     /** Whether all commands precede the snapshot of {@code latest}, and neither sums nor a shared commit show that it has them. */
     boolean requiresStateComparison(StoredHistory latest) {
-        return lacksComparableSums(latest) && getCommitIdsAfterSnapshot(latest).isEmpty() && !isContainedIn(latest);
+        return lacksComparableSums(latest)
+                && getCommitIdsAfterSnapshot(latest).isEmpty()
+                && (!isContainedIn(latest) || hasGapBeforeSnapshot());
     }
 
     void checkEqualState(StoredHistory latest, List<byte[]> stateParts, List<byte[]> latestStateParts) {
@@ -93,10 +96,21 @@ public final class StoredHistory {
         return committedDeps.isEmpty() ? snapshot == null : latest.committedDeps.containsKey(committedDeps.lastKey());
     }
 
+    /** A snapshot from a peer can have commands after the last commit in this log. */
+    private boolean hasGapBeforeSnapshot() {
+        long after = committedDeps.isEmpty() ? 0 : committedDeps.lastKey().timestamp();
+        long through = getSnapshotWatermark() - OfflineExecutor.MAX_UNLOGGED_MICROS;
+        return after < through && !hasOnlyNops(new Interval(after, through));
+    }
+
+    /** Whether the sums of {@code latest} start after the snapshot here, or cannot be compared with its sums. */
     private boolean lacksComparableSums(StoredHistory latest) {
-        return !equals(latest)
-                && latest.snapshot != null
-                && latest.snapshot.resultSums().origin() > getSnapshotWatermark() + Proposal.STALENESS_BOUND_MICROS;
+        if (equals(latest) || latest.snapshot == null) {
+            return false;
+        }
+        ResultSums sums = latest.snapshot.resultSums();
+        return sums.entries().getFirst().checkpoint() > getSnapshotWatermark() + Proposal.STALENESS_BOUND_MICROS
+                || (snapshot != null && snapshot.resultSums().findCommonCheckpoint(sums) == ResultSums.NO_CHECKPOINT);
     }
 
     private Set<InstanceId> getCommitIdsAfterSnapshot(StoredHistory latest) {
@@ -110,10 +124,22 @@ public final class StoredHistory {
             return true;
         }
         // Each entry after the first stands for commands, which the other log may have dropped.
-        return sums.entries().stream()
-                .skip(1)
-                .anyMatch(entry -> hasOnlyNops(
-                        new Interval(entry.checkpoint() - ResultSums.CHECKPOINT_MICROS, entry.checkpoint())));
+        return hasCommitWithoutEntry(sums)
+                || sums.entries().stream()
+                        .skip(1)
+                        .anyMatch(entry -> hasOnlyNops(
+                                new Interval(entry.checkpoint() - ResultSums.CHECKPOINT_MICROS, entry.checkpoint())));
+    }
+
+    private boolean hasCommitWithoutEntry(ResultSums sums) {
+        long after = sums.entries().getFirst().checkpoint();
+        Set<Long> checkpoints =
+                sums.entries().stream().map(ResultSums.Entry::checkpoint).collect(Collectors.toSet());
+        return committedDeps
+                .subMap(new InstanceId(0, after + 1), new InstanceId(0, sums.through() + 1))
+                .keySet()
+                .stream()
+                .anyMatch(id -> !checkpoints.contains(ResultSums.findCheckpoint(id.timestamp())));
     }
 
     private boolean hasOnlyNops(Interval interval) {

@@ -1,0 +1,156 @@
+package io.seatlog.core.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.Interval;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.TimestampVector;
+import io.seatlog.core.testing.HistoryStateMachine;
+import io.seatlog.core.testing.Request;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Merges a directory that has the command {@code SALE} with a later snapshot, whose log has no decision for that time.
+ * The merge must succeed if the snapshot has the command, and be refused otherwise.
+ */
+class OfflineForkTest {
+    private static final long SECOND = 1_000_000;
+    private static final long KEY = 7;
+    private static final long BASE = 2 * SECOND;
+    private static final long SALE = 5 * SECOND;
+    private static final long OLDER_WATERMARK = 10 * SECOND;
+    private static final long LATEST_WATERMARK = 20 * SECOND;
+    private static final long END = 30 * SECOND;
+
+    @Test
+    void rejectsCommitForWhichSumsHaveNoEntry() {
+        StoredHistory older = createHistory(null, createCommit(SALE), createNops(SALE, END));
+
+        requireMerge(older, createHistory(createSnapshot(createSums(SALE), SALE)), SALE);
+        requireRefusal(older, createHistory(createSnapshot(createSums())));
+    }
+
+    @Test
+    void comparesStatesIfSumsHaveEarlierOrigin() {
+        StoredHistory older =
+                createHistory(createSnapshotWithoutSums(OLDER_WATERMARK, SALE), createNops(OLDER_WATERMARK, END));
+
+        requireMerge(older, createHistory(createSnapshot(createSums(SALE), SALE)), SALE);
+        requireRefusal(older, createHistory(createSnapshot(createSums())));
+    }
+
+    @Test
+    void comparesStatesIfSumsHaveDroppedTheirEntries() {
+        StoredHistory older = createHistory(null, createCommit(SALE), createNops(SALE, END));
+        var sums = new ResultSums(0, LATEST_WATERMARK, List.of(new ResultSums.Entry(OLDER_WATERMARK, 1)));
+
+        requireMerge(older, createHistory(createSnapshot(sums, SALE)), SALE);
+        requireRefusal(older, createHistory(createSnapshot(sums)));
+    }
+
+    /** The directory has received its snapshot from a peer, so its log lacks the commands after the shared one. */
+    @Test
+    void comparesStatesIfSharedCommitPrecedesReceivedSnapshot() {
+        StoredHistory older = createHistory(createSnapshotWithoutSums(OLDER_WATERMARK, BASE, SALE), createCommit(BASE));
+
+        requireMerge(
+                older,
+                createHistory(createSnapshotWithoutSums(LATEST_WATERMARK, BASE, SALE), createCommit(BASE)),
+                BASE,
+                SALE);
+        requireRefusal(older, createHistory(createSnapshotWithoutSums(LATEST_WATERMARK, BASE), createCommit(BASE)));
+    }
+
+    @Test
+    void mergesDirectoryThatWasIdleFromSharedCommitToItsSnapshot() {
+        StoredHistory older = createHistory(
+                createSnapshotWithoutSums(OLDER_WATERMARK, SALE),
+                createCommit(SALE),
+                createNops(SALE, OLDER_WATERMARK - SECOND));
+        long later = 15 * SECOND;
+
+        requireMerge(
+                older,
+                createHistory(createSnapshotWithoutSums(LATEST_WATERMARK, SALE, later), createCommit(SALE)),
+                SALE,
+                later);
+    }
+
+    private static void requireMerge(StoredHistory older, StoredHistory latest, long... expectedTimestamps) {
+        assertThat(mergeHistories(older, latest))
+                .isEqualTo(Arrays.stream(expectedTimestamps)
+                        .mapToObj(Long::toString)
+                        .toList());
+    }
+
+    private static void requireRefusal(StoredHistory older, StoredHistory latest) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> mergeHistories(older, latest))
+                .withMessageContaining("compare the exports");
+    }
+
+    private static List<String> mergeHistories(StoredHistory older, StoredHistory latest) {
+        var stateMachine = new HistoryStateMachine();
+        new OfflineExecutor(List.of(older, latest))
+                .executeInstances(new CommandApplier(stateMachine, 60 * SECOND), false);
+        return stateMachine.listNames(KEY);
+    }
+
+    private static StoredHistory createHistory(@Nullable Snapshot snapshot, Message[]... records) {
+        return new StoredHistory(
+                "replica", 1, snapshot, Stream.of(records).flatMap(Stream::of).toList());
+    }
+
+    private static Message[] createCommit(long timestamp) {
+        Proposal proposal = createProposal(timestamp);
+        return new Message[] {new Message.Payload(proposal), new Message.Commit(proposal.id(), proposal.initialDeps())};
+    }
+
+    private static Message[] createNops(long after, long through) {
+        return new Message[] {new Message.CommitNop(0, List.of(new Interval(after, through)))};
+    }
+
+    private static Proposal createProposal(long timestamp) {
+        return new Proposal(
+                new InstanceId(0, timestamp),
+                0,
+                TimestampVector.create(1, _ -> timestamp),
+                Request.createBatch(List.of(new Request(Long.toString(timestamp), timestamp, 0, KEY))));
+    }
+
+    private static ResultSums createSums(long... timestamps) {
+        return ResultSums.createEmpty(0)
+                .appendEntries(
+                        Arrays.stream(timestamps)
+                                .mapToObj(timestamp -> new ResultSums.Entry(timestamp, timestamp))
+                                .toList(),
+                        LATEST_WATERMARK);
+    }
+
+    private static Snapshot createSnapshot(ResultSums sums, long... timestamps) {
+        return new Snapshot(LATEST_WATERMARK, new TreeMap<>(), sums, new TreeMap<>(), captureState(timestamps));
+    }
+
+    private static Snapshot createSnapshotWithoutSums(long watermark, long... timestamps) {
+        return new Snapshot(watermark, new TreeMap<>(), captureState(timestamps));
+    }
+
+    private static List<byte[]> captureState(long... timestamps) {
+        var applier = new CommandApplier(new HistoryStateMachine(), 60 * SECOND);
+        for (long timestamp : timestamps) {
+            applier.applyBatch(createProposal(timestamp).batch(), timestamp, BitSet.valueOf(new long[] {1}));
+        }
+        return applier.captureSnapshot();
+    }
+}
