@@ -45,9 +45,9 @@ that ended after 11 s. The next version dropped the whole lag if any clock was t
 still seem recent, and [queued heartbeats](resumed-replica-steps-back.md) pass as new ones.
 
 **Fix.** Once a heartbeat has shown a standstill, all commands wait for new samples. A submission with an ID that is over 250 ms from cluster time, in either
-direction, waits for that evidence: until a majority has been heard over 100 ms after its arrival.
+direction, waits for that evidence. At first it waited until a majority had been heard over 100 ms after its arrival; now it [needs an echo](delayed-heartbeats-shorten-holds.md).
 
-**Cost.** Late retries and clients with a wrong clock wait for 100 to 160 ms, less their wait for admission. Hedges can queue behind such a retry; new
+**Cost.** Late retries and clients with a wrong clock wait for that, less their wait for admission. Hedges can queue behind such a retry; new
 commands pass it. A command that hears no majority is refused within 1.9 s. The protocol thread decodes each submission once more.
 
 | Failed fix | Result in simulation |
@@ -66,12 +66,23 @@ with the submission; five of their ten cases failed before this fix.
 The first attempt was made within 250 ms of the start of the freeze, and its retry reaches the replica before any heartbeat does. The TTL then counts from the
 first attempt, as if that attempt had been delayed in the network. `ResumedReplicaTest.retryWithCurrentIdStartsAtItsSubmissionBeforeAnyHeartbeat` is expected to fail.
 
-The replica has the same inputs as for a new request without a freeze (`retryWithCurrentIdAfterFreezeEqualsFirstAttemptWithoutFreeze`). Its peers cannot veto the
-proposal either: a leased proposal is its own Accept, so a recovery among three must commit it. Only a round trip before every
-proposal would close this. That doubles the latency of every command, and was not built.
+No fix exists that leaves the latency of ordinary commands unchanged. Let R2 be the frozen replica, and R0 and R1 the other live ones.
+
+1. A retry repeats the bytes of the first attempt, so R2 has the same inputs as for a new request without a freeze. It sends the same proposal
+   (`retryWithCurrentIdAfterFreezeEqualsFirstAttemptWithoutFreeze`).
+2. A leased proposal is its own Accept. Without a freeze, R3 and R4 can accept it, learn the commit, execute it and crash, while all their messages are lost.
+3. R0, R1 and R2 cannot rule that out, even once they know of the freeze: it may have begun just after the proposal was sent. They must commit it with the result that R3 computed, which depends on no voter's clock.
+
+| Rejected by reasoning | Why |
+|---|---|
+| A round trip before every proposal | It doubles the latency of every command. |
+| Only the coordinator learns a commit first, so that late voters can veto it | Each other replica learns every commit a message delay later, and with lookahead all commands wait for that. |
+| The voters' clocks as a lower bound of the start | Two quorums would give two results. Agreeing on one is a second round trip. |
+| Withholding the answer if the votes show a freeze | The hold has executed, and the next retry returns its result. |
+| Verifying every batch with `may_have_executed` | It adds a round trip to each failover, and HTTP, unary calls and retries after a refusal have no mark. The Java client's own retries need none, since its TTL counts from the application's call. |
+| Verifying every command while only three or four replicas are in contact | It adds a round trip whenever a replica is down, and misses crashes during the freeze. |
+
+A client can detect the case, since the result has the expiry, and can extend the hold.
 
 Skipping the wait over round trips above 300 ms kept one more schedule of a four-hop chain within 5 s, but left every such retry exposed, also on slow disks.
 That exception was removed, and the schedule is among the [expected failures](long-routes.md#still-open).
-
-By reading the code, the wait also ends too soon if two peers' heartbeats from the start of the freeze arrive over 100 ms after the retry, and before any later one.
-Only the echo of the first failed fix rules that out.

@@ -64,6 +64,27 @@ class ResumedReplicaTest extends ClockScenario {
         assertThat(attempt.outcome).isEqualTo(expectedOutcome);
     }
 
+    /** Each peer's first heartbeat from the freeze arrives 110 ms after the retry, and shows no standstill. */
+    @Test
+    void delayedHeartbeatsFromFreezeReleaseNoRetry() {
+        startThreeReplicas();
+        var request = new Request("retry", cluster.getTime() - SECOND, 0, KEY);
+        cluster.sentPackets.clear();
+        cluster.addDropRule(packet -> packet.receiver() == R2);
+        freezeReplica(FREEZE);
+        List<Packet> delayedPackets = List.of(findFirstHeartbeatToR2(R0), findFirstHeartbeatToR2(R1));
+        long submittedAt = cluster.getTime();
+        Attempt attempt = submitRequest(R2, request);
+        runFor(110 * MILLISECOND);
+        cluster.clearDropRules();
+        delayedPackets.forEach(cluster::deliverPacket);
+        runTimers(R2);
+        runFor(3 * SECOND);
+
+        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+        assertNoStartBeforeSubmission(R2, request, submittedAt);
+    }
+
     /** The first heartbeats of each peer echo a time that seems recent, after a delay that seems short. */
     @Test
     void lateHeartbeatsFromBeforeSuspensionMoveNoTimeBack() {
@@ -130,6 +151,13 @@ class ResumedReplicaTest extends ClockScenario {
         Proposal proposal = propose(R2, request).proposal();
         assertThat(listSent(Accept.class, R2).getLast().proposal()).isEqualTo(proposal);
         return proposal;
+    }
+
+    private Packet findFirstHeartbeatToR2(int sender) {
+        return listHeartbeatsToR2().stream()
+                .filter(packet -> packet.sender() == sender)
+                .findFirst()
+                .orElseThrow();
     }
 
     private List<Packet> listHeartbeatsToR2() {

@@ -85,7 +85,7 @@ public final class AdmissionController {
 
     public long getCredits() {
         return readiness.getState() == State.SERVING
-                ? computeCredits(newCommands, isShedding ? SHEDDING_QUEUE_MICROS : Timeouts.REQUEST_DEADLINE)
+                ? computeCredits(newCommands, isShedding ? getSheddingQueueMicros() : Timeouts.REQUEST_DEADLINE)
                 : 0;
     }
 
@@ -134,7 +134,7 @@ public final class AdmissionController {
         }
         PacedQueue queue = hasPriority ? retries : newCommands;
         long sequence = queue.addEntry(entry);
-        queue.releaseEntries(hasPriority ? this::hasRoomForRetries : _ -> hasRoomForNewCommands(), this::proposeEntry);
+        queue.releaseEntries(hasPriority ? this::hasRoomForRetries : this::canReleaseNewCommands, this::proposeEntry);
         if (hasPriority) {
             retryWatcher.watchEntry(entry, sequence);
         }
@@ -167,9 +167,11 @@ public final class AdmissionController {
         }
 
         retries.expireEntries(now - Timeouts.MAX_RETRY_DELAY, this::refuseEntry);
-        limitedAt = newCommands.getCommandCount() + retries.getCommandCount() > 0 || getState() != State.SERVING
-                ? now
-                : limitedAt;
+        // A wait for the clock alone must not prolong the shedding that causes it.
+        boolean areNewCommandsLimited =
+                newCommands.getCommandCount() > 0 && (newCommands.getTokenCount() <= 0 || !hasRoomForNewCommands());
+        limitedAt =
+                areNewCommandsLimited || retries.getCommandCount() > 0 || getState() != State.SERVING ? now : limitedAt;
         long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - load.getQueueingMicros();
         isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
                 || (isShedding && now - limitedAt < Timeouts.MAX_QUEUE_DELAY);
@@ -183,7 +185,7 @@ public final class AdmissionController {
         }
         submissions.queueVerifiedCommands(this::hasRoom);
         retries.releaseEntries(this::hasRoomForRetries, this::proposeEntry);
-        newCommands.releaseEntries(_ -> hasRoomForNewCommands(), this::proposeEntry);
+        newCommands.releaseEntries(this::canReleaseNewCommands, this::proposeEntry);
         retryWatcher.removeDequeuedEntries();
     }
 
@@ -214,7 +216,15 @@ public final class AdmissionController {
         if (mayHaveExecuted) {
             return readiness.canAdmitUnresolved() ? computeCredits(retries, Timeouts.MAX_RETRY_DELAY) : 0;
         }
-        return readiness.getState() == State.SERVING ? computeCredits(retries, SHEDDING_QUEUE_MICROS) : 0;
+        return readiness.getState() == State.SERVING ? computeCredits(retries, getSheddingQueueMicros()) : 0;
+    }
+
+    /** The queue must cover the wait for the verification of the clock, or that wait would limit the rate. */
+    private long getSheddingQueueMicros() {
+        return Math.clamp(
+                clock.getVerificationAgeMicros() + SHEDDING_QUEUE_MICROS / 2,
+                SHEDDING_QUEUE_MICROS,
+                Timeouts.MAX_QUEUE_DELAY);
     }
 
     private long computeCredits(PacedQueue queue, long queueMicros) {
@@ -233,6 +243,15 @@ public final class AdmissionController {
     /** Retries are exempt from the window, since no refusal can settle them. */
     private boolean hasRoomForNewCommands() {
         return hasRoom() && window.hasRoom(submissions.getQueuedCommandCount());
+    }
+
+    /**
+     * In an overload most request IDs have aged in the clients' queues. If they awaited the verification of the clock after taking
+     * their tokens, the rate limit would act a round trip late.
+     */
+    private boolean canReleaseNewCommands(Entry entry) {
+        return hasRoomForNewCommands()
+                && !(isShedding && submissions.needsClockVerification(entry.commands(), entry.arrivalMicros()));
     }
 
     /**

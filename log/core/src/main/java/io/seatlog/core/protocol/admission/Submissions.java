@@ -46,7 +46,7 @@ public final class Submissions {
     private final BatchReader reader = new BatchReader();
     private final Deque<Part> queue = new ArrayDeque<>();
 
-    /** They enter {@link #queue} once heartbeats have ruled out a freeze before their arrival. */
+    /** They enter {@link #queue} once echoes have ruled out a freeze before their arrival. */
     private final Queue<Part> unverifiedParts = new PriorityQueue<>(Comparator.comparingLong(Part::arrivalMicros));
 
     private final Queue<Part> failedParts = new PriorityQueue<>(Comparator.comparingLong(Part::deadline));
@@ -153,7 +153,7 @@ public final class Submissions {
         }
         reader.load(commands);
         for (int index = 0; index < commands.commandCount(); index++) {
-            if (!clock.isCurrent(Command.decodeRequestMillis(reader.getRequestIdHigh(index)))) {
+            if (!clock.wasCurrent(Command.decodeRequestMillis(reader.getRequestIdHigh(index)), arrivalMicros)) {
                 return true;
             }
         }

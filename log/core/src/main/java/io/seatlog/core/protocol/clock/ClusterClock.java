@@ -49,7 +49,8 @@ public final class ClusterClock {
         ESTABLISHED
     }
 
-    private record Sample(long takenAt, Reading reading, long provenOffset) {}
+    /** @param echoedMicros the peer read its clocks after this time of the own monotonic clock */
+    private record Sample(long takenAt, long echoedMicros, Reading reading, long provenOffset) {}
 
     private final int replicaCount;
     private final int majoritySize;
@@ -64,9 +65,6 @@ public final class ClusterClock {
 
     /** The peers that were sampled since the last discard. Only they can show or rule out another standstill. */
     private final Set<Integer> sampledPeers = new TreeSet<>();
-
-    /** When a heartbeat of the peer last showed no standstill. */
-    private final long[] verifiedAtByPeer;
 
     private final NavigableSet<Long> recentSendTimes = new TreeSet<>();
 
@@ -84,6 +82,9 @@ public final class ClusterClock {
     private long disagreementCount;
     private long maxLagMicros;
 
+    /** See {@link #isVerifiedAfter}. */
+    private long verifiedAt;
+
     /** Whether {@link #maxLagMicros} comes from samples that were taken after the last known standstill. */
     private boolean hasAppliedSamples;
 
@@ -96,7 +97,6 @@ public final class ClusterClock {
         majoritySize = replicaCount / 2 + 1;
         reportedMicrosByPeer = new long[replicaCount];
         minRoundTripByPeer = new long[replicaCount];
-        verifiedAtByPeer = new long[replicaCount];
         jumpFilter = new ClockJumpFilter(majoritySize);
     }
 
@@ -149,18 +149,22 @@ public final class ClusterClock {
         return majoritySize == 1 || hasAppliedSamples;
     }
 
-    /** Whether a standstill before {@code micros} would be known: a majority was heard after its queued heartbeats. */
+    /**
+     * Whether a majority of the wall clocks was read after {@code micros}, and was not ahead of cluster time plus its lag. Only
+     * an echo proves when a clock was read: any other heartbeat may have been in transit during a standstill.
+     */
     public boolean isVerifiedAfter(long micros) {
-        int clockCount = 1;
-        for (long verifiedAt : verifiedAtByPeer) {
-            clockCount += verifiedAt > micros + ClockJumpFilter.STANDSTILL_THRESHOLD ? 1 : 0;
-        }
-        return clockCount >= majoritySize;
+        return majoritySize == 1 || verifiedAt > micros;
     }
 
-    /** Whether a request ID has the current cluster time, apart from a lag that {@link #getMaxLagMicros} ignores. */
-    public boolean isCurrent(long requestMillis) {
-        return Math.abs(requestMillis - getClusterMicros() / 1000) <= ClockReadings.STEP_THRESHOLD / 1000;
+    /** Returns how long {@link #isVerifiedAfter} currently takes to hold. */
+    public long getVerificationAgeMicros() {
+        return majoritySize == 1 ? 0 : monotonicMicros - verifiedAt;
+    }
+
+    /** Whether a request ID had the cluster time of its arrival, apart from a lag that {@link #getMaxLagMicros} ignores. */
+    public boolean wasCurrent(long requestMillis, long arrivalMicros) {
+        return Math.abs(requestMillis - (arrivalMicros + offset) / 1000) <= ClockReadings.STEP_THRESHOLD / 1000;
     }
 
     /** Returns the local wall clock minus cluster time. */
@@ -246,14 +250,9 @@ public final class ClusterClock {
     /** Takes the monotonic time of any heartbeat. A delay can only make it seem earlier. */
     public void detectStandstill(int peer, long peerMonotonicMicros) {
         boolean hasGained = jumpFilter.detectGain(peer, peerMonotonicMicros - monotonicMicros);
-        if (!sampledPeers.contains(peer)) {
-            return;
-        }
-        if (hasGained) {
+        if (hasGained && sampledPeers.contains(peer)) {
             jumpFilter.recordJump(peer, monotonicMicros);
             discardSamples();
-        } else {
-            verifiedAtByPeer[peer] = monotonicMicros;
         }
     }
 
@@ -281,7 +280,9 @@ public final class ClusterClock {
                 sample.wallStepMicros(),
                 new OffsetBounds(cluster, cluster + roundTripMicros),
                 sample.isEstablished());
-        samplesByPeer.put(peer, new Sample(monotonicMicros, reading, sample.provenMicros() - monotonicMicros));
+        samplesByPeer.put(
+                peer,
+                new Sample(monotonicMicros, sample.echoedMicros(), reading, sample.provenMicros() - monotonicMicros));
     }
 
     /** Applies the recent samples, if they cover a majority of all replicas. */
@@ -324,14 +325,30 @@ public final class ClusterClock {
         boolean hadAgreed = Math.abs(leadOverMajority) <= ALERT_THRESHOLD;
         leadOverMajority = offset - readings.clampToMajority(offset);
         disagreementCount += hadAgreed && Math.abs(leadOverMajority) > ALERT_THRESHOLD ? 1 : 0;
-        maxLagMicros =
-                readings.findMajorityUpperBound(offset, offset + FutureRequestId.MAX_LEAD_MICROS + retryWindowMicros)
-                        - offset;
+        long maxWallOffset = offset + FutureRequestId.MAX_LEAD_MICROS + retryWindowMicros;
+        maxLagMicros = readings.findMajorityUpperBound(offset, maxWallOffset) - offset;
+        verifiedAt = findVerificationTime(maxWallOffset);
         // The first majority after a discard may include a fast clock, which the remaining samples would outvote.
         hasAppliedSamples = hasAppliedSamples
                 || getMaxLagMicros() == 0
                 || !isAwaitingPeers
                 || samplesByPeer.size() >= jumpFilter.countRecentPeers(monotonicMicros);
+    }
+
+    /**
+     * Returns the latest own time that a majority has echoed. A peer that is ahead of the lag does not count, since older
+     * samples may have outvoted it. One after {@code maxWallOffset} counts, since the lag ignores it.
+     */
+    private long findVerificationTime(long maxWallOffset) {
+        long coveredOffset = offset + maxLagMicros + ClockJumpFilter.STANDSTILL_THRESHOLD;
+        long[] echoes = samplesByPeer.values().stream()
+                .filter(sample -> sample.reading.wall().lower() <= coveredOffset
+                        || sample.reading.wall().upper() > maxWallOffset)
+                .mapToLong(Sample::echoedMicros)
+                .sorted()
+                .toArray();
+        int peerCount = majoritySize - 1;
+        return peerCount == 0 || echoes.length < peerCount ? 0 : echoes[echoes.length - peerCount];
     }
 
     /**

@@ -124,6 +124,30 @@ class ClusterClockTest {
         assertThat(clock.getClusterMicros()).isBetween(storedMicros - MILLISECOND, storedMicros);
     }
 
+    /** This replica and peer 1 were frozen for 8 s. The last sample of peer 2 is from before that. */
+    @Test
+    void echoVerifiesNothingWhileOlderSampleOutvotesItsClock() {
+        runFor(SECOND, 0, 0, 0, 0);
+        long arrivalMicros = monotonicMicros;
+        monotonicMicros += 2 * STEP;
+        clock.setTime(monotonicMicros, EPOCH + monotonicMicros);
+        addEchoingSample(1, 0, arrivalMicros + STEP);
+        addEchoingSample(3, 8 * SECOND, arrivalMicros + STEP);
+        assertThat(clock.getMaxLagMicros()).isZero();
+        assertThat(clock.isVerifiedAfter(arrivalMicros)).isFalse();
+
+        addEchoingSample(2, 8 * SECOND, arrivalMicros + STEP);
+        assertThat(clock.getMaxLagMicros()).isGreaterThanOrEqualTo(8 * SECOND);
+        assertThat(clock.isVerifiedAfter(arrivalMicros)).isTrue();
+    }
+
+    private void addEchoingSample(int peer, long leadMicros, long echoedMicros) {
+        long sentAt = EPOCH + monotonicMicros + leadMicros;
+        clock.addSample(
+                peer, new ClockSample(sentAt, 0, sentAt, false, StoredTime.UNKNOWN, 0, 0, echoedMicros, 0), STEP);
+        clock.adjustOffset();
+    }
+
     private long getError() {
         return clock.getClusterMicros() - EPOCH - monotonicMicros;
     }
