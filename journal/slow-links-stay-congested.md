@@ -33,3 +33,6 @@ The fourth row passes the other tests of the streams, and is the one to continue
 **Tests.** In `SharedBottleneckTest`, `congestionEndsOnPathBelowSumOfMinimumRates` (45% dropped 5 to 10 s after the overload) and
 `repairSymbolsDoNotCongestPathBelowSumOfMinimumRates` (23%) are expected to fail. The same traffic passes on faster paths.
 They show the congestion of the streams, without the protocol above them.
+
+**After an outage.** Another independent tester (a model) cut links of 400 KB/s for 3 s at 1,500 to 3,000 commands/s, which they barely carried. In five of five
+episodes on busy cores, commands submitted after the heal took 6.0 to 11.5 s. That case was not traced.
