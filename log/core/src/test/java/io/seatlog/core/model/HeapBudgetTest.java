@@ -70,7 +70,7 @@ class HeapBudgetTest {
 
     @Test
     void documentedHeapHoldsTheReferenceLoad() {
-        var budget = HeapBudget.divideHeap(4L << 30, 16 * 3_000_000, 0, 512 << 20, 17);
+        var budget = HeapBudget.divideHeap(4L << 30, 16 * 3_000_000, 0, 624 << 20, 17);
 
         assertThat(budget.maxDeduplicationBytes()).isGreaterThan(400_000L * 60 * 40);
     }

@@ -10,8 +10,6 @@ import io.seatlog.server.submission.ResultDecoder;
 
 /** Builds one {@link ChangeBatch}. */
 final class ChangeColumns {
-    static final int MIN_RETAINED_BYTES_PER_COMMAND = 36;
-
     private final ChangeBatch.Builder columns = ChangeBatch.newBuilder();
     private final ByteWriter requestIds = new ByteWriter(256);
 
@@ -19,9 +17,8 @@ final class ChangeColumns {
         return columns.getOperationsCount();
     }
 
-    /** Returns at most what the commands count for in the {@link ExecutionLog}. */
-    long estimateBytes() {
-        return (long) MIN_RETAINED_BYTES_PER_COMMAND * getCommandCount() + columns.getSeatsCount();
+    int getSeatCount() {
+        return columns.getSeatsCount();
     }
 
     void addCommand(Command command, SeatPayload payload, ResultDecoder result, long timestampMicros) {
@@ -37,11 +34,6 @@ final class ChangeColumns {
                 .addStatuses(result.getStatus())
                 .addDetails(result.getDetail())
                 .addTimestampsMicros(timestampMicros);
-    }
-
-    void addCommands(ChangeColumns other) {
-        requestIds.writeBytes(other.requestIds.getArray(), 0, other.requestIds.getLength());
-        columns.mergeFrom(other.columns.build());
     }
 
     ChangeBatch buildBatch(CursorCodec cursors, long cursorMicros) {

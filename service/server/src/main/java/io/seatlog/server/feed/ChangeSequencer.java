@@ -1,19 +1,11 @@
 package io.seatlog.server.feed;
 
-import io.seatlog.command.BatchReader;
-import io.seatlog.command.Outcome;
-import io.seatlog.command.Results;
-import io.seatlog.seats.SeatOperation;
-import io.seatlog.seats.SeatPayload;
-import io.seatlog.server.history.RecordedEvent;
-import io.seatlog.server.submission.ResultDecoder;
+import io.seatlog.server.feed.ChangeIterator.Range;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * Sorts executed commands by a rank that all replicas agree on, so that one number is a cursor on any of them.
@@ -22,116 +14,194 @@ import org.jspecify.annotations.Nullable;
  * only on the per-seat order, which is the same everywhere, and never decreases along that order. A command that has
  * yet to execute has a rank above the watermark, so the ranks through the watermark are complete. Ranks above a cursor
  * stem from timestamps above it, so the sequencer can start, with no state, at the first such timestamp.
+ *
+ * <p>The commands stay in the log, and the ranks of the seats are only cached, so the memory does not depend on the
+ * number of seats per command.
  */
 final class ChangeSequencer {
-    /** Two groups with 64 seats in every command stay below gRPC's default message limit of 4 MiB. */
     static final int MAX_GROUP_COMMANDS = 4096;
+    static final int MAX_GROUP_SEATS = 1 << 15;
 
-    private static final int MIN_PURGE_SIZE = 1 << 16;
+    /** A range and its tree node, without compressed references. */
+    private static final int BYTES_PER_RANGE = 112;
 
-    /** Commands of one rank, in execution order. {@code isLast} is false if the next group has the same rank. */
-    record Group(long rankMicros, ChangeColumns commands, boolean isLast) {}
+    // These two keep the ranges of one step within a subscriber's part of the limit on pending bytes.
+    private static final int STEP_COMMANDS_DIVISOR = 4;
+    private static final int STEP_ENTRIES_DIVISOR = 32;
 
-    private final BatchReader reader = new BatchReader();
-    private final SeatPayload payload = new SeatPayload();
-    private final ResultDecoder result = new ResultDecoder();
-    private final NavigableMap<Long, List<ChangeColumns>> groupsByRank = new TreeMap<>();
+    private final ExecutionLog log;
+    private final ChangeIterator changes;
+    private final SeatRanks ranks;
+    private final NavigableSet<Range> pendingRanges = new TreeSet<>(Comparator.comparingLong(Range::rankMicros)
+            .thenComparingLong(Range::sequence)
+            .thenComparingInt(Range::startResult));
     private final long startMicros;
-    private Long2LongHashMap ranksBySeat = new Long2LongHashMap(0);
-    private Long2LongHashMap previousRanksBySeat = new Long2LongHashMap(0);
-    private long maxRankMicros;
-    private long previousMaxRankMicros;
-    private long pendingBytes;
+    private long nextSequence;
+    private int nextResult;
+    private int nextByteOffset;
+    private long watermarkMicros;
 
-    /** Drops the commands whose rank is at most {@code startMicros}. */
-    ChangeSequencer(long startMicros) {
+    /**
+     * Drops the commands whose rank is at most {@code startMicros}.
+     *
+     * @param startSequence no timestamp before this entry is above {@code startMicros}
+     */
+    ChangeSequencer(ExecutionLog log, long startMicros, long startSequence) {
+        this.log = log;
         this.startMicros = startMicros;
+        nextSequence = startSequence;
+        changes = new ChangeIterator(log);
+        ranks = new SeatRanks(log.getSubscriberBudget().slotCount());
     }
 
-    /** Adds commands in execution order, from a point before which no timestamp is above the start. */
-    void addCommands(RecordedEvent.Executed executed) {
-        Results results = executed.results();
-        reader.load(executed.batch());
-        ChangeColumns group = null;
-        long groupRankMicros = 0;
-        for (int entry = 0; entry < results.getCount(); entry++) {
-            reader.moveTo(results.getCommandIndex(entry));
-            if (results.getOutcome(entry) != Outcome.EXECUTED
-                    || !payload.decode(reader.readPayload())
-                    || payload.getOperation() == SeatOperation.READ) {
-                continue;
-            }
-            long rankMicros = assignRank(executed.timestampMicros());
-            if (rankMicros > startMicros) {
-                if (group == null || rankMicros != groupRankMicros || group.getCommandCount() == MAX_GROUP_COMMANDS) {
-                    group = getOpenGroup(rankMicros);
-                    groupRankMicros = rankMicros;
-                }
-                group.addCommand(reader, payload, result.decodeEntry(results, entry), executed.timestampMicros());
-                pendingBytes += ChangeColumns.MIN_RETAINED_BYTES_PER_COMMAND + reader.getKeyCount();
-            }
-        }
+    /** Returns the first entry that has not been added completely. */
+    long getNextSequence() {
+        return nextSequence;
     }
 
-    /** Returns the size of the commands that have been added and not polled, by {@link ChangeColumns#estimateBytes}. */
+    /** Returns a rank through which every command has been added. */
+    long getWatermarkMicros() {
+        return watermarkMicros;
+    }
+
+    /** Returns the memory for the commands that have been added and not polled. */
     long getPendingBytes() {
-        return pendingBytes;
+        return (long) BYTES_PER_RANGE * pendingRanges.size();
     }
 
-    private long assignRank(long timestampMicros) {
-        long rankMicros = timestampMicros;
-        // A table can raise the rank only if it holds a higher one.
-        if (maxRankMicros > rankMicros) {
-            rankMicros = findMaxRank(ranksBySeat, rankMicros);
+    /**
+     * Adds the next commands before {@code endSequence}, up to one table of seats.
+     *
+     * @return false if the log no longer retains an entry; the sequencer is then unusable
+     */
+    boolean addCommands(long endSequence) {
+        int maxSeatCount = ranks.getMaxSeatCount();
+        List<Range> step = new ArrayList<>();
+        long minTimestampMicros = Long.MAX_VALUE;
+        int seatCount = 0;
+        int commandCount = 0;
+        boolean isFull = false;
+        while (!isFull && nextSequence < endSequence && step.size() < maxSeatCount / STEP_ENTRIES_DIVISOR) {
+            ExecutionLog.Entry entry = log.findEntry(nextSequence);
+            if (entry == null) {
+                return false;
+            }
+            int resultCount = entry.executed().results().getCount();
+            long timestampMicros = entry.executed().timestampMicros();
+            if (!changes.loadRange(new Range(timestampMicros, nextSequence, nextResult, nextByteOffset, resultCount))) {
+                return false;
+            }
+            while (!isFull && changes.moveToNext()) {
+                minTimestampMicros = Math.min(minTimestampMicros, timestampMicros);
+                seatCount += changes.getCommand().getKeyCount();
+                commandCount++;
+                isFull = seatCount >= maxSeatCount || commandCount >= maxSeatCount / STEP_COMMANDS_DIVISOR;
+            }
+            step.add(new Range(timestampMicros, nextSequence, nextResult, nextByteOffset, changes.getNextResult()));
+            watermarkMicros = Math.max(watermarkMicros, entry.watermarkMicros());
+            boolean isEntryComplete = changes.getNextResult() == resultCount;
+            nextSequence += isEntryComplete ? 1 : 0;
+            nextResult = isEntryComplete ? 0 : changes.getNextResult();
+            nextByteOffset = isEntryComplete ? 0 : changes.getNextByteOffset();
         }
-        if (previousMaxRankMicros > rankMicros) {
-            rankMicros = findMaxRank(previousRanksBySeat, rankMicros);
-        }
-        for (int index = 0; index < reader.getKeyCount(); index++) {
-            ranksBySeat.put(reader.getKey(index), rankMicros);
-        }
-        maxRankMicros = Math.max(maxRankMicros, rankMicros);
-        return rankMicros;
+        ranks.reserveSeats(seatCount);
+        return restoreEvictedRanks(step, minTimestampMicros) && assignRanks(step);
     }
 
-    private long findMaxRank(Long2LongHashMap ranks, long minRankMicros) {
-        long rankMicros = minRankMicros;
-        for (int index = 0; index < reader.getKeyCount(); index++) {
-            rankMicros = Math.max(rankMicros, ranks.get(reader.getKey(index)));
+    /** Only a rank above a command's timestamp can raise its rank. That is above the watermark, and so still pending. */
+    private boolean restoreEvictedRanks(List<Range> step, long minTimestampMicros) {
+        if (ranks.getMaxEvictedRankMicros() <= minTimestampMicros) {
+            return true;
         }
-        return rankMicros;
+        for (Range range : step) {
+            if (!changes.loadRange(range)) {
+                return false;
+            }
+            while (changes.getTimestampMicros() < ranks.getMaxEvictedRankMicros() && changes.moveToNext()) {
+                ranks.addSeats(changes.getCommand());
+            }
+        }
+        for (Range range : pendingRanges.subSet(
+                createUpperBound(minTimestampMicros), createUpperBound(ranks.getMaxEvictedRankMicros()))) {
+            if (!changes.loadRange(range)) {
+                return false;
+            }
+            while (changes.moveToNext()) {
+                ranks.restoreRank(changes.getCommand(), range.rankMicros());
+            }
+        }
+        return true;
     }
 
-    private ChangeColumns getOpenGroup(long rankMicros) {
-        List<ChangeColumns> groups = groupsByRank.computeIfAbsent(rankMicros, _ -> new ArrayList<>(1));
-        if (groups.isEmpty() || groups.getLast().getCommandCount() == MAX_GROUP_COMMANDS) {
-            groups.add(new ChangeColumns());
-        }
-        return groups.getLast();
+    private static Range createUpperBound(long rankMicros) {
+        return new Range(rankMicros, Long.MAX_VALUE, 0, 0, 0);
     }
 
-    /** Removes the group of the lowest rank, unless that is above {@code watermarkMicros}. */
-    @Nullable
-    Group pollGroup(long watermarkMicros) {
-        // Ranks through the watermark can raise no other. Two tables in turn drop them without a scan.
-        if (previousMaxRankMicros <= watermarkMicros && ranksBySeat.size() >= MIN_PURGE_SIZE) {
-            Long2LongHashMap obsolete = previousRanksBySeat;
-            obsolete.clear();
-            previousRanksBySeat = ranksBySeat;
-            previousMaxRankMicros = maxRankMicros;
-            ranksBySeat = obsolete;
-            maxRankMicros = 0;
+    /** Splits each range where the rank changes. */
+    private boolean assignRanks(List<Range> step) {
+        for (Range range : step) {
+            if (!changes.loadRange(range)) {
+                return false;
+            }
+            long previousRankMicros = 0;
+            int startResult = range.startResult();
+            int startOffset = range.byteOffset();
+            int endResult = startResult;
+            int endOffset = startOffset;
+            while (changes.moveToNext()) {
+                long rankMicros = ranks.assignRank(changes.getCommand(), changes.getTimestampMicros());
+                if (rankMicros != previousRankMicros) {
+                    addRange(new Range(previousRankMicros, range.sequence(), startResult, startOffset, endResult));
+                    previousRankMicros = rankMicros;
+                    startResult = endResult;
+                    startOffset = endOffset;
+                }
+                endResult = changes.getNextResult();
+                endOffset = changes.getNextByteOffset();
+            }
+            addRange(new Range(previousRankMicros, range.sequence(), startResult, startOffset, endResult));
         }
-        Map.Entry<Long, List<ChangeColumns>> first = groupsByRank.firstEntry();
-        if (first == null || first.getKey() > watermarkMicros) {
-            return null;
+        return true;
+    }
+
+    /** A pending range always ends with a command of the feed. */
+    private void addRange(Range range) {
+        if (range.rankMicros() > startMicros && range.startResult() < range.endResult()) {
+            pendingRanges.add(range);
         }
-        ChangeColumns commands = first.getValue().removeFirst();
-        pendingBytes -= commands.estimateBytes();
-        boolean isLast = first.getValue().isEmpty();
-        if (isLast) {
-            groupsByRank.remove(first.getKey());
+    }
+
+    /** Returns the lowest rank that has been added and not polled, or {@link Long#MAX_VALUE}. */
+    long getFirstRankMicros() {
+        return pendingRanges.isEmpty() ? Long.MAX_VALUE : pendingRanges.first().rankMicros();
+    }
+
+    /**
+     * Moves commands of the first rank to {@code batch} in execution order, up to the limits of a group.
+     *
+     * @return false if the log no longer retains one of them
+     */
+    boolean pollGroup(ChangeColumns batch) {
+        long rankMicros = getFirstRankMicros();
+        int endCommandCount = batch.getCommandCount() + MAX_GROUP_COMMANDS;
+        int endSeatCount = batch.getSeatCount() + MAX_GROUP_SEATS;
+        boolean isFull = false;
+        while (!isFull && getFirstRankMicros() == rankMicros) {
+            Range range = pendingRanges.removeFirst();
+            if (!changes.loadRange(range)) {
+                return false;
+            }
+            while (!isFull && changes.moveToNext()) {
+                changes.copyCommandTo(batch);
+                isFull = batch.getCommandCount() >= endCommandCount || batch.getSeatCount() >= endSeatCount;
+            }
+            addRange(new Range(
+                    rankMicros,
+                    range.sequence(),
+                    changes.getNextResult(),
+                    changes.getNextByteOffset(),
+                    range.endResult()));
         }
-        return new Group(first.getKey(), commands, isLast);
+        return true;
     }
 }

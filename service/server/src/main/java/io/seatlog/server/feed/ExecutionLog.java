@@ -27,6 +27,7 @@ public final class ExecutionLog implements ExecutionListener {
     private record Start(long sequence, long floorMicros) {}
 
     private final long capacityBytes;
+    private final SubscriberBudget subscriberBudget;
     private final AtomicReferenceArray<@Nullable Entry> ring;
     private final AtomicLongArray commandCounts;
     private volatile Start start = new Start(0, 0);
@@ -39,6 +40,7 @@ public final class ExecutionLog implements ExecutionListener {
 
     public ExecutionLog(int replicaCount, long capacityBytes) {
         this.capacityBytes = capacityBytes;
+        subscriberBudget = SubscriberBudget.createForRetention(capacityBytes);
         // Every entry counts at least the overhead, so the ring is never full before the byte limit is reached.
         ring = new AtomicReferenceArray<>(Math.toIntExact(capacityBytes / RecordedEvent.OVERHEAD_BYTES + 1));
         commandCounts = new AtomicLongArray(replicaCount);
@@ -78,7 +80,7 @@ public final class ExecutionLog implements ExecutionListener {
 
     @Override
     public long getMaxRetainedBytes() {
-        return capacityBytes;
+        return capacityBytes + subscriberBudget.getTotalBytes();
     }
 
     private void evictEntries(long maxRetainedBytes) {
@@ -112,8 +114,8 @@ public final class ExecutionLog implements ExecutionListener {
         return start.floorMicros();
     }
 
-    long getCapacityBytes() {
-        return capacityBytes;
+    SubscriberBudget getSubscriberBudget() {
+        return subscriberBudget;
     }
 
     long getEndSequence() {

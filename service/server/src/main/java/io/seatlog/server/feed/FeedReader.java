@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class FeedReader implements AutoCloseable {
     static final int MAX_SUBSCRIBER_COUNT = 16;
 
-    /** Bounds what the sequencer holds while a subscriber catches up. */
-    private static final int MAX_COMMANDS_PER_STEP = 1 << 14;
     /** A batch without commands is sent once it advances the cursor this far. */
     private static final long HEARTBEAT_MICROS = 200_000;
 
@@ -21,7 +19,6 @@ final class FeedReader implements AutoCloseable {
     private final AtomicLong totalPendingBytes;
     private long pendingBytes;
     private ChangeSequencer sequencer;
-    private long nextSequence;
     /** Every command through this rank has been returned. */
     private long cursorMicros;
     /** Every command through this rank has been added to the sequencer. */
@@ -46,18 +43,23 @@ final class FeedReader implements AutoCloseable {
      * Returns null if there is nothing new.
      *
      * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired, or RESOURCE_EXHAUSTED if the
-     *     readers together hold more commands above the watermark than the log can
+     *     readers together hold more references to commands above the watermark than their budget allows
      */
     @Nullable
     ChangeBatch pollBatch() throws StatusException {
         var batch = new ChangeColumns();
         boolean isAtEnd = false;
-        while (batch.getCommandCount() < ChangeSequencer.MAX_GROUP_COMMANDS) {
-            ChangeSequencer.Group group = sequencer.pollGroup(completeMicros);
-            if (group != null) {
-                batch.addCommands(group.commands());
-                isContinuing = !group.isLast();
-                cursorMicros = isContinuing ? cursorMicros : group.rankMicros();
+        long returnedMicros = cursorMicros;
+        while (batch.getCommandCount() < ChangeSequencer.MAX_GROUP_COMMANDS
+                && batch.getSeatCount() < ChangeSequencer.MAX_GROUP_SEATS) {
+            long rankMicros = sequencer.getFirstRankMicros();
+            if (rankMicros <= completeMicros) {
+                if (!sequencer.pollGroup(batch)) {
+                    cursorMicros = returnedMicros;
+                    throw createExpiryError();
+                }
+                isContinuing = sequencer.getFirstRankMicros() == rankMicros;
+                cursorMicros = isContinuing ? cursorMicros : rankMicros;
             } else if (batch.getCommandCount() > 0 || completeMicros - cursorMicros >= HEARTBEAT_MICROS) {
                 cursorMicros = Math.max(cursorMicros, completeMicros);
                 break;
@@ -78,32 +80,28 @@ final class FeedReader implements AutoCloseable {
             throw createExpiryError();
         }
         checkPendingBytes();
-        for (int commandCount = 0; nextSequence < endSequence; nextSequence++) {
-            if (commandCount >= MAX_COMMANDS_PER_STEP) {
-                return false;
-            }
-            ExecutionLog.Entry entry = log.findEntry(nextSequence);
-            if (entry == null) {
-                seekToCursor();
-                return false;
-            }
-            completeMicros = Math.max(completeMicros, entry.watermarkMicros());
-            sequencer.addCommands(entry.executed());
-            commandCount += entry.executed().results().getCount();
+        if (!sequencer.addCommands(endSequence)) {
+            seekToCursor();
+            return false;
+        }
+        completeMicros = Math.max(completeMicros, sequencer.getWatermarkMicros());
+        if (sequencer.getNextSequence() < endSequence) {
+            return false;
         }
         completeMicros = Math.max(completeMicros, watermarkMicros);
         return true;
     }
 
-    /** Each reader copies the commands that execute while the watermark stands still. One reader always fits. */
+    /** Each reader keeps references to the commands that execute while the watermark stands still. */
     private void checkPendingBytes() throws StatusException {
         long totalBytes = totalPendingBytes.addAndGet(sequencer.getPendingBytes() - pendingBytes);
         pendingBytes = sequencer.getPendingBytes();
-        long limitBytes = log.getCapacityBytes();
+        long limitBytes = log.getSubscriberBudget().maxPendingBytes();
         if (totalBytes > limitBytes && pendingBytes > limitBytes / MAX_SUBSCRIBER_COUNT) {
             throw Status.RESOURCE_EXHAUSTED
                     .withDescription("the subscribers hold " + totalBytes
-                            + " bytes of commands that wait for an earlier one; the limit is " + limitBytes)
+                            + " bytes of references to commands that wait for an earlier one; the limit is "
+                            + limitBytes)
                     .asException();
         }
     }
@@ -115,12 +113,12 @@ final class FeedReader implements AutoCloseable {
     }
 
     private void seekToCursor() throws StatusException {
-        sequencer = new ChangeSequencer(cursorMicros);
-        completeMicros = cursorMicros;
-        nextSequence = log.findStartSequence(cursorMicros);
-        if (nextSequence < 0) {
+        long startSequence = log.findStartSequence(cursorMicros);
+        if (startSequence < 0) {
             throw createExpiryError();
         }
+        sequencer = new ChangeSequencer(log, cursorMicros, startSequence);
+        completeMicros = cursorMicros;
     }
 
     private StatusException createExpiryError() {

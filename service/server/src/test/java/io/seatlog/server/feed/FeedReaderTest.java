@@ -3,6 +3,7 @@ package io.seatlog.server.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.grpc.StatusException;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.applier.CommandApplier;
@@ -13,11 +14,15 @@ import io.seatlog.seats.SeatCommands;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.seats.SeatOperation;
 import io.seatlog.server.submission.InvalidInputException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -149,6 +154,95 @@ class FeedReaderTest {
         }
     }
 
+    /** Far more seats are above the watermark than the tables of a reader hold. */
+    @Property(seed = "1", tries = 40)
+    void sortsWideCommandsByTheirExactRank(@ForAll long seed) throws Exception {
+        var random = new Random(seed);
+        var replica = new TestReplica(2 << 20);
+        int seatCount = 10_000 << random.nextInt(7);
+        int maxLagSeconds = 1 + random.nextInt(60);
+        long startMicros = random.nextInt(30) * SECOND;
+        long[] timestampsMicros = LongStream.range(1, 80)
+                .map(second -> (second + random.nextInt(maxLagSeconds)) * SECOND)
+                .toArray();
+        long[] ranksBySeat = new long[seatCount];
+        Map<Long, Long> ranksByOwner = new LinkedHashMap<>();
+        List<ChangeBatch> batches = new ArrayList<>();
+        FeedReader liveReader = replica.openReader(startMicros);
+        for (int index = 0; index < timestampsMicros.length; index++) {
+            var builder = new BatchBuilder();
+            var selection = new BitSet();
+            for (int command = 0, count = 1 + random.nextInt(100); command < count; command++) {
+                long owner = 1 + 100L * index + command;
+                long[] seats = random.longs(1 + random.nextInt(64), 0, seatCount)
+                        .distinct()
+                        .toArray();
+                addCommand(builder, SeatOperation.HOLD, owner, seats);
+                if (random.nextInt(4) > 0) {
+                    selection.set(command);
+                    long rankMicros = Arrays.stream(seats)
+                            .map(seat -> ranksBySeat[(int) seat])
+                            .reduce(timestampsMicros[index], Math::max);
+                    Arrays.stream(seats).forEach(seat -> ranksBySeat[(int) seat] = rankMicros);
+                    ranksByOwner.put(owner, rankMicros);
+                }
+            }
+            replica.executeBatch(timestampsMicros[index], builder.build(), selection);
+            long nextMicros = Arrays.stream(timestampsMicros, index + 1, timestampsMicros.length)
+                    .min()
+                    .orElse(200 * SECOND);
+            replica.log.onWatermarkAdvanced(nextMicros - 1);
+            batches.addAll(readBatches(liveReader));
+        }
+
+        List<Long> expectedOwners = ranksByOwner.keySet().stream()
+                .filter(owner -> ranksByOwner.get(owner) > startMicros)
+                .sorted(Comparator.comparing(ranksByOwner::get))
+                .toList();
+        for (List<ChangeBatch> feed : List.of(batches, readBatches(replica.openReader(startMicros)))) {
+            List<Long> owners = new ArrayList<>();
+            for (ChangeBatch batch : feed) {
+                owners.addAll(batch.getOwnersList());
+                if (!batch.getCursor().isEmpty()) {
+                    assertThat(owners).hasSize((int) expectedOwners.stream()
+                            .filter(owner -> ranksByOwner.get(owner) <= batch.getCursorMicros())
+                            .count());
+                }
+            }
+            assertThat(owners).isEqualTo(expectedOwners);
+        }
+    }
+
+    /** The first batch needs all commands to be ranked. What a reader allocates for it bounds what it holds. */
+    @Example
+    void readerOfWideCommandsStaysWithinItsShareOfTheHeap() throws Exception {
+        var replica = new TestReplica(256 << 20);
+        int commandsPerBatch = 5_000;
+        for (long index = 0; index < 3; index++) {
+            var builder = new BatchBuilder();
+            for (long command = index * commandsPerBatch; command < (index + 1) * commandsPerBatch; command++) {
+                long[] seats = LongStream.range(64 * command, 64 * command + 64).toArray();
+                addCommand(builder, SeatOperation.HOLD, 1 + command, seats);
+            }
+            replica.executeBatch((3 - index) * SECOND, builder.build(), null);
+        }
+        replica.log.onWatermarkAdvanced(3 * SECOND);
+        // Loads the classes.
+        assertThat(readOwners(replica.openReader(0))).hasSize(3 * commandsPerBatch);
+
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        ChangeBatch batch = replica.openReader(0).pollBatch();
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+
+        assertThat(batch.getOwners(0)).isEqualTo(1 + 2 * commandsPerBatch);
+        // A table that grows by doubling allocates twice its final size.
+        long heldBytes = allocatedBytes / 2;
+        assertThat(heldBytes).isLessThan(6 << 20);
+        assertThat((256 << 20) + FeedReader.MAX_SUBSCRIBER_COUNT * heldBytes)
+                .isLessThan(replica.log.getMaxRetainedBytes());
+    }
+
     @Example
     void omitsReadsAndRetriesAndJoinsTheTwoPartsOfAnInstance() throws Exception {
         var replica = new TestReplica(1 << 20);
@@ -189,9 +283,11 @@ class FeedReaderTest {
 
         replica.log.onWatermarkAdvanced(5 * SECOND);
         List<ChangeBatch> batches = readBatches(reader);
-        assertThat(batches)
+        assertThat(batches).hasSize(Math.ceilDiv(64 * commandCount, ChangeSequencer.MAX_GROUP_SEATS));
+        assertThat(batches.subList(0, batches.size() - 1))
                 .extracting(ChangeBatch::getCursor)
-                .containsExactly("", "", CURSORS.formatCursor(5 * SECOND));
+                .containsOnly("");
+        assertThat(batches.getLast().getCursor()).isEqualTo(CURSORS.formatCursor(5 * SECOND));
         assertThat(batches.stream().flatMap(batch -> batch.getOwnersList().stream()))
                 .hasSize(commandCount + 1)
                 .isSorted();
@@ -211,20 +307,34 @@ class FeedReaderTest {
     }
 
     @Example
-    void boundsWhatAllReadersHoldWhileTheWatermarkStandsStill() throws Exception {
-        var replica = new TestReplica(10_000);
+    void cursorExpiresIfARankedCommandIsEvictedBeforeItIsSent() throws Exception {
+        var replica = new TestReplica(1 << 20);
         var builder = new BatchBuilder();
-        LongStream.rangeClosed(1, 200).forEach(owner -> addCommand(builder, SeatOperation.HOLD, owner, owner));
+        LongStream.rangeClosed(1, 5_000).forEach(owner -> addCommand(builder, SeatOperation.HOLD, owner, owner));
         replica.executeBatch(SECOND, builder.build(), null);
+        replica.log.onWatermarkAdvanced(SECOND);
+        FeedReader reader = replica.openReader(0);
+        ChangeBatch batch = reader.pollBatch();
+        assertThat(batch.getOwnersList()).hasSize(ChangeSequencer.MAX_GROUP_COMMANDS);
+        assertThat(batch.getCursor()).isEmpty();
+
+        LongStream.range(10_000, 15_000).forEach(owner -> replica.executeHold(2 * SECOND, owner, owner));
+        assertThatThrownBy(reader::pollBatch).hasMessageContainingAll("OUT_OF_RANGE", CURSORS.formatCursor(0));
+    }
+
+    @Example
+    void boundsWhatAllReadersHoldWhileTheWatermarkStandsStill() throws Exception {
+        var replica = new TestReplica(4 << 20);
+        int instanceCount = 6_000;
+        LongStream.rangeClosed(1, instanceCount).forEach(owner -> replica.executeHold(SECOND, owner, owner));
         FeedReader first = replica.openReader(0);
         try (FeedReader second = replica.openReader(0)) {
             assertThat(first.pollBatch()).isNull();
             assertThat(first.pollBatch()).isNull();
-            assertThat(second.pollBatch()).isNull();
             assertThatThrownBy(second::pollBatch).hasMessageContaining("RESOURCE_EXHAUSTED");
         }
         replica.log.onWatermarkAdvanced(SECOND);
-        assertThat(readOwners(first)).hasSize(200);
+        assertThat(readOwners(first)).hasSize(instanceCount);
         assertThat(replica.totalPendingBytes).hasValue(0);
     }
 

@@ -1,0 +1,29 @@
+package io.seatlog.server.feed;
+
+/**
+ * What the subscribers may hold beside the {@link ExecutionLog}.
+ *
+ * @param slotCount the size of each subscriber's {@link SeatRanks}
+ * @param maxPendingBytes the references to commands above the watermark, of all subscribers together
+ */
+record SubscriberBudget(int slotCount, long maxPendingBytes) {
+    private static final int MIN_SLOT_COUNT = 1 << 12;
+    private static final int MAX_SLOT_COUNT = 1 << 17;
+    private static final long MIN_PENDING_BYTES = 1 << 20;
+
+    /** The batch that one subscriber is building. */
+    private static final long BATCH_BYTES = 1 << 20;
+
+    /** Gives the tables a quarter of {@code retentionBytes}, and the references an eighth. */
+    static SubscriberBudget createForRetention(long retentionBytes) {
+        long slotCount = retentionBytes / 4 / FeedReader.MAX_SUBSCRIBER_COUNT / SeatRanks.BYTES_PER_SLOT;
+        return new SubscriberBudget(
+                Math.clamp(Long.highestOneBit(slotCount), MIN_SLOT_COUNT, MAX_SLOT_COUNT),
+                Math.max(MIN_PENDING_BYTES, retentionBytes / 8));
+    }
+
+    long getTotalBytes() {
+        return FeedReader.MAX_SUBSCRIBER_COUNT * ((long) slotCount * SeatRanks.BYTES_PER_SLOT + BATCH_BYTES)
+                + maxPendingBytes;
+    }
+}
