@@ -36,3 +36,7 @@ The share of the capacity that is used at four times the capacity, in simulation
 
 **Tests.** `ResumedReplicaTest.delayedHeartbeatsFromFreezeReleaseNoRetry`, `ClusterClockTest.echoVerifiesNothingWhileOlderSampleOutvotesItsClock`
 and `AdmissionTest.requestsWithOldIdsDelayNoCurrentRequestAfterOverload`.
+
+**A regression.** Another independent tester (a model) found that two requests per second with IDs over 1.5 s old kept a replica shedding after an overload. Current
+commands then took 0.44 s instead of 0.23 s. Retries that await only the echo no longer prolong the shedding
+(`AdmissionTest.retriesThatAwaitOnlyTheClockDelayNoCurrentRequestAfterOverload`).

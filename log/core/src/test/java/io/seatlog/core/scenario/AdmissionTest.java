@@ -103,6 +103,23 @@ class AdmissionTest extends Scenario {
     }
 
     @Test
+    void retriesThatAwaitOnlyTheClockDelayNoCurrentRequestAfterOverload() {
+        startCluster(new Settings().setAdmissionHeadroom(80));
+        cluster.enableLatency();
+        runFor(4 * SECOND);
+        IntStream.range(0, 16).forEach(_ -> submitBatch(R0));
+        for (int index = 0; index < 80; index++) {
+            long ageMicros = index % 10 == 0 ? 3 * SECOND : 500 * MILLISECOND;
+            submitRequest(R0, new Request("late" + index, cluster.getTime() - ageMicros, 0, OTHER_KEY));
+            runFor(50 * MILLISECOND);
+        }
+        long proposedCount = getReplica(R0).getMetric(Metric.PROPOSED_INSTANCES_TOTAL);
+
+        propose(R0, "current", KEY);
+        assertThat(getReplica(R0).getMetric(Metric.PROPOSED_INSTANCES_TOTAL)).isEqualTo(proposedCount + 1);
+    }
+
+    @Test
     void oldRequestPassesTheQueueOfNewCommands() {
         startCluster(new Settings().setAdmissionHeadroom(10));
         Request oldRequest = createRequest("old", KEY);

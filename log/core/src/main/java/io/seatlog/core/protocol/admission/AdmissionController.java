@@ -170,8 +170,9 @@ public final class AdmissionController {
         // A wait for the clock alone must not prolong the shedding that causes it.
         boolean areNewCommandsLimited =
                 newCommands.getCommandCount() > 0 && (newCommands.getTokenCount() <= 0 || !hasRoomForNewCommands());
-        limitedAt =
-                areNewCommandsLimited || retries.getCommandCount() > 0 || getState() != State.SERVING ? now : limitedAt;
+        boolean areRetriesLimited =
+                retries.getCommandCount() > 0 && (retries.getTokenCount() <= 0 || !hasRoom() || storms.isRecovering());
+        limitedAt = areNewCommandsLimited || areRetriesLimited || getState() != State.SERVING ? now : limitedAt;
         long maxWaitMicros = Timeouts.MAX_QUEUE_DELAY - load.getQueueingMicros();
         isShedding = newCommands.expireEntries(now - maxWaitMicros, this::refuseEntry)
                 || (isShedding && now - limitedAt < Timeouts.MAX_QUEUE_DELAY);
