@@ -16,4 +16,7 @@ The transport and Netty read `System.nanoTime` directly, so by the code their pe
 
 **Rerun.** On three processes, all served after 60 such steps, and after one step of an hour.
 
-**Test.** `MonotonicClockTest.continuesAfterBackwardStepOfAwakeClock`.
+**The first fix was incomplete.** An independent tester (a model) stepped one replica back by an hour. It reported `SERVING`, but served no seat map and did not
+reconnect to restarted peers, because the timers of Netty and Guava stalled. A step of over 1 s now stops the replica with a message, so that its supervisor restarts it.
+
+**Tests.** In `MonotonicClockTest`, `continuesAfterBackwardStepOfAwakeClock` and `failsEveryReadingAfterLargeBackwardStep`.

@@ -1,5 +1,7 @@
 package io.seatlog.replica;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -24,6 +26,9 @@ final class MonotonicClock {
 
     /** The clock stands still for a backward step up to this size. Compensating the skew between processors would speed it up. */
     private static final long MAX_UNCOMPENSATED_STEP = 20_000;
+
+    /** A larger backward step stops the replica. The libraries' timers read the system's clock, and would stall for as long. */
+    private static final long MAX_BACKWARD_STEP = 1_000_000;
 
     /** @param suspendedMicros includes the compensation of backward steps */
     private record Check(long awakeMicros, long wallOffset, long suspendedMicros) {}
@@ -83,6 +88,10 @@ final class MonotonicClock {
         long awakeMicros = awakeClock.getAsLong();
         long suspendedMicros = lastCheck.suspendedMicros;
         long stepMicros = previousMicros - (originOffset + awakeMicros + suspendedMicros);
+        checkState(
+                stepMicros <= MAX_BACKWARD_STEP,
+                "the system's monotonic clock has stepped back by %s ms; check the clock source and restart the replica",
+                stepMicros / 1000);
         if (stepMicros > MAX_UNCOMPENSATED_STEP) {
             suspendedMicros += stepMicros;
         }

@@ -1,6 +1,7 @@
 package io.seatlog.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,12 +42,24 @@ class MonotonicClockTest {
         assertThat(clock.readMicros()).isEqualTo(EPOCH + expectedMicros);
     }
 
+    @Test
+    void failsEveryReadingAfterLargeBackwardStep() {
+        var clock = new MonotonicClock(() -> awakeMicros, () -> wallMicros, directory.resolve("missing"));
+        assertThat(clock.readMicros()).isEqualTo(EPOCH);
+
+        awakeMicros -= 30 * SECOND;
+        assertThatIllegalStateException().isThrownBy(clock::readMicros).withMessageContaining("back by 30000 ms");
+        // Only some of the readers stop the replica.
+        awakeMicros += SECOND;
+        assertThatIllegalStateException().isThrownBy(clock::readMicros);
+    }
+
     @ParameterizedTest(name = "awake -{0} ms, wall -{1} ms, uptime {2}")
     @CsvSource({
         "300, 0, 100.00, 0",
         "300, 300, 100.00, 0",
-        "30000, 0, 70.00, 0",
-        "30000, 30000, 70.00, 0",
+        "1000, 0, 99.00, 0",
+        "1000, 1000, 99.00, 0",
         "5, 0, 100.00, 5" // Skew between processors, which must not accumulate.
     })
     void continuesAfterBackwardStepOfAwakeClock(long awakeMillis, long wallMillis, String uptime, long lostMillis)
