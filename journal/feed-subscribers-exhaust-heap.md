@@ -26,12 +26,16 @@ subscriber, and more across a stall of the watermark. The heap budget had none o
 - A subscriber's thread decodes each command three times instead of once. When a stall of the watermark ends, it decodes the pending commands once more per step.
   In single runs of a reader alone on a busy machine, at 400,000 commands/s that execute up to 150 ms out of order, it took 0.33 cores instead of 0.18 with 2 seats
   per command, and 1.0 instead of 0.38 with 4. The order of the 3.2 million commands was the same. The measurements in `docs/feed.md` were not repeated.
-- One subscriber alone is refused if a stall spans more references than the limit: 300,000 at the default retention. It always fitted before.
+- One subscriber may exceed the limit on references by half of the retention, outside the budget. It is refused only if a stall spans more: 1,200,000 at the default retention.
 - The limit on references is checked between steps, so subscribers can exceed it by one step each, and by 1/16 of it each without being refused.
 
 **Tests.** In `FeedReaderTest`, `readerOfWideCommandsStaysWithinItsShareOfTheHeap` failed with 44 MiB for one reader.
 `sortsWideCommandsByTheirExactRank` compares the order and the cursors with a model, and passes before and after the fix.
 On real processes, the tester's case now ends with all five replicas serving, and 60,000 commands at each subscriber.
+
+**Two regressions,** found by another independent tester (a model). At first a subscriber was refused even alone, and again at each resume, until its cursor expired:
+in three of nine runs with 8 MiB of retention and one command per instance. One subscriber at a time now passes (`boundsWhatAllReadersHoldWhileTheWatermarkStandsStill`).
+Also, the `-Xmx` that a refused start suggested could be refused too (`HeapBudgetTest.suggestedHeapSufficesIfListenersTakeAQuarterOfIt`).
 
 **Elsewhere.** The history's queues count bytes, and the live page keeps nothing per reader. A history subscriber that stops reading
 during a state transfer keeps that state's pages alive outside its queue: up to 16 bytes per seat for each of four subscribers, once every page has been

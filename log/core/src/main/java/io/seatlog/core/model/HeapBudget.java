@@ -123,8 +123,8 @@ public record HeapBudget(
                 "the maximum heap is %s MiB, which is too small for a state of %s MiB and its snapshots: set -Xmx to at least %sm",
                 heapBytes >> 20,
                 stateBytes >> 20,
-                // A listener may take a share of the larger heap.
-                ((reservedBytes + MIN_SHARED_BYTES) * 5 / 4) >> 20);
+                // A listener may take a quarter of the larger heap.
+                ((reservedBytes + MIN_SHARED_BYTES) * 4 / 3) >> 20);
 
         long instanceBytes = Math.min(MAX_INSTANCE_BYTES, sharedBytes / 4);
         long reserveBytes = Math.clamp(MIN_RESERVE_BYTES, instanceBytes / 9, instanceBytes / 4);

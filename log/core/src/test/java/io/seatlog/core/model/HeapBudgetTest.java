@@ -3,6 +3,7 @@ package io.seatlog.core.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,18 @@ class HeapBudgetTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> HeapBudget.divideHeap(1L << 30, 210 << 20, 210 << 20, 0, 1))
                 .withMessageContaining("-Xmx");
+    }
+
+    @Test
+    void suggestedHeapSufficesIfListenersTakeAQuarterOfIt() {
+        long stateBytes = 16 * 27_000_000L;
+        String message = catchThrowable(() -> HeapBudget.divideHeap(256 << 20, stateBytes, 0, 64 << 20, 17))
+                .getMessage();
+        long heapBytes = Long.parseLong(message.replaceAll(".*at least (\\d+)m", "$1")) << 20;
+
+        assertThat(HeapBudget.divideHeap(heapBytes, stateBytes, 0, heapBytes / 4, 17)
+                        .maxStoreBytes())
+                .isPositive();
     }
 
     @Test

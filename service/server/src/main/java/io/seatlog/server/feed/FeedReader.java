@@ -97,7 +97,10 @@ final class FeedReader implements AutoCloseable {
         long totalBytes = totalPendingBytes.addAndGet(sequencer.getPendingBytes() - pendingBytes);
         pendingBytes = sequencer.getPendingBytes();
         long limitBytes = log.getSubscriberBudget().maxPendingBytes();
-        if (totalBytes > limitBytes && pendingBytes > limitBytes / MAX_SUBSCRIBER_COUNT) {
+        // A resumed reader meets the same stall, so one at a time must be able to pass it.
+        boolean canExceedLimit = totalBytes - pendingBytes <= limitBytes
+                && pendingBytes <= log.getSubscriberBudget().maxSingleReaderBytes();
+        if (totalBytes > limitBytes && pendingBytes > limitBytes / MAX_SUBSCRIBER_COUNT && !canExceedLimit) {
             throw Status.RESOURCE_EXHAUSTED
                     .withDescription("the subscribers hold " + totalBytes
                             + " bytes of references to commands that wait for an earlier one; the limit is "

@@ -325,7 +325,8 @@ class FeedReaderTest {
     @Example
     void boundsWhatAllReadersHoldWhileTheWatermarkStandsStill() throws Exception {
         var replica = new TestReplica(4 << 20);
-        int instanceCount = 6_000;
+        // Nearly a full log, whose references exceed the shared limit.
+        int instanceCount = 12_000;
         LongStream.rangeClosed(1, instanceCount).forEach(owner -> replica.executeHold(SECOND, owner, owner));
         FeedReader first = replica.openReader(0);
         try (FeedReader second = replica.openReader(0)) {
