@@ -19,4 +19,7 @@ The transport and Netty read `System.nanoTime` directly, so by the code their pe
 **The first fix was incomplete.** An independent tester (a model) stepped one replica back by an hour. It reported `SERVING`, but served no seat map and did not
 reconnect to restarted peers, because the timers of Netty and Guava stalled. A step of over 1 s now stops the replica with a message, so that its supervisor restarts it.
 
-**Tests.** In `MonotonicClockTest`, `continuesAfterBackwardStepOfAwakeClock` and `failsEveryReadingAfterLargeBackwardStep`.
+**So was the second.** It threw from every reading, and the paths that wake or stop a worker read the clock too. A third independent tester (a model) saw an idle
+replica hang in 7 of 8 steps, and an embedded `close()` release nothing. The clock now always continues, and reports the step once, on another thread.
+
+**Tests.** In `MonotonicClockTest`, `continuesAfterBackwardStepOfAwakeClock` and `reportsLargeBackwardStepOnceToEachExistingReader`.

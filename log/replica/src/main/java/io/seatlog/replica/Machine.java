@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The real environment of a pipeline, with one thread per stage. */
 final class Machine implements Environment {
@@ -22,6 +23,7 @@ final class Machine implements Environment {
     private final InstantSource wallClock;
     private final Consumer<Throwable> onFailure;
     private final List<Worker<?>> workers = new ArrayList<>();
+    private final LongSupplier monotonicClock = MONOTONIC_CLOCK.createReader(this::reportBackwardStep);
 
     Machine(RelayTransport transport, InstantSource wallClock, Consumer<Throwable> onFailure) {
         this.transport = transport;
@@ -47,7 +49,14 @@ final class Machine implements Environment {
 
     @Override
     public long readMonotonicMicros() {
-        return MONOTONIC_CLOCK.readMicros();
+        return monotonicClock.getAsLong();
+    }
+
+    /** Uses another thread, since the clock's reader can hold a lock or be an event loop. */
+    private void reportBackwardStep(long stepMicros) {
+        var cause = new IllegalStateException("the system's monotonic clock has stepped back by " + stepMicros / 1000
+                + " ms; check the clock source and restart the replica");
+        Thread.ofPlatform().name("seatlog-clock-failure").start(() -> onFailure.accept(cause));
     }
 
     @Override

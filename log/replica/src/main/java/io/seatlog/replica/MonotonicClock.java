@@ -1,7 +1,5 @@
 package io.seatlog.replica;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -9,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -44,6 +43,10 @@ final class MonotonicClock {
     private final OptionalLong initialUptimeOffset;
 
     private final AtomicLong latestMicros = new AtomicLong();
+
+    /** The sum of the backward steps above {@link #MAX_BACKWARD_STEP}. */
+    private final AtomicLong largeStepMicros = new AtomicLong();
+
     private volatile Check lastCheck;
 
     /** @param awakeClock a monotonic clock that stands still during a suspend */
@@ -64,6 +67,20 @@ final class MonotonicClock {
     static MonotonicClock createForSystem() {
         return new MonotonicClock(
                 () -> System.nanoTime() / 1000, () -> System.currentTimeMillis() * 1000, Path.of("/proc/uptime"));
+    }
+
+    /** Returns {@link #readMicros}, which also passes each large backward step from now on to {@code onLargeStep}, once. */
+    LongSupplier createReader(LongConsumer onLargeStep) {
+        var reportedMicros = new AtomicLong(largeStepMicros.get());
+        return () -> {
+            long micros = readMicros();
+            long previousMicros = reportedMicros.get();
+            long totalMicros = largeStepMicros.get();
+            if (totalMicros > previousMicros && reportedMicros.compareAndSet(previousMicros, totalMicros)) {
+                onLargeStep.accept(totalMicros - previousMicros);
+            }
+            return micros;
+        };
     }
 
     long readMicros() {
@@ -88,10 +105,9 @@ final class MonotonicClock {
         long awakeMicros = awakeClock.getAsLong();
         long suspendedMicros = lastCheck.suspendedMicros;
         long stepMicros = previousMicros - (originOffset + awakeMicros + suspendedMicros);
-        checkState(
-                stepMicros <= MAX_BACKWARD_STEP,
-                "the system's monotonic clock has stepped back by %s ms; check the clock source and restart the replica",
-                stepMicros / 1000);
+        if (stepMicros > MAX_BACKWARD_STEP) {
+            largeStepMicros.addAndGet(stepMicros);
+        }
         if (stepMicros > MAX_UNCOMPENSATED_STEP) {
             suspendedMicros += stepMicros;
         }

@@ -1,11 +1,13 @@
 package io.seatlog.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,23 +45,32 @@ class MonotonicClockTest {
     }
 
     @Test
-    void failsEveryReadingAfterLargeBackwardStep() {
+    void reportsLargeBackwardStepOnceToEachExistingReader() {
         var clock = new MonotonicClock(() -> awakeMicros, () -> wallMicros, directory.resolve("missing"));
-        assertThat(clock.readMicros()).isEqualTo(EPOCH);
+        List<Long> steps = new ArrayList<>();
+        LongSupplier first = clock.createReader(steps::add);
+        LongSupplier second = clock.createReader(steps::add);
+        assertThat(first.getAsLong()).isEqualTo(EPOCH);
+        awakeMicros -= SECOND;
+        assertThat(first.getAsLong()).isEqualTo(EPOCH);
+        assertThat(steps).isEmpty();
 
         awakeMicros -= 30 * SECOND;
-        assertThatIllegalStateException().isThrownBy(clock::readMicros).withMessageContaining("back by 30000 ms");
-        // Only some of the readers stop the replica.
-        awakeMicros += SECOND;
-        assertThatIllegalStateException().isThrownBy(clock::readMicros);
+        assertThat(first.getAsLong()).isEqualTo(EPOCH);
+        assertThat(first.getAsLong()).isEqualTo(EPOCH);
+        assertThat(clock.createReader(steps::add).getAsLong()).isEqualTo(EPOCH);
+        assertThat(steps).containsExactly(30 * SECOND);
+
+        assertThat(second.getAsLong()).isEqualTo(EPOCH);
+        assertThat(steps).containsExactly(30 * SECOND, 30 * SECOND);
     }
 
     @ParameterizedTest(name = "awake -{0} ms, wall -{1} ms, uptime {2}")
     @CsvSource({
         "300, 0, 100.00, 0",
         "300, 300, 100.00, 0",
-        "1000, 0, 99.00, 0",
-        "1000, 1000, 99.00, 0",
+        "30000, 0, 70.00, 0",
+        "30000, 30000, 70.00, 0",
         "5, 0, 100.00, 5" // Skew between processors, which must not accumulate.
     })
     void continuesAfterBackwardStepOfAwakeClock(long awakeMillis, long wallMillis, String uptime, long lostMillis)
