@@ -33,13 +33,14 @@ export function encodeFrame(fields) {
   return frame;
 }
 
-/** Returns one length-delimited field of a message that has only such fields. @param {Buffer} message @param {number} fieldNumber */
+/** Returns one length-delimited field of a message that has only such fields and varints. @param {Buffer} message @param {number} fieldNumber */
 export function findBytes(message, fieldNumber) {
   for (let offset = 0; offset < message.length;) {
     const tag = message[offset++];
     let length = 0;
     for (let shift = 0; shift === 0 || message[offset - 1] > 127; shift += 7)
       length |= (message[offset++] & 127) << shift;
+    if ((tag & 7) === 0) continue;
     if (tag >> 3 === fieldNumber) return message.subarray(offset, offset + length);
     offset += length;
   }
