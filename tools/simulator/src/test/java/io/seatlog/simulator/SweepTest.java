@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SweepTest {
     /** The other branches need hundreds to thousands of seeds. */
@@ -42,6 +43,13 @@ class SweepTest {
         assertThat(Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures())
                 .map(Simulation.Result::describeOutcome)
                 .isEmpty();
+    }
+
+    /** See journal/late-progress-after-restart-with-wrong-clocks.md. A change to the core can give the seed another schedule. */
+    @Test
+    @ExpectedToFail(value = "the quorum executes nothing for over 4 s", withExceptions = AssertionError.class)
+    void quorumExecutesInTimeAfterRestartWithWrongClocks() {
+        formerlyFailingSeedPasses(20_002_481);
     }
 
     @Test
