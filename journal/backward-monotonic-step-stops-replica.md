@@ -21,5 +21,7 @@ reconnect to restarted peers, because the timers of Netty and Guava stalled. A s
 
 **So was the second.** It threw from every reading, and the paths that wake or stop a worker read the clock too. A third independent tester (a model) saw an idle
 replica hang in 7 of 8 steps, and an embedded `close()` release nothing. The clock now always continues, and reports the step once, on another thread.
+The same tester then stalled a replica with 100 steps of 0.9 s, so steps that the clock has not regained now add up (`reportsSmallBackwardStepsOnlyIfTheClockDoesNotRegainThem`).
+A step during the start, before the replica reads this clock, is not reported: one of ten such runs left the seat map hanging.
 
 **Tests.** In `MonotonicClockTest`, `continuesAfterBackwardStepOfAwakeClock` and `reportsLargeBackwardStepOnceToEachExistingReader`.

@@ -47,6 +47,9 @@ final class MonotonicClock {
     /** The sum of the backward steps above {@link #MAX_BACKWARD_STEP}. */
     private final AtomicLong largeStepMicros = new AtomicLong();
 
+    /** The highest reading before a step that has not been reported, so that a series of steps counts as one. */
+    private long maxAwakeMicros = Long.MIN_VALUE;
+
     private volatile Check lastCheck;
 
     /** @param awakeClock a monotonic clock that stands still during a suspend */
@@ -105,11 +108,13 @@ final class MonotonicClock {
         long awakeMicros = awakeClock.getAsLong();
         long suspendedMicros = lastCheck.suspendedMicros;
         long stepMicros = previousMicros - (originOffset + awakeMicros + suspendedMicros);
-        if (stepMicros > MAX_BACKWARD_STEP) {
-            largeStepMicros.addAndGet(stepMicros);
-        }
         if (stepMicros > MAX_UNCOMPENSATED_STEP) {
             suspendedMicros += stepMicros;
+            maxAwakeMicros = Math.max(maxAwakeMicros, awakeMicros + stepMicros);
+            if (maxAwakeMicros - awakeMicros > MAX_BACKWARD_STEP) {
+                largeStepMicros.addAndGet(maxAwakeMicros - awakeMicros);
+                maxAwakeMicros = awakeMicros;
+            }
         }
         if (initialUptimeOffset.isPresent()) {
             OptionalLong uptime = readUptimeMicros(uptimeFile);

@@ -55,7 +55,7 @@ class MonotonicClockTest {
         assertThat(first.getAsLong()).isEqualTo(EPOCH);
         assertThat(steps).isEmpty();
 
-        awakeMicros -= 30 * SECOND;
+        awakeMicros -= 29 * SECOND;
         assertThat(first.getAsLong()).isEqualTo(EPOCH);
         assertThat(first.getAsLong()).isEqualTo(EPOCH);
         assertThat(clock.createReader(steps::add).getAsLong()).isEqualTo(EPOCH);
@@ -63,6 +63,22 @@ class MonotonicClockTest {
 
         assertThat(second.getAsLong()).isEqualTo(EPOCH);
         assertThat(steps).containsExactly(30 * SECOND, 30 * SECOND);
+    }
+
+    @Test
+    void reportsSmallBackwardStepsOnlyIfTheClockDoesNotRegainThem() {
+        var clock = new MonotonicClock(() -> awakeMicros, () -> wallMicros, directory.resolve("missing"));
+        List<Long> steps = new ArrayList<>();
+        LongSupplier reader = clock.createReader(steps::add);
+        for (long changeMicros : new long[] {0, -600_000, SECOND, -600_000}) {
+            awakeMicros += changeMicros;
+            assertThat(reader.getAsLong()).isGreaterThanOrEqualTo(EPOCH);
+        }
+        assertThat(steps).isEmpty();
+
+        awakeMicros -= 450_000;
+        assertThat(reader.getAsLong()).isEqualTo(EPOCH + SECOND);
+        assertThat(steps).containsExactly(1_050_000L);
     }
 
     @ParameterizedTest(name = "awake -{0} ms, wall -{1} ms, uptime {2}")
