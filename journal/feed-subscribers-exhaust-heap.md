@@ -40,3 +40,6 @@ Also, the `-Xmx` that a refused start suggested could be refused too (`HeapBudge
 **Elsewhere.** The history's queues count bytes, and the live page keeps nothing per reader. A history subscriber that stops reading
 during a state transfer keeps that state's pages alive outside its queue: up to 16 bytes per seat for each of four subscribers, once every page has been
 rewritten. This comes from reading the code; it was not reproduced or changed.
+
+Also from reading the code: a subscriber that stops reading while it holds more than the limit on references keeps them, so that others are refused at long stalls.
+In 14 attempts, every subscriber completed. On the smallest heap, one subscriber's allowance exceeds what is kept free for the collector.

@@ -340,6 +340,30 @@ class FeedReaderTest {
     }
 
     @Example
+    void refusesReadersThatExceedTheLimitOnlyTogether() throws Exception {
+        var replica = new TestReplica(4 << 20);
+        LongStream.rangeClosed(1, 6_000).forEach(owner -> replica.executeHold(SECOND, owner, owner));
+        for (int index = 0; index < 2; index++) {
+            FeedReader reader = replica.openReader(0);
+            assertThat(reader.pollBatch()).isNull();
+            assertThat(reader.pollBatch()).isNull();
+        }
+        assertThatThrownBy(replica.openReader(0)::pollBatch).hasMessageContaining("RESOURCE_EXHAUSTED");
+    }
+
+    @Example
+    void refusesSingleReaderWhoseReferencesExceedHalfOfTheRetention() throws Exception {
+        var replica = new TestReplica(4 << 20);
+        replica.executeHold(2 * SECOND, 1, 0);
+        // Every second command follows that hold, so each has its own reference.
+        var builder = new BatchBuilder();
+        LongStream.rangeClosed(1, 24_000).forEach(owner -> addCommand(builder, SeatOperation.HOLD, owner, owner % 2));
+        replica.executeBatch(SECOND, builder.build(), null);
+
+        assertThatThrownBy(replica.openReader(0)::pollBatch).hasMessageContaining("RESOURCE_EXHAUSTED");
+    }
+
+    @Example
     void snapshotExpiresOnlyTheCursorsBeforeItsHorizon() throws Exception {
         var replica = new TestReplica(1 << 20);
         FeedReader readerInGap = replica.openReader(3 * SECOND);
