@@ -23,5 +23,6 @@ reconnect to restarted peers, because the timers of Netty and Guava stalled. A s
 replica hang in 7 of 8 steps, and an embedded `close()` release nothing. The clock now always continues, and reports the step once, on another thread.
 The same tester then stalled a replica with 100 steps of 0.9 s, so steps that the clock has not regained now add up (`reportsSmallBackwardStepsOnlyIfTheClockDoesNotRegainThem`).
 A step during the start, before the replica reads this clock, is not reported: one of ten such runs left the seat map hanging.
+Further steps during the stop delay the exit by the time that the clock loses, as a fourth tester showed. Neither case has a fix or a test.
 
 **Tests.** In `MonotonicClockTest`, `continuesAfterBackwardStepOfAwakeClock` and `reportsLargeBackwardStepOnceToEachExistingReader`.

@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
@@ -49,7 +50,12 @@ class SweepTest {
     @Test
     @ExpectedToFail(value = "the quorum executes nothing for over 4 s", withExceptions = AssertionError.class)
     void quorumExecutesInTimeAfterRestartWithWrongClocks() {
-        formerlyFailingSeedPasses(20_002_481);
+        List<String> failures = Sweep.runSeeds(20_002_481, 1, PlantedBug.NONE, 1, 1).getFailures().stream()
+                .map(Simulation.Result::describeOutcome)
+                .toList();
+
+        checkState(failures.stream().allMatch(failure -> failure.contains("PROGRESS")), "other failure: %s", failures);
+        assertThat(failures).isEmpty();
     }
 
     @Test
