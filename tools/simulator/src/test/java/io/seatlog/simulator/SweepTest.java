@@ -50,11 +50,23 @@ class SweepTest {
     @Test
     @ExpectedToFail(value = "the quorum executes nothing for over 4 s", withExceptions = AssertionError.class)
     void quorumExecutesInTimeAfterRestartWithWrongClocks() {
-        List<String> failures = Sweep.runSeeds(20_002_481, 1, PlantedBug.NONE, 1, 1).getFailures().stream()
+        assertNoViolation(20_002_481, "PROGRESS");
+    }
+
+    /** See journal/store-exceeds-simulated-bound.md. */
+    @Test
+    @ExpectedToFail(value = "one store exceeds its bound by 0.8%", withExceptions = AssertionError.class)
+    void storeStaysWithinItsBound() {
+        assertNoViolation(21_036_305, "BOUNDED_STATE");
+    }
+
+    /** A violation of any other property is not an expected failure. */
+    private static void assertNoViolation(long seed, String property) {
+        List<String> failures = Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures().stream()
                 .map(Simulation.Result::describeOutcome)
                 .toList();
 
-        checkState(failures.stream().allMatch(failure -> failure.contains("PROGRESS")), "other failure: %s", failures);
+        checkState(failures.stream().allMatch(failure -> failure.contains(property)), "other failure: %s", failures);
         assertThat(failures).isEmpty();
     }
 
