@@ -15,7 +15,7 @@ record Hello(int sender, Lane lane, long streamId) {
     static final long NO_STREAM = 0;
     static final int BYTES = 49;
     private static final int MAGIC = 0x534c4f47;
-    private static final int WIRE_VERSION = 6;
+    private static final int WIRE_VERSION = 7;
 
     LinkKey getLinkKey() {
         return new LinkKey(sender, lane);
