@@ -20,6 +20,15 @@ public interface ExecutionListener {
      */
     default void onSnapshotRestored(long watermarkMicros, long horizonMicros) {}
 
+    /**
+     * Returns the timestamp through which this listener needs no command reported again after a crash. The replica keeps
+     * its log and its last snapshot until this has reached the horizon of the next one, unless that is a peer's. Any
+     * thread may call it.
+     */
+    default long getDurableMicros() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns a constant bound on the heap that this listener keeps in use. The replica leaves that much free. */
     default long getMaxRetainedBytes() {
         return 0;
@@ -44,6 +53,11 @@ public interface ExecutionListener {
             public void onSnapshotRestored(long watermarkMicros, long horizonMicros) {
                 first.onSnapshotRestored(watermarkMicros, horizonMicros);
                 second.onSnapshotRestored(watermarkMicros, horizonMicros);
+            }
+
+            @Override
+            public long getDurableMicros() {
+                return Math.min(first.getDurableMicros(), second.getDurableMicros());
             }
 
             @Override

@@ -85,7 +85,8 @@ public final class Replica implements CommandLog, AutoCloseable {
                 config,
                 SEGMENT_BYTES,
                 new SecureRandom().nextLong(),
-                stateMachine);
+                stateMachine,
+                listener);
         storage.core().setConnectMicros(Timeouts.CONNECT);
         decoder = ThreadLocal.withInitial(() -> new EnvelopeDecoder(config.getReplicaCount()));
         var machine = new Machine(transport, faults::readWallClock, this::stopAfterFailure);

@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.Snapshot;
@@ -20,6 +21,7 @@ import io.seatlog.storage.Quarantine;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.storage.WriteAheadLog;
 import io.seatlog.storage.WrongOwnerException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore snapshotStore, PositionMarker marker)
         implements DurableStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
+    private static final Duration REPLAY_LISTENER_TIMEOUT = Duration.ofSeconds(10);
 
     /** @param hasOverflowed see {@link LogReplay#hasOverflowed} */
     private record Replayed(
@@ -143,9 +146,18 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                 record -> executor.replayRecord(decoder.decode(record), replayed.executableMicros));
         Snapshot snapshot = executor.captureSnapshot();
         if (snapshot != null) {
+            waitUntilDurable(replayListener, snapshot.watermark());
             replayed.storage.saveSnapshotUrgently(snapshot);
         }
         return null;
+    }
+
+    /** The timeout keeps a listener with a failed disk from preventing the start. */
+    private static void waitUntilDurable(ExecutionListener listener, long watermarkMicros) {
+        long deadlineNanos = System.nanoTime() + REPLAY_LISTENER_TIMEOUT.toNanos();
+        while (listener.getDurableMicros() < watermarkMicros && System.nanoTime() - deadlineNanos < 0) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+        }
     }
 
     private static Replayed openFiles(

@@ -69,7 +69,7 @@ public record Snapshot(
     }
 
     /** Returns the timestamp above which this snapshot reflects no command. */
-    long getHorizon() {
+    public long getHorizon() {
         return findHorizon(watermark, executedCommands);
     }
 

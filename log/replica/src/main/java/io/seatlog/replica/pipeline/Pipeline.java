@@ -67,6 +67,8 @@ public final class Pipeline implements CommandLog {
                 store,
                 snapshotPacer,
                 () -> isStopping || protocol.isSnapshotUrgent(),
+                // A laggard must vote again whatever its listener waits for.
+                snapshot -> protocol.isSnapshotUrgent() || snapshot.getHorizon() <= listener.getDurableMicros(),
                 snapshot -> protocol.addAction(_ -> core.onSnapshotSaved(snapshot))));
     }
 

@@ -1,22 +1,34 @@
 package io.seatlog.replica.pipeline;
 
 import io.seatlog.core.execution.Snapshot;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Writes snapshots, which yield the disk to the log unless they are urgent. */
 final class SnapshotStage implements Stage<Snapshot> {
+    private static final long DURABILITY_POLL_MICROS = 50_000;
+
     private final DurableStore store;
     private final SnapshotPacer snapshotPacer;
     private final BooleanSupplier isUrgent;
+    private final Predicate<Snapshot> canReplacePredecessor;
     private final Consumer<Snapshot> onSaved;
+    private final Queue<Snapshot> waitingSnapshots = new ArrayDeque<>();
 
     SnapshotStage(
-            DurableStore store, SnapshotPacer snapshotPacer, BooleanSupplier isUrgent, Consumer<Snapshot> onSaved) {
+            DurableStore store,
+            SnapshotPacer snapshotPacer,
+            BooleanSupplier isUrgent,
+            Predicate<Snapshot> canReplacePredecessor,
+            Consumer<Snapshot> onSaved) {
         this.store = store;
         this.snapshotPacer = snapshotPacer;
         this.isUrgent = isUrgent;
+        this.canReplacePredecessor = canReplacePredecessor;
         this.onSaved = onSaved;
     }
 
@@ -32,7 +44,9 @@ final class SnapshotStage implements Stage<Snapshot> {
 
     @Override
     public long step(List<Snapshot> snapshots) {
-        for (Snapshot snapshot : snapshots) {
+        waitingSnapshots.addAll(snapshots);
+        while (!waitingSnapshots.isEmpty() && canReplacePredecessor.test(waitingSnapshots.element())) {
+            Snapshot snapshot = waitingSnapshots.remove();
             if (isUrgent.getAsBoolean()) {
                 store.saveSnapshotUrgently(snapshot);
             } else {
@@ -40,6 +54,6 @@ final class SnapshotStage implements Stage<Snapshot> {
             }
             onSaved.accept(snapshot);
         }
-        return NO_TIMEOUT;
+        return waitingSnapshots.isEmpty() ? NO_TIMEOUT : DURABILITY_POLL_MICROS;
     }
 }
