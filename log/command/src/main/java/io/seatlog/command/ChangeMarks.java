@@ -1,0 +1,79 @@
+package io.seatlog.command;
+
+import java.util.Arrays;
+
+/**
+ * The changed slots of a {@link RecordTable}, in one bit each. They are polled in ascending order with wraparound, so a slot
+ * that changes continuously is written once per pass, and memory is read sequentially.
+ */
+public final class ChangeMarks {
+    private final long[] words;
+
+    /** One bit per element of {@link #words} that is nonzero. */
+    private final long[] summary;
+
+    private int markCount;
+    private int cursor;
+
+    public ChangeMarks(int slotCount) {
+        words = new long[Math.ceilDiv(slotCount, Long.SIZE)];
+        summary = new long[Math.ceilDiv(words.length, Long.SIZE)];
+    }
+
+    public void markIndex(int index) {
+        int wordIndex = index >>> 6;
+        long word = words[wordIndex];
+        markCount += (int) (~word >>> index) & 1;
+        words[wordIndex] = word | 1L << index;
+        summary[wordIndex >>> 6] |= 1L << wordIndex;
+    }
+
+    public boolean isMarked(int index) {
+        return (words[index >>> 6] >>> index & 1) != 0;
+    }
+
+    public boolean isEmpty() {
+        return markCount == 0;
+    }
+
+    /** Clears the next mark and returns its index, or returns -1 if there is none. */
+    public int pollIndex() {
+        if (markCount == 0) {
+            return -1;
+        }
+        int wordIndex = cursor >>> 6;
+        long candidates = words[wordIndex] & -1L << cursor;
+        if (candidates == 0) {
+            wordIndex = findNextWord(wordIndex);
+            candidates = words[wordIndex];
+        }
+        int index = wordIndex << 6 | Long.numberOfTrailingZeros(candidates);
+        words[wordIndex] &= ~(1L << index);
+        if (words[wordIndex] == 0) {
+            summary[wordIndex >>> 6] &= ~(1L << wordIndex);
+        }
+        markCount--;
+        cursor = (index + 1) >>> 6 < words.length ? index + 1 : 0;
+        return index;
+    }
+
+    public void clearMarks() {
+        for (int summaryIndex = 0; summaryIndex < summary.length; summaryIndex++) {
+            if (summary[summaryIndex] != 0) {
+                summary[summaryIndex] = 0;
+                Arrays.fill(words, summaryIndex << 6, Math.min(words.length, (summaryIndex + 1) << 6), 0);
+            }
+        }
+        markCount = 0;
+    }
+
+    private int findNextWord(int wordIndex) {
+        int summaryIndex = wordIndex >>> 6;
+        long candidates = summary[summaryIndex] & -2L << wordIndex;
+        while (candidates == 0) {
+            summaryIndex = (summaryIndex + 1) % summary.length;
+            candidates = summary[summaryIndex];
+        }
+        return summaryIndex << 6 | Long.numberOfTrailingZeros(candidates);
+    }
+}

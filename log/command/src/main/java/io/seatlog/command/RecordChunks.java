@@ -1,0 +1,115 @@
+package io.seatlog.command;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Packs the blocks of {@link RecordTable}s into chunks, and numbers the partitions of all tables consecutively.
+ *
+ * <p>A chunk is a zero byte and the format version, and then for each block its table's index, its length and its bytes.
+ */
+public final class RecordChunks {
+    /** With one more block, a chunk stays below the 256 KiB from which ZGC puts an array on a larger page. */
+    public static final int CHUNK_BYTES = 192 << 10;
+
+    private static final int FORMAT_VERSION = 1;
+
+    private final List<RecordTable> tables;
+    private final int partitionCount;
+    private final ByteWriter openChunk = new ByteWriter(256);
+    private List<byte[]> chunks = new ArrayList<>();
+    private long closedBytes;
+
+    public RecordChunks(List<RecordTable> tables) {
+        this.tables = tables;
+        partitionCount =
+                tables.stream().mapToInt(RecordTable::getPartitionCount).reduce(0, Math::addExact);
+    }
+
+    /** Whether {@code parts} are such chunks, given that a state machine's earlier format does not start with a zero byte. */
+    public static boolean hasRecordFormat(List<byte[]> parts) {
+        return parts.isEmpty() || (parts.getFirst().length > 0 && parts.getFirst()[0] == 0);
+    }
+
+    /** @throws IllegalArgumentException if {@code chunk} is malformed */
+    static void restoreChunk(byte[] chunk, List<RecordTable> tables) {
+        var input = ByteReader.wrap(chunk);
+        input.expectVarint("the first byte of a record chunk", 0);
+        input.expectVarint("record chunk format version", FORMAT_VERSION);
+        var block = new ByteReader();
+        while (input.getRemaining() > 0) {
+            long tableIndex = input.readVarint();
+            if (tableIndex < 0 || tableIndex >= tables.size()) {
+                throw new IllegalArgumentException(
+                        "record chunk has the table index " + tableIndex + "; expected less than " + tables.size());
+            }
+            int start = input.skipBytes(input.readCount());
+            tables.get((int) tableIndex).restoreBlock(block.reset(chunk, start, input.getPosition()));
+        }
+    }
+
+    public int getPartitionCount() {
+        return partitionCount;
+    }
+
+    public void writePartition(int partition) {
+        int tableIndex = 0;
+        while (partition >= tables.get(tableIndex).getPartitionCount()) {
+            partition -= tables.get(tableIndex++).getPartitionCount();
+        }
+        tables.get(tableIndex).writePartition(partition, createSink(tableIndex));
+    }
+
+    /** Writes about one block of each table's changes, and returns whether none remain. */
+    public boolean writeChanges() {
+        boolean isComplete = true;
+        for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+            isComplete &= tables.get(tableIndex).writeChanges(createSink(tableIndex));
+        }
+        return isComplete;
+    }
+
+    /** Returns the size of what {@link #takeChunks} would return. */
+    public long getByteCount() {
+        return closedBytes + openChunk.getLength();
+    }
+
+    /** Returns the chunks with all blocks since the last call. */
+    public List<byte[]> takeChunks() {
+        closeChunk();
+        List<byte[]> takenChunks = chunks;
+        chunks = new ArrayList<>();
+        closedBytes = 0;
+        return takenChunks;
+    }
+
+    private RecordTable.BlockSink createSink(int tableIndex) {
+        return block -> {
+            if (block.getLength() > RecordTable.MAX_BLOCK_BYTES) {
+                throw new IllegalArgumentException("table " + tableIndex + " wrote a block of " + block.getLength()
+                        + " bytes; expected at most " + RecordTable.MAX_BLOCK_BYTES);
+            }
+            if (block.getLength() == 0) {
+                return;
+            }
+            if (openChunk.getLength() >= CHUNK_BYTES) {
+                closeChunk();
+            }
+            if (openChunk.getLength() == 0) {
+                openChunk.writeByte(0);
+                openChunk.writeVarint(FORMAT_VERSION);
+            }
+            openChunk.writeVarint(tableIndex);
+            openChunk.writeVarint(block.getLength());
+            openChunk.writeBytes(block.getArray(), 0, block.getLength());
+        };
+    }
+
+    private void closeChunk() {
+        if (openChunk.getLength() > 0) {
+            chunks.add(openChunk.toByteArray());
+            closedBytes += openChunk.getLength();
+            openChunk.truncate(0);
+        }
+    }
+}

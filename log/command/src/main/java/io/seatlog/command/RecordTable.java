@@ -1,0 +1,50 @@
+package io.seatlog.command;
+
+/**
+ * A map from keys to small records, which tracks its changes. The state machine's thread calls all methods, between commands.
+ *
+ * <p>A restore applies partitions and changes that were written at different times, and by different replicas. Therefore:
+ *
+ * <ul>
+ *   <li>A record is written whole, with its key, and without anything that is local to a replica, such as a slot number.
+ *   <li>Each write marks its record as changed, even if it restores an earlier value. Each deletion yields a tombstone, even if
+ *       the record was created after the last {@link #writeChanges}.
+ *   <li>A cleanup whose time differs between replicas may change only records that each give the same results either way.
+ * </ul>
+ */
+public interface RecordTable {
+    /** The size at which a table should end a block. */
+    int BLOCK_BYTES = 32 << 10;
+
+    int MAX_BLOCK_BYTES = 256 << 10;
+
+    /** Receives blocks of records, each of which must be decodable alone. */
+    interface BlockSink {
+        /** Copies {@code block}, so that the caller can reuse it. */
+        void addBlock(ByteWriter block);
+    }
+
+    /** Returns a constant that is equal on all replicas. A record's partition depends only on its key. */
+    int getPartitionCount();
+
+    /** Writes all records of {@code partition}, and keeps their marks. Execution waits, so it should take at most 2 ms. */
+    void writePartition(int partition, BlockSink sink);
+
+    /**
+     * Writes up to about {@link #BLOCK_BYTES} of the marked records and tombstones, and clears their marks. Returns whether no
+     * mark remains.
+     */
+    boolean writeChanges(BlockSink sink);
+
+    /** Clears all marks. */
+    void discardChanges();
+
+    /** Starts a restore: deletes all records and marks. */
+    void clearRecords();
+
+    /**
+     * Inserts, replaces or deletes the records of a block, without marking them. Until
+     * {@link IncrementalStateMachine#finishRestore}, the records can contradict each other, and a tombstone can lack its record.
+     */
+    void restoreBlock(ByteReader block);
+}
