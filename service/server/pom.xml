@@ -32,6 +32,10 @@
       <artifactId>seatlog-seats</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-catalog</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>

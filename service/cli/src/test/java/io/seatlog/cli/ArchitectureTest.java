@@ -38,19 +38,31 @@ class ArchitectureTest {
             entry("storage", Set.of()),
             entry("transport", Set.of()),
             entry("seats", Set.of("command")),
+            entry("catalog", Set.of("command", "seats")),
             entry("applier", Set.of("command")),
             entry("core", Set.of("command", "applier")),
             entry("replica", Set.of("command", "applier", "core", "storage", "transport")),
             entry(
                     "server",
-                    Set.of("api", "config", "command", "seats", "applier", "replica", "core", "storage", "transport")),
+                    Set.of(
+                            "api",
+                            "config",
+                            "command",
+                            "seats",
+                            "catalog",
+                            "applier",
+                            "replica",
+                            "core",
+                            "storage",
+                            "transport")),
             entry("client", Set.of("api")),
             entry("cluster", Set.of("api", "config", "client", "replica")),
-            entry("bench", Set.of("api", "config", "client", "cluster", "command", "seats")),
-            entry("cli", Set.of("api", "config", "client", "cluster", "bench", "server")));
+            entry("bench", Set.of("api", "config", "client", "cluster", "command", "seats", "catalog")),
+            entry("cli", Set.of("catalog", "api", "config", "client", "cluster", "bench", "server")));
     private static final String[] DETERMINISTIC_PACKAGES = {
         "io.seatlog.command..",
         "io.seatlog.seats..",
+        "io.seatlog.catalog..",
         "io.seatlog.applier..",
         "io.seatlog.core..",
         "io.seatlog.client.internal.."

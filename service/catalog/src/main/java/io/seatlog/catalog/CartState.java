@@ -1,0 +1,10 @@
+package io.seatlog.catalog;
+
+/** Results and snapshots store the ordinal. */
+public enum CartState {
+    HELD,
+    SOLD,
+    RELEASED,
+    REFUNDED,
+    EXPIRED
+}

@@ -1,0 +1,143 @@
+package io.seatlog.catalog;
+
+import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
+import io.seatlog.catalog.CatalogCommand.CartCommand;
+import io.seatlog.catalog.CatalogCommand.CreateEvent;
+import io.seatlog.catalog.CatalogCommand.EventCommand;
+import io.seatlog.catalog.CatalogCommand.Exchange;
+import io.seatlog.catalog.CatalogCommand.Hold;
+import io.seatlog.catalog.CatalogCommand.ImportCarts;
+import io.seatlog.catalog.CatalogCommand.RetireLimitGroup;
+import io.seatlog.catalog.CatalogCommand.Transfer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A reusable list of a command's conflict keys, without duplicates. Not thread-safe.
+ *
+ * <p>All keys are negative, and so disjoint from the numbered seats'. They are short hashes of the IDs, which take 1 to
+ * 5 bytes in a batch; a collision only adds a conflict. The hashes are part of the log's format.
+ */
+public final class CatalogKeys {
+    /** Guards the capacity and the limit groups. */
+    public static final long CATALOG_KEY = -1;
+
+    /** The width of {@link #hashId}. */
+    public static final int ID_HASH_BITS = 30;
+
+    private static final long EVENT_KEY_COUNT = (1 << 26) - 5;
+    private static final long FIRST_EVENT_KEY = -2;
+    private static final long FIRST_CART_KEY = FIRST_EVENT_KEY - EVENT_KEY_COUNT;
+    private static final long FIRST_OWNER_KEY = FIRST_CART_KEY - (1L << ID_HASH_BITS);
+
+    private long[] keys = new long[8];
+    private int keyCount;
+
+    /** Returns a uniform hash of a cart or owner ID, of {@link #ID_HASH_BITS} bits. */
+    public static int hashId(long id) {
+        long hash = id * 0x9E3779B97F4A7C15L;
+        return (int) (((hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L) >>> (Long.SIZE - ID_HASH_BITS));
+    }
+
+    /** Small event IDs give short keys. The modulus is prime, so IDs with equal low bits do not collide. */
+    public static long getEventKey(long eventId) {
+        return FIRST_EVENT_KEY - eventId % EVENT_KEY_COUNT;
+    }
+
+    public static long getCartKey(long cartId) {
+        return FIRST_CART_KEY - hashId(cartId);
+    }
+
+    public static long getOwnerKey(long owner) {
+        return FIRST_OWNER_KEY - hashId(owner);
+    }
+
+    /** Returns the {@link #hashId} of a cart key, and -1 for any other key. */
+    public static int getCartHash(long key) {
+        return key <= FIRST_CART_KEY && key > FIRST_OWNER_KEY ? (int) (FIRST_CART_KEY - key) : -1;
+    }
+
+    /** Returns the {@link #hashId} of an owner key, and -1 for any other key. */
+    public static int getOwnerHash(long key) {
+        return key <= FIRST_OWNER_KEY && key > FIRST_OWNER_KEY - (1L << ID_HASH_BITS)
+                ? (int) (FIRST_OWNER_KEY - key)
+                : -1;
+    }
+
+    /** Replaces the content with the keys of {@code command}, and returns this list. */
+    public CatalogKeys load(CatalogCommand command) {
+        keyCount = 0;
+        switch (command) {
+            case CartCommand cartCommand -> addCartKeys(cartCommand);
+            case EventCommand eventCommand -> {
+                if (command instanceof CreateEvent || command instanceof ArchiveEvent) {
+                    addKey(CATALOG_KEY);
+                }
+                addKey(getEventKey(eventCommand.eventId()));
+            }
+            case RetireLimitGroup _ -> addKey(CATALOG_KEY);
+            case ImportCarts importCarts -> {
+                for (SoldCart cart : importCarts.carts()) {
+                    addEventKeys(cart.items());
+                    addKey(getCartKey(cart.cartId()));
+                    addKey(getOwnerKey(cart.owner()));
+                }
+            }
+        }
+        sortAndRemoveDuplicates();
+        return this;
+    }
+
+    private void addCartKeys(CartCommand command) {
+        if (command instanceof Hold hold) {
+            addEventKeys(hold.items());
+        } else {
+            List<Long> events = command.events();
+            for (int index = 0; index < events.size(); index++) {
+                addKey(getEventKey(events.get(index)));
+            }
+        }
+        if (command instanceof Exchange exchange) {
+            addEventKeys(exchange.items());
+        }
+        addKey(getCartKey(command.cartId()));
+        addKey(getOwnerKey(command.owner()));
+        if (command instanceof Transfer transfer) {
+            addKey(getOwnerKey(transfer.newOwner()));
+        }
+    }
+
+    private void addEventKeys(List<Item> items) {
+        for (int index = 0; index < items.size(); index++) {
+            addKey(getEventKey(items.get(index).event()));
+        }
+    }
+
+    /** Keys are negated until they are sorted, so that those nearest to 0 come first. */
+    private void addKey(long key) {
+        if (keyCount == keys.length) {
+            keys = Arrays.copyOf(keys, 2 * keyCount);
+        }
+        keys[keyCount++] = -key;
+    }
+
+    private void sortAndRemoveDuplicates() {
+        Arrays.sort(keys, 0, keyCount);
+        int distinctCount = 0;
+        for (int index = 0; index < keyCount; index++) {
+            if (distinctCount == 0 || keys[distinctCount - 1] != -keys[index]) {
+                keys[distinctCount++] = -keys[index];
+            }
+        }
+        keyCount = distinctCount;
+    }
+
+    /** Returns the backing array, which is valid up to {@link #getCount} and until the next {@link #load}. */
+    public long[] getArray() {
+        return keys;
+    }
+
+    public int getCount() {
+        return keyCount;
+    }
+}

@@ -1,0 +1,50 @@
+package io.seatlog.catalog;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Stale reads of a catalog, from any thread while commands execute. A hold whose deadline is not after {@code nowMs}
+ * counts as expired.
+ */
+public interface CatalogView {
+    /** Returns an event's state and counts. An archived event has no sections. */
+    Optional<EventSummary> findEvent(long eventId, long nowMs);
+
+    /** Returns a section's seats; empty if the event is unknown or archived, or has no such section. */
+    Optional<SectionMap> findSectionMap(long eventId, int section, long nowMs);
+
+    /** Returns up to {@code limit} held, sold and refunded carts of an owner, by ascending ID above {@code afterCartId}. */
+    List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs);
+
+    /** Returns a number that differs whenever the event or a section of it may have changed, other than by time. */
+    long getChangeCount(long eventId);
+
+    /**
+     * @param opensAtMs the time at which a closed event opens by itself, or 0
+     * @param validUntilMs the next time at which a hold expires or the event opens, or {@link Long#MAX_VALUE}
+     */
+    record EventSummary(
+            long eventId,
+            EventState state,
+            long version,
+            long opensAtMs,
+            long limitGroup,
+            int ticketLimit,
+            long validUntilMs,
+            List<SectionSummary> sections) {}
+
+    /** The three counts and {@code blockedCount}, the unsold and unheld seats of channels, add up to the capacity. */
+    record SectionSummary(Section layout, int freeCount, int heldCount, int soldCount, int blockedCount) {}
+
+    /**
+     * @param states 2 bits per seat, the first seat in the lowest bits: 0 free, 1 held, 2 sold, 3 blocked; empty for
+     *     general admission
+     * @param validUntilMs as in {@link EventSummary}
+     */
+    record SectionMap(SectionSummary summary, byte[] states, long validUntilMs) {}
+
+    /** The fields are those of a {@link CatalogResult.CartResult} after a read. */
+    record CartSummary(
+            long cartId, CartState state, long version, long expiresAtMs, List<Item> items, List<Long> scannedEvents) {}
+}

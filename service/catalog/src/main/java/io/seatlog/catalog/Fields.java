@@ -1,0 +1,82 @@
+package io.seatlog.catalog;
+
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** The encodings that commands and results share. Malformed input throws IllegalArgumentException. */
+final class Fields {
+    /** The longest encoding of an item: event, section, first seat and count. */
+    static final int MAX_ITEM_BYTES = 9 + 2 + 3 + 3;
+
+    private Fields() {}
+
+    static int readInt(ByteReader input) {
+        long value = input.readVarint();
+        Checks.checkRange("varint", value, 0, Integer.MAX_VALUE);
+        return (int) value;
+    }
+
+    static <T> T getConstant(T[] constants, int ordinal, String field) {
+        Checks.checkRange(field, ordinal, 0, constants.length - 1);
+        return constants[ordinal];
+    }
+
+    static <T> void writeList(ByteWriter output, List<T> elements, BiConsumer<ByteWriter, T> writeElement) {
+        output.writeVarint(elements.size());
+        for (int index = 0; index < elements.size(); index++) {
+            writeElement.accept(output, elements.get(index));
+        }
+    }
+
+    static <T> List<T> readList(ByteReader input, Function<ByteReader, T> readElement) {
+        int count = input.readCount();
+        if (count <= 1) {
+            return count == 0 ? List.of() : List.of(readElement.apply(input));
+        }
+        List<T> elements = new ArrayList<>(count);
+        for (int index = 0; index < count; index++) {
+            elements.add(readElement.apply(input));
+        }
+        return List.copyOf(elements);
+    }
+
+    static void writeIds(ByteWriter output, List<Long> ids) {
+        output.writeVarint(ids.size());
+        for (int index = 0; index < ids.size(); index++) {
+            output.writeVarint(ids.get(index));
+        }
+    }
+
+    static List<Long> readIds(ByteReader input) {
+        return readList(input, ByteReader::readVarint);
+    }
+
+    static void writeItems(ByteWriter output, List<Item> items) {
+        output.writeVarint(items.size());
+        for (int index = 0; index < items.size(); index++) {
+            Item item = items.get(index);
+            output.writeVarint(item.event());
+            output.writeVarint(item.section());
+            output.writeVarint(item.firstSeat() + 1L);
+            output.writeVarint(item.count());
+        }
+    }
+
+    static List<Item> readItems(ByteReader input) {
+        return readList(input, Fields::readItem);
+    }
+
+    private static Item readItem(ByteReader input) {
+        return new Item(input.readVarint(), readInt(input), readInt(input) - 1, readInt(input));
+    }
+
+    static void checkEnd(ByteReader input) {
+        if (input.getRemaining() != 0) {
+            throw new IllegalArgumentException(input.getRemaining() + " bytes follow the last field");
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package io.seatlog.catalog;
+
+import static io.seatlog.catalog.Fields.getConstant;
+import static io.seatlog.catalog.Fields.readIds;
+import static io.seatlog.catalog.Fields.readInt;
+import static io.seatlog.catalog.Fields.readItems;
+import static io.seatlog.catalog.Fields.readList;
+import static io.seatlog.catalog.Fields.writeIds;
+import static io.seatlog.catalog.Fields.writeItems;
+import static io.seatlog.catalog.Fields.writeList;
+
+import io.seatlog.catalog.CatalogResult.CartResult;
+import io.seatlog.catalog.CatalogResult.EventResult;
+import io.seatlog.catalog.CatalogResult.Failure;
+import io.seatlog.catalog.CatalogResult.ImportResult;
+import io.seatlog.catalog.CatalogResult.RetirementResult;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import java.util.List;
+
+/**
+ * The results of catalog commands. The first byte has the record's type in bits 6 and 7; below them is the status of a
+ * failure, or a state and one bit per list that is present. A success continues with its time in 6 bytes.
+ */
+public final class ResultCodec {
+    /** The longest result: an exchange of two carts with one item per seat. */
+    public static final int MAX_RESULT_BYTES = 32 + 2 * CatalogLimits.MAX_CART_SEATS * Fields.MAX_ITEM_BYTES;
+
+    private static final int TYPE_MASK = 0xC0;
+    private static final int FAILURE = 0x00;
+    private static final int CART = 0x40;
+    private static final int EVENT = 0x80;
+    private static final int IMPORT = 0xC0;
+    private static final int RETIREMENT = 0xC1;
+    private static final int STATE_MASK = 0x07;
+    private static final int HAS_ITEMS = 0x08;
+    private static final int HAS_FREED_ITEMS = 0x10;
+    private static final int HAS_SCANNED_EVENTS = 0x20;
+    private static final int TIME_BYTES = 6;
+    private static final CatalogStatus[] STATUSES = CatalogStatus.values();
+    private static final CartState[] CART_STATES = CartState.values();
+    private static final EventState[] EVENT_STATES = EventState.values();
+
+    private ResultCodec() {}
+
+    /** Returns whether a result that starts with {@code firstByte} is a success. */
+    public static boolean isSuccess(int firstByte) {
+        return (firstByte & TYPE_MASK) != FAILURE;
+    }
+
+    /** Appends {@code result} to {@code output}. */
+    public static void writeResult(ByteWriter output, CatalogResult result) {
+        switch (result) {
+            case CartResult cart -> writeCart(output, cart);
+            case Failure failure -> writeFailure(output, failure);
+            case EventResult event -> {
+                writeHeader(output, EVENT | event.state().ordinal(), event.timeMs());
+                output.writeVarint(event.version());
+                output.writeVarint(event.opensAtMs());
+            }
+            case ImportResult imported -> {
+                writeHeader(output, IMPORT, imported.timeMs());
+                writeList(output, imported.statuses(), (writer, status) -> writer.writeByte(status.ordinal()));
+            }
+            case RetirementResult retirement -> writeHeader(output, RETIREMENT, retirement.timeMs());
+        }
+    }
+
+    private static void writeHeader(ByteWriter output, int header, long timeMs) {
+        output.writeUnsigned((long) header << (Byte.SIZE * TIME_BYTES) | timeMs, 1 + TIME_BYTES);
+    }
+
+    private static void writeCart(ByteWriter output, CartResult cart) {
+        int header = CART
+                | cart.state().ordinal()
+                | (cart.items().isEmpty() ? 0 : HAS_ITEMS)
+                | (cart.freedItems().isEmpty() ? 0 : HAS_FREED_ITEMS)
+                | (cart.scannedEvents().isEmpty() ? 0 : HAS_SCANNED_EVENTS);
+        writeHeader(output, header, cart.timeMs());
+        output.writeVarint(cart.version());
+        if (hasDeadline(cart.state())) {
+            output.writeSignedVarint(cart.expiresAtMs() - cart.timeMs());
+        }
+        if ((header & HAS_ITEMS) != 0) {
+            writeItems(output, cart.items());
+        }
+        if ((header & HAS_FREED_ITEMS) != 0) {
+            writeItems(output, cart.freedItems());
+        }
+        if ((header & HAS_SCANNED_EVENTS) != 0) {
+            writeIds(output, cart.scannedEvents());
+        }
+    }
+
+    private static boolean hasDeadline(CartState state) {
+        return state == CartState.HELD || state == CartState.EXPIRED;
+    }
+
+    private static void writeFailure(ByteWriter output, Failure failure) {
+        CartState cartState = failure.cartState();
+        EventState eventState = failure.eventState();
+        output.writeByte(FAILURE | failure.status().ordinal());
+        output.writeVarint(failure.event());
+        output.writeVarint(failure.itemIndex() + 1L);
+        output.writeVarint(failure.version());
+        output.writeByte((cartState == null ? 0 : cartState.ordinal() + 1) << 4
+                | (eventState == null ? 0 : eventState.ordinal() + 1));
+    }
+
+    /**
+     * Reads a whole result.
+     *
+     * @throws IllegalArgumentException if it is malformed, or empty like the result of a refused command
+     */
+    public static CatalogResult readResult(ByteReader input) {
+        int header = input.readByte();
+        CatalogResult result = isSuccess(header)
+                ? readSuccess(header, input.readUnsigned(TIME_BYTES), input)
+                : readFailure(header, input);
+        Fields.checkEnd(input);
+        return result;
+    }
+
+    private static CatalogResult readSuccess(int header, long timeMs, ByteReader input) {
+        if ((header & TYPE_MASK) == CART) {
+            CartState state = getConstant(CART_STATES, header & STATE_MASK, "cart state");
+            return new CartResult(
+                    timeMs,
+                    state,
+                    input.readVarint(),
+                    hasDeadline(state) ? timeMs + input.readSignedVarint() : 0,
+                    (header & HAS_ITEMS) == 0 ? List.of() : readItems(input),
+                    (header & HAS_FREED_ITEMS) == 0 ? List.of() : readItems(input),
+                    (header & HAS_SCANNED_EVENTS) == 0 ? List.of() : readIds(input));
+        }
+        return switch (header) {
+            case IMPORT ->
+                new ImportResult(timeMs, readList(input, reader -> getConstant(STATUSES, reader.readByte(), "status")));
+            case RETIREMENT -> new RetirementResult(timeMs);
+            default ->
+                new EventResult(
+                        timeMs,
+                        getConstant(EVENT_STATES, header - EVENT, "event state"),
+                        input.readVarint(),
+                        input.readVarint());
+        };
+    }
+
+    private static Failure readFailure(int header, ByteReader input) {
+        long event = input.readVarint();
+        int itemIndex = readInt(input) - 1;
+        long version = input.readVarint();
+        int states = input.readByte();
+        return new Failure(
+                getConstant(STATUSES, header, "status"),
+                event,
+                itemIndex,
+                version,
+                states >>> 4 == 0 ? null : getConstant(CART_STATES, (states >>> 4) - 1, "cart state"),
+                (states & 15) == 0 ? null : getConstant(EVENT_STATES, (states & 15) - 1, "event state"));
+    }
+}
