@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Runs the code blocks of docs/ that follow a {@code <!-- tested -->} line, the Node.js example and promtool. Without a
@@ -207,8 +209,32 @@ class DocumentedExamplesTest {
                 plaintext,
                 "cd '" + ROOT
                         + "/deploy/prometheus' && promtool check config --syntax-only prometheus.yml && promtool test rules alerts-test.yml");
+        assertMetricsExist(metrics, Files.readString(ROOT.resolve("deploy/prometheus/alerts.yml")));
+    }
+
+    @Test
+    void dashboardQueriesAreValidAndUseExistingMetrics() throws Exception {
+        requirePrograms("curl", "promtool");
+        List<String> queries = new JsonMapper()
+                .readTree(ROOT.resolve("deploy/grafana/dashboard.json"))
+                .findValuesAsString("expr");
+        var rules = queries.stream()
+                .map(query -> Map.of("record", "panel", "expr", query.replace("$__rate_interval", "1m")))
+                .toList();
+        new JsonMapper()
+                .writeValue(
+                        plaintext.directory.resolve("panels.yml"),
+                        Map.of("groups", List.of(Map.of("name", "panels", "rules", rules))));
+        runScript(plaintext, "promtool check rules --lint=none panels.yml");
+        String metrics = runScript(
+                plaintext,
+                "curl -sf 127.0.0.1:" + plaintext.config.getReplica("sydney").httpPort() + "/metrics");
+        assertMetricsExist(metrics, String.join("\n", queries));
+    }
+
+    private static void assertMetricsExist(String metrics, String queries) {
         List<String> usedNames = Pattern.compile("\\b(seatlog|jvm|process)_\\w+")
-                .matcher(Files.readString(ROOT.resolve("deploy/prometheus/alerts.yml")))
+                .matcher(queries)
                 .results()
                 .map(MatchResult::group)
                 .toList();
