@@ -5,7 +5,8 @@ const REFUSALS = ["OVERLOADED", "NO_QUORUM"];
 
 /**
  * Calls `sendAttempt(replica)` for one replica after the other, HEDGE_DELAY_MS apart, and resolves to the first executed
- * result. `sendAttempt` must repeat one request ID, resolve to OUTCOME_UNKNOWN without a response, and reject for invalid input.
+ * result. `sendAttempt` must repeat one request ID, resolve to OUTCOME_UNKNOWN without a response
+ * that is the replica's own, and reject for invalid input.
  */
 export function submitHedged(replicas, sendAttempt) {
   const timers = [];

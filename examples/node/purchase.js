@@ -13,6 +13,7 @@ import { submitHedged } from "./hedge.js";
 
 const PROTO_URL = new URL("../../service/api/src/main/proto/seatlog/v1/seatlog.proto", import.meta.url);
 const CALL_TIMEOUT_MS = 4000;
+const FINAL_CODES = [grpc.status.INVALID_ARGUMENT, grpc.status.UNAUTHENTICATED, grpc.status.PERMISSION_DENIED];
 const OWNER = 42;
 
 const [addressList = "", seatText = "1"] = process.argv.slice(2);
@@ -50,7 +51,9 @@ function callMethod(name, request) {
     promisify(client[name])
       .call(client, request, metadata, { deadline: Date.now() + CALL_TIMEOUT_MS })
       .catch((error) => {
-        if ([grpc.status.INVALID_ARGUMENT, grpc.status.UNAUTHENTICATED].includes(error.code)) throw error;
+        // A proxy can fail with any code after it has forwarded the call.
+        const isFromReplica = error.metadata?.get("seatlog-response").length > 0;
+        if (isFromReplica && FINAL_CODES.includes(error.code)) throw error;
         console.error(`${client.getChannel().getTarget()}: ${error.message}`);
         return { status: "OUTCOME_UNKNOWN" };
       }),

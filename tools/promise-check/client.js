@@ -23,7 +23,7 @@ export function createRequestId(timeMs = Date.now()) {
 }
 
 /**
- * Sends a POST if there is a `body`, otherwise a GET. A transport error has the status 0.
+ * Sends a POST if there is a `body`, otherwise a GET. A transport error or a proxy's response has the status 0.
  * @param {Endpoint} endpoint @param {string} path @param {string} [body]
  * @returns {Promise<{httpStatus: number, text: string}>}
  */
@@ -36,7 +36,12 @@ export function sendHttpRequest(endpoint, path, body) {
     const request = http.request(options, (response) => {
       let text = '';
       response.on('data', (chunk) => (text += chunk)).on('error', reportError);
-      response.on('end', () => resolve({ httpStatus: Number(response.statusCode), text }));
+      const isFromReplica = 'seatlog-response' in response.headers;
+      response.on('end', () =>
+        resolve(
+          isFromReplica ? { httpStatus: Number(response.statusCode), text } : { httpStatus: 0, text: 'FOREIGN_RESPONSE' },
+        ),
+      );
     });
     request
       .on('timeout', () => request.destroy())

@@ -92,7 +92,8 @@ async function watchFeed(replica, cursor, durationMs, isStopped, handleBatches) 
   /** @type {Buffer[]} */
   const batches = [];
   let grpcStatus;
-  for (const event of ['response', 'trailers']) stream.on(event, (headers) => (grpcStatus = headers['grpc-status']));
+  for (const event of ['response', 'trailers'])
+    stream.on(event, (headers) => (grpcStatus = headers['seatlog-response'] && headers['grpc-status']));
   readMessages(stream, (batch) => {
     batches.push(batch);
     const nextCursor = findBytes(batch, 1).toString();

@@ -16,7 +16,7 @@ export async function readSeatMap({ name, httpPort }, seatCount) {
   const url = `http://127.0.0.1:${httpPort}/v1/seat-map?seatCount=${seatCount}`;
   const response = await fetch(url, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) }).catch(() => undefined);
   const body = await response?.arrayBuffer().catch(() => undefined);
-  if (!response?.ok || !body) return undefined;
+  if (!response?.ok || !body || !response.headers.has('seatlog-response')) return undefined;
   return {
     replica: name,
     seatCount,

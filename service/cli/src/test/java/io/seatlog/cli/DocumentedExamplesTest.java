@@ -183,6 +183,33 @@ class DocumentedExamplesTest {
     }
 
     @Test
+    void httpExampleHedgesPastTheErrorsOfAGateway() throws Exception {
+        requirePrograms("node");
+        String block = readTestedBlocks("api.md", "js")
+                .getFirst()
+                .replaceFirst("import .*", "")
+                .replace("\"127.0.0.1:7000\"", "`127.0.0.1:${gateway.address().port}`")
+                .replace("7001", "" + plaintext.config.getReplica("tokyo").httpPort())
+                .replace("[5]", "[79]");
+        Files.writeString(plaintext.directory.resolve("gateway.mjs"), """
+                import { createServer } from "node:http";
+                import { once } from "node:events";
+                import { submitHedged } from "%s";
+                const requestId = "%s";
+                for (const error of ['{"message": "timeout"}', '{"error": "timeout"}', '{"status": "NOT_HELD"}']) {
+                  const gateway = createServer((_, response) => response.writeHead(504).end(error)).listen(0, "127.0.0.1");
+                  await once(gateway, "listening");
+                  %s
+                  console.log(result.status);
+                }
+                process.exit();
+                """.formatted(
+                        ROOT.resolve("examples/node/hedge.js").toUri(), RequestIds.createRequestId(), block));
+
+        assertThat(runScript(plaintext, "node gateway.mjs")).isEqualTo("OK\nOK\nOK\n");
+    }
+
+    @Test
     void nodeHedgeWaitsForEarlierAttemptAfterRejection() throws Exception {
         requirePrograms("node");
         Files.writeString(plaintext.directory.resolve("rejection.mjs"), """

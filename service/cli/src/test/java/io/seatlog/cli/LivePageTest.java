@@ -108,6 +108,9 @@ class LivePageTest {
                     samples: [[7, 7], null, [7, 7]].map((commandsPerSecond, index) =>
                       ({timeMs: 1000 * index, commandsPerSecond, p50Ms: null, p99Ms: null}))}),
                   new Response(new Uint8Array(1), {headers: {"seatlog-staleness-ms": "100"}})];
+                responses.forEach((response) => response.headers.set("seatlog-response", "1"));
+                // A proxy's error is not the replica's answer.
+                responses.push(Response.json({error: "upstream timeout"}, {status: 504}));
                 window.fetch = async () => responses.shift() ?? new Promise(() => {});
                 </script>""";
         var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

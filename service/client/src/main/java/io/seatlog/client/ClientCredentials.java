@@ -10,6 +10,7 @@ import io.grpc.netty.NettySslContextChannelCredentials;
 import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
+import io.seatlog.api.ResponseMarker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -72,7 +73,10 @@ public final class ClientCredentials {
         return status.getCode() == Status.Code.UNAUTHENTICATED;
     }
 
-    /** Returns a builder of a channel with these credentials, for calls through the generated gRPC stubs. */
+    /**
+     * Returns a builder of a channel with these credentials, for calls through the generated gRPC stubs. On that channel,
+     * a proxy's error is UNAVAILABLE, whatever its own code.
+     */
     public NettyChannelBuilder createChannelBuilder(String host, int port) {
         Metadata headers = new Metadata();
         if (clusterId != null) {
@@ -84,7 +88,7 @@ public final class ClientCredentials {
             channelCredentials = NettySslContextChannelCredentials.create(tlsContext);
         }
         return NettyChannelBuilder.forAddress(host, port, channelCredentials)
-                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers));
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), new ResponseMarker());
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFeedGrpc;
+import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.WatchRequest;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -49,6 +50,7 @@ class FeedSubscriptionTest {
 
     private void startReplica(BiConsumer<String, StreamObserver<ChangeBatch>> script) throws IOException {
         servers.add(NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .intercept(new ResponseMarker())
                 .addService(new ChangeFeedGrpc.ChangeFeedImplBase() {
                     @Override
                     public void watch(WatchRequest request, StreamObserver<ChangeBatch> responses) {

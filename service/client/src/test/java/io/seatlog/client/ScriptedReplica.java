@@ -11,6 +11,7 @@ import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.GetSeatRequest;
 import io.seatlog.api.Operation;
 import io.seatlog.api.PackedSeatMap;
+import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.ResponseSizeHeader;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Seat;
@@ -191,6 +192,7 @@ final class ScriptedReplica extends SeatLogGrpc.SeatLogImplBase implements AutoC
     private Server startServer(int requestedPort) {
         try {
             return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), requestedPort))
+                    .intercept(new ResponseMarker())
                     .addService(this)
                     .addService(ServerInterceptors.intercept(
                             new SeatMapsGrpc.SeatMapsImplBase() {

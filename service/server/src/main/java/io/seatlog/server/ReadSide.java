@@ -1,6 +1,5 @@
 package io.seatlog.server;
 
-import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.seatlog.api.ResponseSizeHeader;
 import io.seatlog.command.CommandLog;
@@ -10,19 +9,21 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.replica.Replica;
 import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
 import io.seatlog.server.feed.ChangeFeedService;
 import io.seatlog.server.feed.CursorCodec;
 import io.seatlog.server.feed.ExecutionLog;
-import io.seatlog.server.http.HttpResource;
+import io.seatlog.server.grpc.GrpcService;
+import io.seatlog.server.http.Route;
 import io.seatlog.server.map.SeatMapReader;
-import io.seatlog.server.map.SeatMapResource;
+import io.seatlog.server.map.SeatMapRoute;
 import io.seatlog.server.map.SeatMapService;
 import io.seatlog.server.metrics.MetricsExporter;
 import io.seatlog.server.page.Overview;
 import io.seatlog.server.page.PageFiles;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -72,17 +73,19 @@ final class ReadSide implements AutoCloseable {
         return executionLog;
     }
 
-    List<BindableService> listServices() {
+    List<GrpcService> listServices() {
         return List.of(
-                feedService,
-                () -> ServerInterceptors.intercept(new SeatMapService(mapReader), new ResponseSizeHeader()));
+                GrpcService.create(feedService, Access.allowScopes(Scope.FEED)),
+                GrpcService.create(
+                        () -> ServerInterceptors.intercept(new SeatMapService(mapReader), new ResponseSizeHeader()),
+                        Access.allowScopes(Scope.READ)));
     }
 
-    Map<String, HttpResource> createHttpResources() {
-        Map<String, HttpResource> resources = new HashMap<>(PageFiles.loadFiles());
-        resources.put(SeatMapResource.PATH, new SeatMapResource(mapReader));
-        resources.put(Overview.PATH, overview);
-        return resources;
+    List<Route> listRoutes() {
+        List<Route> routes = new ArrayList<>(PageFiles.listRoutes());
+        routes.add(new SeatMapRoute(mapReader).createRoute());
+        routes.add(overview.createRoute());
+        return routes;
     }
 
     void registerMetrics(MetricsExporter metrics) {

@@ -1,6 +1,5 @@
 package io.seatlog.server;
 
-import io.grpc.BindableService;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
@@ -10,12 +9,16 @@ import io.seatlog.replica.MarkerFile;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
 import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
 import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupService;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.FrontEndOptions;
+import io.seatlog.server.grpc.GrpcService;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
+import io.seatlog.server.http.Route;
 import io.seatlog.server.warmup.Warmup;
 import io.seatlog.storage.WrongOwnerException;
 import io.seatlog.transport.NetworkEmulation;
@@ -114,7 +117,8 @@ public final class SeatServer implements AutoCloseable {
         var inventory = new SeatInventory(config.getSeatCount());
         var history = new HistoryRecorder(
                 inventory, config.emulation().isPresent() || config.getSetting(Setting.STARTUP_HISTORY) != 0);
-        List<BindableService> services = new ArrayList<>(List.of(new HistoryService(history)));
+        List<GrpcService> services = new ArrayList<>();
+        services.add(GrpcService.create(new HistoryService(history), Access.allowScopes(Scope.ADMIN)));
         var readSide = new ReadSide(config, name, inventory);
         services.addAll(readSide.listServices());
         Replica replica;
@@ -129,13 +133,15 @@ public final class SeatServer implements AutoCloseable {
         }
         try {
             config.emulation()
-                    .ifPresent(emulation -> services.add(new FaultInjectionService(
-                            config.getReplicaNames(),
-                            emulation.lossRatio(),
-                            network.orElseThrow(),
-                            replica.getFaults())));
+                    .ifPresent(emulation -> services.add(GrpcService.create(
+                            new FaultInjectionService(
+                                    config.getReplicaNames(),
+                                    emulation.lossRatio(),
+                                    network.orElseThrow(),
+                                    replica.getFaults()),
+                            Access.allowScopes(Scope.ADMIN))));
             var backups = new BackupService(config, replica);
-            services.add(backups);
+            services.add(GrpcService.create(backups, Access.allowScopes(Scope.BACKUP)));
             ReplicaConfig self = config.getReplica(name);
             var options = new FrontEndOptions(
                     name,
@@ -147,7 +153,7 @@ public final class SeatServer implements AutoCloseable {
                     security,
                     config.clusterId());
             var warmup = new Warmup(replica, config, dataDirectory, SeatServer::startNewServer);
-            FrontEnd frontEnd = FrontEnd.start(warmup.getGatedLog(), options, readSide.createHttpResources());
+            FrontEnd frontEnd = FrontEnd.start(warmup.getGatedLog(), options, readSide.listRoutes());
             warmup.start(replica::announceWarm);
             return new SeatServer(
                     replica, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus, backups));
@@ -180,6 +186,10 @@ public final class SeatServer implements AutoCloseable {
      */
     public void awaitTermination() throws InterruptedException, ExecutionException {
         replica.awaitTermination();
+    }
+
+    List<Route> listRoutes() {
+        return frontEnd.listRoutes();
     }
 
     /** Refuses new commands, answers the admitted ones, and stops. A concurrent call waits for the first. */

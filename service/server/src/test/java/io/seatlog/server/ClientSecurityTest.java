@@ -37,9 +37,12 @@ import io.seatlog.api.Status;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.connection.SecurityFiles;
+import io.seatlog.server.grpc.GrpcService;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -95,7 +98,8 @@ class ClientSecurityTest {
                         InProcessLog.SEAT_COUNT,
                         ANY_PORT,
                         ANY_PORT,
-                        List.of(new FaultInjectionGrpc.FaultInjectionImplBase() {}),
+                        List.of(GrpcService.create(
+                                new FaultInjectionGrpc.FaultInjectionImplBase() {}, Access.allowScopes(Scope.ADMIN))),
                         new ClientSecurity(files, "sydney"),
                         null));
         var authority = files.getAuthorityFile().toFile();
@@ -314,7 +318,7 @@ class ClientSecurityTest {
     @Test
     void httpProtectsEveryPathButReadiness() throws Exception {
         assertThat(sendRequest("GET", "/health/ready", "").statusCode()).isEqualTo(200);
-        assertThat(sendRequest("GET", "/health/ready?x", "").statusCode()).isEqualTo(200);
+        assertThat(sendRequest("GET", "/health/ready?x", "").statusCode()).isEqualTo(400);
         for (String path : List.of("/", "/metrics", "/v1/seats/1", "/future", "/health/ready/../../metrics")) {
             assertThat(sendRequest("GET", path, "").statusCode()).as(path).isEqualTo(401);
         }

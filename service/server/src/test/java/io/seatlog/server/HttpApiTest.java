@@ -9,6 +9,7 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.server.HttpTestClient.Response;
 import io.seatlog.server.http.HttpConnection;
+import io.seatlog.server.http.Route;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -45,8 +46,7 @@ class HttpApiTest extends FrontEndFixture {
 
     @Test
     void executesCommandsAndReadsOnOneConnection() throws IOException {
-        assertThat(client.sendRequest(formatGet("/v1/seats/0?query=1")).body())
-                .isEqualTo("{\"seat\":0,\"state\":\"FREE\"}");
+        assertThat(client.sendRequest(formatGet("/v1/seats/0")).body()).isEqualTo("{\"seat\":0,\"state\":\"FREE\"}");
         Response hold = client.sendRequest(formatPost(holdJson.replace(": 42", ": " + Long.MAX_VALUE)));
         assertThat(hold.headers()).containsEntry("Content-Type", "application/json");
         assertThat(hold.body())
@@ -132,7 +132,7 @@ class HttpApiTest extends FrontEndFixture {
 
     @Test
     void rejectsOversizedBodyAndMalformedHttp() throws IOException {
-        String padding = " ".repeat(HttpConnection.MAX_BODY_BYTES - holdJson.length());
+        String padding = " ".repeat(Route.DEFAULT_MAX_BODY_BYTES - holdJson.length());
         assertThat(client.sendRequest(formatPost(holdJson + padding)).status()).isEqualTo(200);
         assertClosingError(formatPost(" ".repeat(4_000_000)), 413, "body has 4000000 bytes; expected at most 16384");
         String chunk = "2000\r\n" + " ".repeat(0x2000) + "\r\n";
@@ -146,7 +146,7 @@ class HttpApiTest extends FrontEndFixture {
 
     @Test
     void acceptsAnAbsoluteTarget() throws IOException {
-        assertThat(client.sendRequest(formatGet("http://localhost:7000/v1/seats/1?x"))
+        assertThat(client.sendRequest(formatGet("http://localhost:7000/v1/seats/1?"))
                         .body())
                 .contains("FREE");
         assertClosingError(formatGet("http://seats.example/v1/seats/1"), 403, "Host is \"seats.example\"");
@@ -206,7 +206,7 @@ class HttpApiTest extends FrontEndFixture {
                 + formatGet("/v1/seats/1")
                 + formatGet("/health/ready").replace("GET", "HEAD")
                 + formatGet("/v1/seats/3")
-                + formatPost(" ".repeat(HttpConnection.MAX_BODY_BYTES + 1)));
+                + formatPost(" ".repeat(Route.DEFAULT_MAX_BODY_BYTES + 1)));
         client.shutdownOutput();
         waitUntil(() -> log.getSubmittedCount() == 3);
         log.releaseResults();

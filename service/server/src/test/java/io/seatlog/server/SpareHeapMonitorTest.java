@@ -23,9 +23,11 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
 import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.access.Access;
 import io.seatlog.server.backup.BackupService;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.connection.MemoryBudget;
+import io.seatlog.server.grpc.GrpcService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -58,7 +60,14 @@ class SpareHeapMonitorTest {
         FrontEnd frontEnd = FrontEnd.start(
                 replica,
                 new FrontEndOptions(
-                        "sydney", List.of("sydney"), SEAT_COUNT, ANY_PORT, ANY_PORT, List.of(backups), null, null));
+                        "sydney",
+                        List.of("sydney"),
+                        SEAT_COUNT,
+                        ANY_PORT,
+                        ANY_PORT,
+                        List.of(GrpcService.create(backups, Access.ANY_TOKEN)),
+                        null,
+                        null));
         closer.register(frontEnd::close);
         grpcPort = frontEnd.getGrpcPort();
         closer.register(new SpareHeapMonitor(

@@ -15,7 +15,9 @@ import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.FrontEnd;
+import io.seatlog.server.access.Access;
 import io.seatlog.server.connection.FrontEndOptions;
+import io.seatlog.server.grpc.GrpcService;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
 import java.io.IOException;
@@ -62,7 +64,9 @@ final class SequencedCluster implements AutoCloseable {
                             seatCount,
                             address,
                             address,
-                            List.of(new HistoryService(recorder), new FaultService())));
+                            List.of(
+                                    GrpcService.create(new HistoryService(recorder), Access.ANY_TOKEN),
+                                    GrpcService.create(new FaultService(), Access.ANY_TOKEN))));
         }
 
         @Override

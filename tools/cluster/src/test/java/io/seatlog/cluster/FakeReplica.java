@@ -6,6 +6,7 @@ import io.seatlog.api.FaultInjectionGrpc;
 import io.seatlog.api.Faults;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
+import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.SetFaultsResponse;
 import io.seatlog.config.ConfigFile;
@@ -47,6 +48,7 @@ final class FakeReplica {
             NettyServerBuilder.forAddress(ConfigFile.loadConfig(Path.of(arguments[2]))
                             .getReplica(arguments[4])
                             .getGrpcAddress())
+                    .intercept(new ResponseMarker())
                     .addService(new StatusService())
                     .addService(new FaultService())
                     .build()

@@ -8,7 +8,10 @@ import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.FrontEnd;
 import io.seatlog.server.PeerTransports;
 import io.seatlog.server.SeatServer;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
 import io.seatlog.server.connection.FrontEndOptions;
+import io.seatlog.server.grpc.GrpcService;
 import io.seatlog.server.heap.SoftHeapLimit;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
@@ -59,7 +62,7 @@ public final class RaftServer implements Callable<Integer> {
                 config.getSeatCount(),
                 replica.getGrpcAddress(),
                 replica.getHttpAddress(),
-                List.of(new HistoryService(recorder)));
+                List.of(GrpcService.create(new HistoryService(recorder), Access.allowScopes(Scope.ADMIN))));
         // Compiles the per-command code, which the two systems share.
         var warmup = new Warmup(log, config, dataDirectory.resolve("warmup"), SeatServer::startNewServer);
         warmup.start(() -> {});

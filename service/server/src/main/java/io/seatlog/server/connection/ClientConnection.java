@@ -27,9 +27,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     public final MemoryBudget.Account requestMemory;
     public final MemoryBudget.Account responseMemory;
     public final ResponseStream socketOutput = new ResponseStream(this, this::getSocketProgress);
+    public final AtomicInteger callsWithoutTokenCount = new AtomicInteger();
 
     final boolean requiresToken;
-    final AtomicInteger callsWithoutTokenCount = new AtomicInteger();
 
     private final MemoryBudget.Account unauthenticatedMemory;
     private volatile boolean isAuthenticated;

@@ -1,6 +1,6 @@
 package io.seatlog.server.connection;
 
-import io.grpc.BindableService;
+import io.seatlog.server.grpc.GrpcService;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.UUID;
@@ -20,7 +20,7 @@ public record FrontEndOptions(
         int seatCount,
         InetSocketAddress grpcAddress,
         InetSocketAddress httpAddress,
-        List<BindableService> extraServices,
+        List<GrpcService> extraServices,
         @Nullable ClientSecurity security,
         @Nullable UUID clusterId) {
     public FrontEndOptions {
@@ -41,7 +41,7 @@ public record FrontEndOptions(
             int seatCount,
             InetSocketAddress grpcAddress,
             InetSocketAddress httpAddress,
-            List<BindableService> extraServices) {
+            List<GrpcService> extraServices) {
         this(name, replicaNames, seatCount, grpcAddress, httpAddress, extraServices, null, null);
     }
 }

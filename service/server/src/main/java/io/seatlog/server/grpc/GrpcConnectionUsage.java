@@ -89,7 +89,9 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
                 }
                 if (!usage.connection.isAuthenticated()
                         && !methodName.startsWith(HealthGrpc.SERVICE_NAME)
-                        && (security == null || security.hasBearerToken(headers.get(ClientSecurity.AUTHORIZATION)))) {
+                        && (security == null
+                                || !security.authenticateBearer(headers.get(ClientSecurity.AUTHORIZATION))
+                                        .isAnonymous())) {
                     usage.connection.markAuthenticated();
                 }
                 return usage.createCallUsage(methodName);

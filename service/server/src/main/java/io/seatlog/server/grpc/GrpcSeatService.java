@@ -21,6 +21,8 @@ import io.seatlog.api.Seat;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
 import io.seatlog.server.connection.ClientConnections;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.metrics.BuildInfo;
@@ -31,6 +33,7 @@ import io.seatlog.server.submission.InvalidInputException;
 import io.seatlog.server.submission.StreamCodec;
 import io.seatlog.server.submission.StreamSession;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -58,7 +61,22 @@ public final class GrpcSeatService {
         this.connections = connections;
     }
 
-    public ServerServiceDefinition createDefinition() {
+    public GrpcService createService() {
+        Access commandAccess = Access.allowScopes(Scope.SELL, Scope.REFUND);
+        return GrpcService.create(
+                this::createDefinition,
+                Map.of(
+                        "Submit",
+                        commandAccess,
+                        "SubmitStream",
+                        commandAccess,
+                        "GetSeat",
+                        Access.allowScopes(Scope.READ),
+                        "GetStatus",
+                        Access.ANY_TOKEN));
+    }
+
+    private ServerServiceDefinition createDefinition() {
         MethodDescriptor<InputStream, InputStream> streamMethod = SeatLogGrpc.getSubmitStreamMethod().toBuilder(
                         StreamCodec.RAW_MARSHALLER, StreamCodec.RAW_MARSHALLER)
                 .build();

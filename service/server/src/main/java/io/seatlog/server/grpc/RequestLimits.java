@@ -24,15 +24,15 @@ import java.util.Objects;
  * See journal/health-check-exhausts-heap.md.
  */
 public final class RequestLimits {
-    private static final int MAX_REQUEST_BYTES = 16 << 10;
     private static final int MAX_DESCRIPTION_CHARACTERS = 512;
 
     private RequestLimits() {}
 
     /** A method with a raw marshaller stays as it is, and bounds its messages itself. */
-    public static ServerServiceDefinition limitService(ServerServiceDefinition service) {
+    public static ServerServiceDefinition limitService(GrpcService grpcService) {
+        ServerServiceDefinition service = grpcService.definition();
         List<ServerMethodDefinition<?, ?>> methods = service.getMethods().stream()
-                .<ServerMethodDefinition<?, ?>>map(RequestLimits::limitMethod)
+                .<ServerMethodDefinition<?, ?>>map(method -> limitMethod(method, grpcService.maxRequestBytes()))
                 .toList();
         ServiceDescriptor.Builder descriptor = ServiceDescriptor.newBuilder(
                         service.getServiceDescriptor().getName())
@@ -43,7 +43,8 @@ public final class RequestLimits {
         return definition.build();
     }
 
-    private static <R> ServerMethodDefinition<?, R> limitMethod(ServerMethodDefinition<?, R> method) {
+    private static <R> ServerMethodDefinition<?, R> limitMethod(
+            ServerMethodDefinition<?, R> method, int maxRequestBytes) {
         MethodDescriptor<?, R> descriptor = method.getMethodDescriptor();
         if (descriptor.getRequestMarshaller().equals(StreamCodec.RAW_MARSHALLER)) {
             return method;
@@ -58,13 +59,14 @@ public final class RequestLimits {
         return ServerMethodDefinition.create(
                 descriptor.toBuilder(StreamCodec.RAW_MARSHALLER, descriptor.getResponseMarshaller())
                         .build(),
-                (call, headers) -> new LimitedListener<>(call, headers, handler, parser));
+                (call, headers) -> new LimitedListener<>(call, headers, handler, parser, maxRequestBytes));
     }
 
     private static final class LimitedListener<R> extends ServerCall.Listener<InputStream> {
         private final ServerCall<Object, R> call;
         private final ServerCall.Listener<Object> listener;
         private final Parser<? extends Message> parser;
+        private final int maxRequestBytes;
         private boolean isRejected;
         private volatile boolean isClosed;
 
@@ -73,8 +75,10 @@ public final class RequestLimits {
                 ServerCall<?, R> rawCall,
                 Metadata headers,
                 ServerCallHandler<Object, R> handler,
-                Parser<? extends Message> parser) {
+                Parser<? extends Message> parser,
+                int maxRequestBytes) {
             this.parser = parser;
+            this.maxRequestBytes = maxRequestBytes;
             call = new ForwardingServerCall.SimpleForwardingServerCall<>((ServerCall<Object, R>) rawCall) {
                 @Override
                 public void close(Status status, Metadata trailers) {
@@ -92,8 +96,8 @@ public final class RequestLimits {
                 return;
             }
             try {
-                byte[] bytes = message.readNBytes(MAX_REQUEST_BYTES + 1);
-                if (bytes.length > MAX_REQUEST_BYTES) {
+                byte[] bytes = message.readNBytes(maxRequestBytes + 1);
+                if (bytes.length > maxRequestBytes) {
                     rejectOversizedRequest();
                 } else {
                     listener.onMessage(parser.parseFrom(bytes));
@@ -106,7 +110,7 @@ public final class RequestLimits {
 
         private void rejectOversizedRequest() {
             rejectRequest(Status.RESOURCE_EXHAUSTED.withDescription(
-                    "the request exceeds the limit of " + MAX_REQUEST_BYTES + " uncompressed bytes"));
+                    "the request exceeds the limit of " + maxRequestBytes + " uncompressed bytes"));
         }
 
         private void rejectRequest(Status status) {

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
 import io.seatlog.api.Command;
+import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.Status;
 import io.seatlog.server.connection.ClientConnection;
@@ -43,6 +44,7 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
     private static final Http2Headers TRAILERS = addStatus(new DefaultHttp2Headers(), Code.OK);
     private static final Http2Headers READ_REFUSAL = addStatus(createHeaders(), Code.RESOURCE_EXHAUSTED)
             .add("grpc-message", Status.OVERLOADED.name())
+            .add(ResponseMarker.NAME, ResponseMarker.VALUE)
             .addInt(GrpcSeatService.RETRY_DELAY_KEY.name(), ResultDecoder.OVERLOADED_RETRY_MILLIS);
 
     /** A compression flag and a length. */
@@ -130,7 +132,8 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
             return true;
         }
         List<CharSequence> values = headers.getAll(HttpHeaderNames.AUTHORIZATION);
-        return !values.isEmpty() && security.hasBearerToken(values.getLast().toString());
+        return !values.isEmpty()
+                && !security.authenticateBearer(values.getLast().toString()).isAnonymous();
     }
 
     private @Nullable State findState(@Nullable Http2Stream stream) {

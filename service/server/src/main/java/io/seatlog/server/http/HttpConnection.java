@@ -1,6 +1,5 @@
 package io.seatlog.server.http;
 
-import io.grpc.StatusException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -23,6 +22,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.seatlog.server.access.Caller;
 import io.seatlog.server.connection.ClientConnection;
 import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.TransferLimiter;
@@ -30,8 +30,6 @@ import io.seatlog.server.submission.InvalidInputException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -44,7 +42,6 @@ import org.slf4j.LoggerFactory;
  * aggregator is not used, because it writes its own responses ahead of pending ones.
  */
 public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
-    public static final int MAX_BODY_BYTES = 16 * 1024;
     /** A user event that closes the connection after its pending responses. */
     public static final Object DRAIN_EVENT = new Object();
 
@@ -73,25 +70,26 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     private final SocketChannel channel;
     private final ClientConnection connection;
-    private final HttpApi api;
+    private final Router router;
     private final @Nullable ClientSecurity security;
     private final Queue<PendingResponse> pendingResponses = new ArrayDeque<>(4);
-    private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
-    private @Nullable HttpRequest request;
+    private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+    private Router.@Nullable Match request;
+    private Caller caller = Caller.ANONYMOUS;
     private boolean isHeadRequest;
     private int pendingWeight;
     private boolean acceptingRequests = true;
     private boolean lingerRequired;
     private boolean closing;
 
-    private HttpConnection(SocketChannel channel, HttpApi api, @Nullable ClientSecurity security) {
+    private HttpConnection(SocketChannel channel, Router router, @Nullable ClientSecurity security) {
         this.channel = channel;
         connection = ClientConnection.getConnection(channel);
-        this.api = api;
+        this.router = router;
         this.security = security;
     }
 
-    public static void installHandlers(SocketChannel channel, HttpApi api, @Nullable ClientSecurity security) {
+    public static void installHandlers(SocketChannel channel, Router router, @Nullable ClientSecurity security) {
         channel.config().setAllowHalfClosure(true);
         if (security != null) {
             security.installTlsHandler(channel);
@@ -102,7 +100,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
                         new IdleStateHandler(/* observeOutput= */ true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
                         new BoundedRequestDecoder(),
                         new HttpResponseEncoder(),
-                        new HttpConnection(channel, api, security));
+                        new HttpConnection(channel, router, security));
     }
 
     @Override
@@ -141,68 +139,84 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             rejectRequest(HttpResponseStatus.FORBIDDEN, exception.getJsonMessage());
             return;
         }
-        if (security != null && !security.isAuthorized(head)) {
-            rejectRequest(HttpResponseStatus.UNAUTHORIZED, ClientSecurity.REJECTION_MESSAGE);
-            return;
-        }
-        if (!ClientSecurity.isReadinessRequest(head)) {
+        Router.Match match = router.matchRequest(head);
+        caller = security == null ? Caller.UNRESTRICTED : security.authenticateRequest(head);
+        if (!match.route().access().isPublic()) {
+            if (caller.isAnonymous()) {
+                rejectRequest(HttpResponseStatus.UNAUTHORIZED, ClientSecurity.REJECTION_MESSAGE);
+                return;
+            }
             connection.markAuthenticated();
         }
         long contentLength = HttpUtil.getContentLength(head, 0L);
-        if (contentLength > MAX_BODY_BYTES) {
-            rejectOversizedBody(Long.toString(contentLength));
+        if (contentLength > match.route().maxBodyBytes()) {
+            rejectOversizedBody(match, Long.toString(contentLength));
             return;
         }
-        request = head;
-        body.reset();
+        request = match;
         if (HttpUtil.is100ContinueExpected(head)) {
             completeResponse(
                     reserveResponse(), new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
     }
 
-    private void appendContent(HttpRequest head, HttpContent content) throws IOException {
+    private void appendContent(Router.Match match, HttpContent content) throws IOException {
         ByteBuf bytes = content.content();
         int bodyBytes = body.size() + bytes.readableBytes();
-        if (bodyBytes > MAX_BODY_BYTES) {
-            rejectOversizedBody("at least " + bodyBytes);
+        if (bodyBytes > match.route().maxBodyBytes()) {
+            rejectOversizedBody(match, "at least " + bodyBytes);
             return;
         }
+        connection.requestMemory.addBytes(bytes.readableBytes());
         bytes.readBytes(body, bytes.readableBytes());
         if (content instanceof LastHttpContent) {
             request = null;
-            dispatchRequest(head);
+            dispatchRequest(match, takeBody());
         }
     }
 
-    private void dispatchRequest(HttpRequest head) {
+    private byte[] takeBody() {
+        byte[] bytes = body.toByteArray();
+        connection.requestMemory.addBytes(-bytes.length);
+        body.reset();
+        if (bytes.length > Route.DEFAULT_MAX_BODY_BYTES) {
+            body = new ByteArrayOutputStream(0);
+        }
+        return bytes;
+    }
+
+    private void dispatchRequest(Router.Match match, byte[] bodyBytes) {
+        HttpRequest head = match.head();
         boolean keepAlive = HttpUtil.isKeepAlive(head);
         boolean omitBody = isHeadRequest;
-        HttpVersion version = head.protocolVersion();
         acceptingRequests = keepAlive;
         PendingResponse pending = reserveResponse();
         pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
         pendingWeight += pending.weight;
-        api.handleRequest(head, body.toByteArray(), new HttpApi.Responder() {
-            @Override
-            public void acquirePermit(HttpResource resource, Map<String, List<String>> parameters)
-                    throws InvalidInputException, StatusException {
-                pending.permit = resource.reserveResponse(parameters, connection.socketOutput);
-            }
-
-            @Override
-            public void accept(FullHttpResponse response) {
-                HttpUtil.setKeepAlive(response.headers(), version, keepAlive);
-                completeResponse(pending, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response);
-            }
-        });
+        var _ = Router.handleRequest(
+                        match, bodyBytes, caller, connection.socketOutput, permit -> pending.permit = permit)
+                .thenAcceptAsync(
+                        response -> {
+                            HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
+                            completeResponse(pending, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response);
+                        },
+                        this::runOnEventLoop);
         updateReading();
     }
 
-    private void rejectOversizedBody(String byteCount) {
+    private void runOnEventLoop(Runnable task) {
+        if (channel.eventLoop().inEventLoop()) {
+            task.run();
+        } else {
+            channel.eventLoop().execute(task);
+        }
+    }
+
+    private void rejectOversizedBody(Router.Match match, String byteCount) {
         rejectRequest(
                 HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
-                "body has " + byteCount + " bytes; expected at most " + MAX_BODY_BYTES);
+                "body has " + byteCount + " bytes; expected at most "
+                        + match.route().maxBodyBytes());
     }
 
     /** Responds and closes, because the start of the next request is unknown. */
@@ -210,7 +224,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         request = null;
         acceptingRequests = false;
         lingerRequired = true;
-        FullHttpResponse response = HttpApi.createError(status, message);
+        FullHttpResponse response = Response.createError(status, message).createMessage(CachePolicy.NO_STORE);
         if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, ClientSecurity.HTTP_CHALLENGES);
         }

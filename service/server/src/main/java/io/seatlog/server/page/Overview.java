@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
-import io.seatlog.server.http.HttpResource;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
+import io.seatlog.server.http.CachePolicy;
+import io.seatlog.server.http.Response;
+import io.seatlog.server.http.Route;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -16,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The JSON document that the live page polls: this replica's view of the cluster, and its recent rates. */
-public final class Overview implements HttpResource {
-    public static final String PATH = "/v1/overview";
+public final class Overview {
     public static final long SAMPLE_INTERVAL_MILLIS = 1000;
     static final int MAX_SAMPLE_COUNT = 120;
 
@@ -131,14 +133,18 @@ public final class Overview implements HttpResource {
         return null;
     }
 
-    @Override
-    public CompletableFuture<Content> readContent(Map<String, List<String>> parameters) {
+    public Route createRoute() {
         // The first rendering loads the JSON mapper, which takes too long for an event loop.
-        return CompletableFuture.supplyAsync(() -> new Content("application/json", renderDocument(), Map.of()));
+        return Route.createGet(
+                "/v1/overview",
+                List.of(),
+                CachePolicy.NO_STORE,
+                Access.allowScopes(Scope.METRICS),
+                _ -> CompletableFuture.supplyAsync(() -> Response.createContent("application/json", renderDocument())));
     }
 
     @SuppressWarnings("ReferenceEquality") // A document is rendered once, however many pages poll it.
-    private synchronized ByteString renderDocument() {
+    synchronized ByteString renderDocument() {
         if (renderedDocument != document) {
             renderedDocument = document;
             json = ByteString.copyFrom(JsonMapper.shared().writeValueAsBytes(renderedDocument));

@@ -2,10 +2,14 @@ package io.seatlog.server.page;
 
 import com.google.common.io.Resources;
 import com.google.protobuf.ByteString;
-import io.seatlog.server.http.HttpResource;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.http.CachePolicy;
+import io.seatlog.server.http.Response;
+import io.seatlog.server.http.Route;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,21 +23,25 @@ public final class PageFiles {
 
     private PageFiles() {}
 
-    /** Returns the files by HTTP path. */
-    public static Map<String, HttpResource> loadFiles() {
-        Map<String, HttpResource> files = new HashMap<>();
-        files.put("/", loadFile("index.html", "text/html"));
-        files.put("/page/style.css", loadFile("style.css", "text/css"));
-        files.put("/page/icon.svg", loadFile("icon.svg", "image/svg+xml"));
-        SCRIPTS.forEach(name -> files.put("/page/" + name, loadFile(name, "text/javascript")));
-        return files;
+    public static List<Route> listRoutes() {
+        List<Route> routes = new ArrayList<>();
+        routes.add(createRoute("/", "index.html", "text/html"));
+        routes.add(createRoute("/page/style.css", "style.css", "text/css"));
+        routes.add(createRoute("/page/icon.svg", "icon.svg", "image/svg+xml"));
+        SCRIPTS.forEach(name -> routes.add(createRoute("/page/" + name, name, "text/javascript")));
+        return routes;
     }
 
-    private static HttpResource loadFile(String name, String mediaType) {
+    private static Route createRoute(String path, String name, String mediaType) {
         try {
             var body = ByteString.copyFrom(Resources.toByteArray(Resources.getResource(PageFiles.class, name)));
-            var content = new HttpResource.Content(mediaType + "; charset=utf-8", body, HEADERS);
-            return _ -> CompletableFuture.completedFuture(content);
+            var response = new Response(HttpResponseStatus.OK, mediaType + "; charset=utf-8", body, HEADERS);
+            return Route.createGet(
+                    path,
+                    List.of(),
+                    CachePolicy.REVALIDATE,
+                    Access.ANY_TOKEN,
+                    _ -> CompletableFuture.completedFuture(response));
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read the page's file " + name, exception);
         }

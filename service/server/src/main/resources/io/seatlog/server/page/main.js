@@ -31,7 +31,13 @@ function setConnection(label, healthClass) {
 
 async function fetchPath(path) {
   // Unlike the base URL of the document, location.href has no user and password, which fetch would reject.
-  const response = await fetch(new URL(path, location.href), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetch(new URL(path, location.href), {
+    cache: "no-cache",
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  });
+  if (!response.headers.has("seatlog-response")) {
+    throw new Error(`the response ${response.status} is a proxy's`);
+  }
   if (!response.ok) {
     throw Object.assign(new Error((await response.json()).error), { status: response.status });
   }
@@ -47,7 +53,8 @@ async function fetchSeats(seatCount) {
     const requestMs = Date.now();
     const response = await fetchPath(`v1/seat-map?firstSeat=${firstSeat}&seatCount=${count}`);
     states.set(new Uint8Array(await response.arrayBuffer()), firstSeat / 4);
-    asOfMs = Math.min(asOfMs, requestMs - Number(response.headers.get("seatlog-staleness-ms")));
+    const cacheAgeMs = 1000 * Number(response.headers.get("age"));
+    asOfMs = Math.min(asOfMs, requestMs - cacheAgeMs - Number(response.headers.get("seatlog-staleness-ms")));
   }
   return { ...summarizeSeats(states, seatCount), asOfMs };
 }

@@ -34,8 +34,7 @@ class OverviewTest {
     }
 
     private JsonNode readJson() {
-        return JsonMapper.shared()
-                .readTree(overview.readContent(Map.of()).join().body().toByteArray());
+        return JsonMapper.shared().readTree(overview.renderDocument().toByteArray());
     }
 
     @Test

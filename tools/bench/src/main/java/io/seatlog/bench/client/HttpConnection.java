@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.Status;
 import io.seatlog.client.ResultHandler;
 import java.util.ArrayDeque;
@@ -68,6 +69,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+        if (!response.headers().contains(ResponseMarker.NAME)) {
+            handler.onResult(pendingTags.remove(), Status.OUTCOME_UNKNOWN, 0, 1);
+            return;
+        }
         JsonNode result = MAPPER.readTree(ByteBufUtil.getBytes(response.content()));
         Status status = response.status().equals(HttpResponseStatus.BAD_REQUEST)
                 ? Status.INVALID

@@ -9,6 +9,7 @@ import io.seatlog.api.Command;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
+import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.Result;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.SeatLogGrpc;
@@ -54,8 +55,8 @@ final class EchoServer implements AutoCloseable {
 
     private static byte[] formatResponse(String statusFields) {
         String body = "{\"requestId\":\"00000000-0000-7000-8000-000000000000\",\"status\":" + statusFields + "}\n";
-        return ("HTTP/1.1 200 OK\r\ncontent-type: application/json\r\ncontent-length: " + body.length() + "\r\n\r\n"
-                        + body)
+        return ("HTTP/1.1 200 OK\r\ncontent-type: application/json\r\n" + ResponseMarker.NAME
+                        + ": 1\r\ncontent-length: " + body.length() + "\r\n\r\n" + body)
                 .getBytes(US_ASCII);
     }
 

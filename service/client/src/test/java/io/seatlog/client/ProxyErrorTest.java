@@ -1,0 +1,75 @@
+package io.seatlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Metadata;
+import io.grpc.Server;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
+import io.seatlog.api.ChangeFeedGrpc;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.SeatMapsGrpc;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A proxy fails every call with a code that would be final if it were a replica's. */
+@Timeout(60)
+class ProxyErrorTest {
+    private final AtomicInteger failedCallCount = new AtomicInteger();
+
+    private Server startProxy(Status.Code code) throws IOException {
+        return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+                .addService(new SeatLogGrpc.SeatLogImplBase() {})
+                .addService(new SeatMapsGrpc.SeatMapsImplBase() {})
+                .addService(new ChangeFeedGrpc.ChangeFeedImplBase() {})
+                .intercept(new ServerInterceptor() {
+                    @Override
+                    public <Q, R> ServerCall.Listener<Q> interceptCall(
+                            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                        failedCallCount.incrementAndGet();
+                        call.close(code.toStatus(), new Metadata());
+                        return new ServerCall.Listener<>() {};
+                    }
+                })
+                .build()
+                .start();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED", "UNIMPLEMENTED"})
+    void readContinuesAtTheNextReplica(Status.Code code) throws Exception {
+        Server proxy = startProxy(code);
+        try (var replica = new ScriptedReplica();
+                var client = new SeatClient(new ClientOptions(
+                        List.of(new Endpoint("127.0.0.1", proxy.getPort()), replica.getEndpoint())))) {
+            assertThat(client.getSeatMap(0, 8).join().getSeatCount()).isEqualTo(8);
+        } finally {
+            proxy.shutdownNow();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INVALID_ARGUMENT", "OUT_OF_RANGE", "UNAUTHENTICATED"})
+    void feedKeepsItsCursorAndRetries(Status.Code code) throws Exception {
+        Server proxy = startProxy(code);
+        var options = new ClientOptions(List.of(new Endpoint("127.0.0.1", proxy.getPort())));
+        try (var subscription = new FeedSubscription(options, "cursor")) {
+            while (failedCallCount.get() < 3) {
+                subscription.pollChanges(Duration.ofMillis(50));
+            }
+            assertThat(subscription.getCursor()).isEqualTo("cursor");
+        } finally {
+            proxy.shutdownNow();
+        }
+    }
+}

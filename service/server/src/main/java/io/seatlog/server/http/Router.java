@@ -1,0 +1,179 @@
+package io.seatlog.server.http;
+
+import static io.seatlog.server.submission.InvalidInputException.quoteText;
+
+import com.google.common.base.Splitter;
+import io.grpc.StatusException;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Caller;
+import io.seatlog.server.connection.ResponseStream;
+import io.seatlog.server.connection.TransferLimiter;
+import io.seatlog.server.submission.InvalidInputException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the route of an HTTP request, and enforces its access, query parameters and cache policy. Immutable. */
+public final class Router {
+    private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
+    private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults();
+
+    private record Template(Route route, List<String> segments) {
+        /** Returns the path parameters, or null if {@code path} does not match. */
+        @Nullable
+        Map<String, String> matchPath(List<String> path) {
+            if (path.size() != segments.size()) {
+                return null;
+            }
+            Map<String, String> parameters = HashMap.newHashMap(2);
+            for (int index = 0; index < path.size(); index++) {
+                String segment = segments.get(index);
+                if (segment.startsWith("{")) {
+                    parameters.put(segment.substring(1, segment.length() - 1), path.get(index));
+                } else if (!segment.equals(path.get(index))) {
+                    return null;
+                }
+            }
+            return parameters;
+        }
+    }
+
+    /** A request whose body has yet to arrive. One without a route gets a route that responds with the error. */
+    record Match(HttpRequest head, Route route, Map<String, String> pathParameters) {}
+
+    private final List<Template> templates = new ArrayList<>();
+
+    public Router(List<Route> routes) {
+        Set<String> signatures = new HashSet<>();
+        for (Route route : routes) {
+            if (!signatures.add(route.method() + " " + route.pathTemplate().replaceAll("\\{\\w+}", "{}"))) {
+                throw new IllegalArgumentException(
+                        "routes has " + route.method() + " " + route.pathTemplate() + " twice");
+            }
+            templates.add(new Template(route, SEGMENT_SPLITTER.splitToList(route.pathTemplate())));
+        }
+    }
+
+    public List<Route> listRoutes() {
+        return templates.stream().map(Template::route).toList();
+    }
+
+    Match matchRequest(HttpRequest head) {
+        String path = new QueryStringDecoder(head.uri()).rawPath();
+        List<String> segments = SEGMENT_SPLITTER.splitToList(path);
+        HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+        List<String> allowedMethods = new ArrayList<>();
+        for (Template template : templates) {
+            Map<String, String> parameters = template.matchPath(segments);
+            if (parameters != null) {
+                if (template.route().method().equals(method)) {
+                    return new Match(head, template.route(), parameters);
+                }
+                allowedMethods.add(template.route().method().name());
+            }
+        }
+        Response error = allowedMethods.isEmpty()
+                ? Response.createError(
+                        HttpResponseStatus.NOT_FOUND, "path is " + quoteText(path) + "; expected " + describePaths())
+                : Response.createError(
+                                HttpResponseStatus.METHOD_NOT_ALLOWED,
+                                "method is " + quoteText(head.method().name()) + "; expected "
+                                        + String.join(" or ", allowedMethods))
+                        .withHeader("allow", String.join(", ", allowedMethods));
+        // Without its query, so that no error about a parameter hides this one.
+        return new Match(
+                head.setUri(path),
+                Route.createPost(path, Access.ANY_TOKEN, _ -> CompletableFuture.completedFuture(error)),
+                Map.of());
+    }
+
+    private String describePaths() {
+        return templates.stream()
+                .map(template -> template.route().pathTemplate())
+                .distinct()
+                .sorted()
+                .collect(Collectors.joining(", ", "one of [", "]"));
+    }
+
+    /** The future never fails, and completes on the thread that completes the handler's. */
+    static CompletableFuture<FullHttpResponse> handleRequest(
+            Match match,
+            byte[] body,
+            Caller caller,
+            ResponseStream responseStream,
+            Consumer<TransferLimiter.Permit> permitHolder) {
+        Route route = match.route();
+        CompletableFuture<Response> result;
+        try {
+            caller.requireAccess(route.access());
+            result = route.handler()
+                    .handleRequest(new Request(
+                            match.pathParameters(), parseQuery(match), body, caller, responseStream, permitHolder));
+        } catch (InvalidInputException | StatusException exception) {
+            result = CompletableFuture.failedFuture(exception);
+        }
+        return result.handle((response, failure) -> applyCachePolicy(
+                match, failure == null ? response : ErrorResponses.convertFailure(match.head(), failure)));
+    }
+
+    private static Map<String, String> parseQuery(Match match) throws InvalidInputException {
+        String uri = match.head().uri();
+        if (uri.indexOf('?') < 0) {
+            return Map.of();
+        }
+        Map<String, List<String>> valuesByName;
+        try {
+            valuesByName = QueryStringDecoder.builder()
+                    .semicolonIsNormalChar(true)
+                    .build(uri)
+                    .parameters();
+        } catch (IllegalArgumentException _) {
+            throw new InvalidInputException("URI", quoteText(uri), "valid percent-encoding");
+        }
+        List<String> acceptedNames = match.route().queryParameters();
+        Map<String, String> parameters = new HashMap<>();
+        for (Map.Entry<String, List<String>> entry : valuesByName.entrySet()) {
+            String name = entry.getKey();
+            if (!acceptedNames.contains(name)) {
+                throw new InvalidInputException(
+                        "parameter",
+                        quoteText(name),
+                        acceptedNames.isEmpty() ? "no parameters" : String.join(" or ", acceptedNames));
+            }
+            if (entry.getValue().size() > 1) {
+                throw new InvalidInputException(name, "has " + entry.getValue().size() + " values; expected 1");
+            }
+            parameters.put(name, entry.getValue().getFirst());
+        }
+        return parameters;
+    }
+
+    private static FullHttpResponse applyCachePolicy(Match match, Response response) {
+        CachePolicy policy = match.route().cachePolicy();
+        if (policy == CachePolicy.NO_STORE || !response.status().equals(HttpResponseStatus.OK)) {
+            return response.createMessage(CachePolicy.NO_STORE);
+        }
+        Map<String, String> headers = new HashMap<>(response.headers());
+        String entityTag =
+                headers.computeIfAbsent(Response.ENTITY_TAG_HEADER, _ -> Response.computeEntityTag(response.body()));
+        // A proxy that compresses the body makes the tag weak.
+        boolean isUnchanged = match.head().headers().getAll(HttpHeaderNames.IF_NONE_MATCH).stream()
+                .flatMap(LIST_SPLITTER::splitToStream)
+                .anyMatch(tag -> tag.equals("*") || tag.equals(entityTag) || tag.equals("W/" + entityTag));
+        HttpResponseStatus status = isUnchanged ? HttpResponseStatus.NOT_MODIFIED : HttpResponseStatus.OK;
+        return new Response(status, response.contentType(), response.body(), headers).createMessage(policy);
+    }
+}
