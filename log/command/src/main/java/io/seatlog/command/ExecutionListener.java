@@ -29,6 +29,9 @@ public interface ExecutionListener {
         return Long.MAX_VALUE;
     }
 
+    /** Reports that the following commands or snapshot belong to {@code epoch}, which is not the first. */
+    default void onEpochStarted(Epoch epoch) {}
+
     /** Returns a constant bound on the heap that this listener keeps in use. The replica leaves that much free. */
     default long getMaxRetainedBytes() {
         return 0;
@@ -58,6 +61,12 @@ public interface ExecutionListener {
             @Override
             public long getDurableMicros() {
                 return Math.min(first.getDurableMicros(), second.getDurableMicros());
+            }
+
+            @Override
+            public void onEpochStarted(Epoch epoch) {
+                first.onEpochStarted(epoch);
+                second.onEpochStarted(epoch);
             }
 
             @Override

@@ -24,6 +24,12 @@ public interface StateMachine {
      */
     void execute(Command command, long timestampMicros, ByteWriter result);
 
+    /**
+     * Sets the cluster version and the capacity for what follows: a snapshot to restore, or commands. It is never called for
+     * the first epoch, and may be repeated for another.
+     */
+    default void startEpoch(Epoch epoch) {}
+
     /** Announces the keys of the next commands, so that their cache misses can overlap. Must change no state. */
     default void prefetchKeys(long[] keys, int keyCount) {}
 

@@ -8,6 +8,7 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import java.util.ArrayDeque;
@@ -128,6 +129,7 @@ public final class Executor {
                         accumulator.getSums(),
                         accumulator.copyPartialSums(),
                         accumulator.getRetainedSums(),
+                        EpochState.FIRST,
                         applier.captureSnapshot())));
             case ExecutorInput.RestoreSnapshot(Snapshot snapshot) -> restoreSnapshot(snapshot);
             case ExecutorInput.RaiseSumOrigin(long origin) -> accumulator.raiseOrigin(origin);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.RetainedSums;
@@ -27,9 +28,10 @@ public record Snapshot(
         ResultSums resultSums,
         NavigableMap<Long, Long> partialSums,
         RetainedSums retainedSums,
+        EpochState epochState,
         List<byte[]> applierParts) {
-    /** Version 1 has no sums, version 2 no lineage, and version 3 no retained sums. */
-    private static final int FORMAT_VERSION = 4;
+    /** Version 1 has no sums, version 2 no lineage, version 3 no retained sums, and version 4 no epoch. */
+    private static final int FORMAT_VERSION = 5;
 
     public Snapshot(
             long watermark,
@@ -37,7 +39,7 @@ public record Snapshot(
             ResultSums resultSums,
             NavigableMap<Long, Long> partialSums,
             List<byte[]> applierParts) {
-        this(watermark, executedCommands, resultSums, partialSums, RetainedSums.EMPTY, applierParts);
+        this(watermark, executedCommands, resultSums, partialSums, RetainedSums.EMPTY, EpochState.FIRST, applierParts);
     }
 
     /** Creates a snapshot of a state whose results are unknown. Its sums start after the last command that it reflects. */
@@ -53,7 +55,12 @@ public record Snapshot(
     /** Returns this snapshot as the state of a replica that has received it from {@code source}. */
     public Snapshot recordTransfer(int source) {
         ResultSums copiedSums = resultSums.withLineage(resultSums.lineage().appendTransfer(source, watermark));
-        return new Snapshot(watermark, executedCommands, copiedSums, partialSums, retainedSums, applierParts);
+        return new Snapshot(
+                watermark, executedCommands, copiedSums, partialSums, retainedSums, epochState, applierParts);
+    }
+
+    public Snapshot withParts(List<byte[]> parts) {
+        return new Snapshot(watermark, executedCommands, resultSums, partialSums, retainedSums, epochState, parts);
     }
 
     /** Returns the sums to compare with {@code replicaSums}: the recent ones, or else those retained for {@code replica}. */
@@ -99,6 +106,7 @@ public record Snapshot(
             header.writeLong(sum);
         });
         retainedSums.encodeRanges(header);
+        epochState.encodeSeals(header);
         List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
         parts.addAll(applierParts);
         return parts;
@@ -130,6 +138,8 @@ public record Snapshot(
             partialSums.put(header.readVarint(), header.readLong());
         }
         RetainedSums retainedSums = version <= 3 ? RetainedSums.EMPTY : RetainedSums.decodeRanges(header);
-        return new Snapshot(watermark, executedCommands, resultSums, partialSums, retainedSums, applierParts);
+        EpochState epochState = version <= 4 ? EpochState.FIRST : EpochState.decodeSeals(header);
+        return new Snapshot(
+                watermark, executedCommands, resultSums, partialSums, retainedSums, epochState, applierParts);
     }
 }

@@ -1,5 +1,7 @@
 package io.seatlog.core.model;
 
+import io.seatlog.command.Epoch;
+
 /**
  * The size of a cluster and its quorums.
  *
@@ -32,6 +34,10 @@ public record Thresholds(int replicaCount, int maxFailures, int maxFastPathFailu
     /** Returns the thresholds with the largest e. */
     public static Thresholds createDefault(int replicaCount, int maxFailures) {
         return new Thresholds(replicaCount, maxFailures, Math.min(maxFailures, (replicaCount - maxFailures + 1) / 2));
+    }
+
+    public static Thresholds createForEpoch(Epoch epoch) {
+        return new Thresholds(epoch.members().size(), epoch.maxFailures(), epoch.maxFastPathFailures());
     }
 
     /** Returns the set of all replicas. */

@@ -3,9 +3,13 @@ package io.seatlog.core.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.seatlog.command.Epoch;
+import io.seatlog.command.Member;
+import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.RetainedSums;
+import io.seatlog.core.model.Seal;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,10 +33,13 @@ class SnapshotTest {
     private static final String RETAINED_HEADER_HEX = "04" + LINEAGE_HEADER_HEX.substring(2) + "02" + "90a10f00"
             + "0001" + "00000100" + "0000000000000000" + "00";
 
+    /** Version 5 adds the opening and the closing seal, here neither. */
+    private static final String EPOCH_HEADER_HEX = "05" + RETAINED_HEADER_HEX.substring(2) + "0000";
+
     private static final byte[] APPLIER_PART = {7, 8};
 
     @Test
-    void writesVersionFourAndReadsAllVersions() {
+    void writesVersionFiveAndReadsAllVersions() {
         var executed = new TreeMap<>(Map.of(new InstanceId(2, 305), BitSet.valueOf(new long[] {1 | 1 << 9})));
         var snapshot = new Snapshot(
                 300, executed, ResultSums.createEmpty(0), new TreeMap<>(Map.of(250_000L, 6L)), List.of(APPLIER_PART));
@@ -45,16 +52,38 @@ class SnapshotTest {
                         snapshot.resultSums(),
                         snapshot.partialSums(),
                         retainedSums,
+                        EpochState.FIRST,
                         List.of(APPLIER_PART))
                 .recordTransfer(4);
 
-        assertThat(copy.encodeParts()).containsExactly(HexFormat.of().parseHex(RETAINED_HEADER_HEX), APPLIER_PART);
+        assertThat(copy.encodeParts()).containsExactly(HexFormat.of().parseHex(EPOCH_HEADER_HEX), APPLIER_PART);
+        assertThat(decodeHeader(EPOCH_HEADER_HEX)).isEqualTo(copy);
         assertThat(decodeHeader(RETAINED_HEADER_HEX)).isEqualTo(copy);
         assertThat(decodeHeader(LINEAGE_HEADER_HEX)).isEqualTo(snapshot.recordTransfer(4));
         assertThat(decodeHeader(HEADER_HEX)).isEqualTo(snapshot);
         assertThat(decodeHeader("01" + COMMANDS_HEX))
                 .isEqualTo(new Snapshot(
                         300, executed, ResultSums.createEmpty(250_000), new TreeMap<>(), List.of(APPLIER_PART)));
+    }
+
+    @Test
+    void carriesBothSeals() {
+        Epoch second = Epoch.createFirst(3, 1, 1)
+                .createSuccessor()
+                .withMembers(List.of(new Member(1, "b", "b:1"), new Member(2, "c", ""), new Member(7, "é", "")), 1, 0)
+                .withCapacity("seat_count", 1L << 40)
+                .withStartMicros(250);
+        Epoch third = second.createSuccessor().withClusterVersion(2).withStartMicros(500);
+        var snapshot = new Snapshot(
+                300,
+                new TreeMap<>(),
+                ResultSums.createEmpty(0),
+                new TreeMap<>(),
+                RetainedSums.EMPTY,
+                new EpochState(new Seal(second, Map.of(1, 0L, 2, 4L)), new Seal(third, Map.of(7, 1L))),
+                List.of(APPLIER_PART));
+
+        assertThat(Snapshot.decodeParts(snapshot.encodeParts())).isEqualTo(snapshot);
     }
 
     @Test
@@ -68,14 +97,14 @@ class SnapshotTest {
     @Test
     void rejectsUnknownVersion() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> decodeHeader("05" + HEADER_HEX.substring(2)))
-                .withMessage("snapshot has format version 5; this release reads versions 1 to 4");
+                .isThrownBy(() -> decodeHeader("06" + HEADER_HEX.substring(2)))
+                .withMessage("snapshot has format version 6; this release reads versions 1 to 5");
     }
 
     @Test
     void rejectsMissingOrTruncatedHeader() {
         assertThatIllegalArgumentException().isThrownBy(() -> Snapshot.decodeParts(List.of()));
-        for (String hex : List.of(HEADER_HEX, LINEAGE_HEADER_HEX, RETAINED_HEADER_HEX)) {
+        for (String hex : List.of(HEADER_HEX, LINEAGE_HEADER_HEX, RETAINED_HEADER_HEX, EPOCH_HEADER_HEX)) {
             for (int length = 0; length < hex.length(); length += 2) {
                 String truncated = hex.substring(0, length);
                 assertThatIllegalArgumentException().isThrownBy(() -> decodeHeader(truncated));

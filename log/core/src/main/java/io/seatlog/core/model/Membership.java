@@ -1,0 +1,26 @@
+package io.seatlog.core.model;
+
+import io.seatlog.command.Epoch;
+import io.seatlog.command.EpochSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's part in an epoch. A newcomer that has yet to hear of its epoch has the first one, without being its member.
+ *
+ * @param openingSeal the seal whose successor is {@code epoch}; null in the first epoch
+ */
+public record Membership(
+        int memberId, Epoch epoch, @Nullable Seal openingSeal, EpochSupport support) {
+    public static Membership createFirst(int memberId, Thresholds thresholds, EpochSupport support) {
+        return new Membership(
+                memberId,
+                Epoch.createFirst(
+                        thresholds.replicaCount(), thresholds.maxFailures(), thresholds.maxFastPathFailures()),
+                null,
+                support);
+    }
+
+    public boolean isMember() {
+        return epoch.hasMember(memberId);
+    }
+}
