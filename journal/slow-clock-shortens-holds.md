@@ -61,10 +61,10 @@ and a retry whose ID was 5 s old, the hold started 5.0 s before its submission, 
 Two tests in `SlowClockTest` had compared the start with the request ID, which is its lower bound by construction. They now send old IDs and compare
 with the submission; five of their ten cases failed before this fix.
 
-## Still open
+## A retry that precedes every heartbeat
 
 The first attempt was made within 250 ms of the start of the freeze, and its retry reaches the replica before any heartbeat does. The TTL then counts from the
-first attempt, as if that attempt had been delayed in the network. `ResumedReplicaTest.retryWithCurrentIdStartsAtItsSubmissionBeforeAnyHeartbeat` is expected to fail.
+first attempt, as if that attempt had been delayed in the network. That is within the [corrected promise](hold-promise.md).
 
 No fix exists that leaves the latency of ordinary commands unchanged. Let R2 be the frozen replica, and R0 and R1 the other live ones.
 

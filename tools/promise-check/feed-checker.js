@@ -44,6 +44,24 @@ function* checkHoldDurations(segment) {
   }
 }
 
+/**
+ * No command uses a hold at or after its reported expiry. An early end is left to the replies, since a read with a later
+ * timestamp can end a hold, and the feed has no reads.
+ * @param {FeedSegment} segment @returns {Violations}
+ */
+function* checkHoldEnds(segment) {
+  for (const changes of groupByKeys(segment.changes, ({ command }) => command.seats).values()) {
+    let expiresAtMs = Infinity;
+    for (const change of changes.filter(({ status }) => status === 'OK')) {
+      const { operation, ttlMs } = change.command;
+      if (operation !== 'hold' && change.timestampMs >= expiresAtMs)
+        yield createFeedViolation('WRONG_EXPIRY', segment, change, { expiresAtMs });
+      // An extend always names all seats of its hold, so they share one expiry.
+      expiresAtMs = ttlMs ? change.detail : Infinity;
+    }
+  }
+}
+
 /** @param {FeedSegment} segment @param {Request[]} requests @returns {Violations} */
 function* checkCompleteness({ subscriber, startMs, ending, changes }, requests) {
   const receivedIds = new Set(changes.map(({ requestId }) => requestId));
@@ -123,6 +141,7 @@ export function* checkFeed(requests, { feedSegments = [], intervals }) {
     const submissions = new Map(segment.changes.map((change) => [change, findRequest(change)]));
     yield* checkChanges(segment, submissions);
     yield* checkHoldDurations(segment);
+    yield* checkHoldEnds(segment);
     yield* checkCompleteness(segment, requests);
     yield* checkSeatOrder(segment, submissions);
     yield* checkExpiry(segment, intervals);

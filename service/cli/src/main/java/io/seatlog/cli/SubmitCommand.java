@@ -72,8 +72,12 @@ abstract class SubmitCommand extends ClientCommand {
             case SeatResult.Executed executed -> {
                 json.put("status", executed.status().name());
                 executed.expiresAt().ifPresent(time -> json.put("expiresAtMs", time.toEpochMilli()));
+                boolean isExpired = executed.isExpired();
+                if (isExpired) {
+                    json.put("expired", true);
+                }
                 executed.failedSeat().ifPresent(seat -> json.put("failedSeat", seat));
-                output.printResult(executed.status() + describeDetail(executed) + idText, json);
+                output.printResult(executed.status() + describeDetail(executed, isExpired) + idText, json);
                 // An expired ID says nothing about earlier attempts, so it must not read as "nothing changed".
                 if (executed.status() == Status.REQUEST_EXPIRED) {
                     yield ExitCode.OUTCOME_UNKNOWN;
@@ -102,14 +106,15 @@ abstract class SubmitCommand extends ClientCommand {
         };
     }
 
-    private static String describeDetail(SeatResult.Executed executed) {
+    private static String describeDetail(SeatResult.Executed executed, boolean isExpired) {
         if (executed.status() == Status.REQUEST_EXPIRED) {
             return ": the request ID is older than the retry window; read the seats to learn their state";
         }
         if (executed.failedSeat().isPresent()) {
             return ": seat " + executed.failedSeat().getAsInt();
         }
-        return executed.expiresAt().map(time -> ": held until " + time).orElse("");
+        String prefix = isExpired ? ", but EXPIRED: by this machine's clock, the hold ended at " : ": held until ";
+        return executed.expiresAt().map(time -> prefix + time).orElse("");
     }
 
     /** {@link UUID#fromString} alone accepts a truncated ID, which would run the command again under another ID. */
@@ -141,7 +146,7 @@ abstract class SubmitCommand extends ClientCommand {
                 paramLabel = "DURATION",
                 defaultValue = "10m",
                 converter = TtlConverter.class,
-                description = "How long the hold lasts from now, at most 24h. Default: ${DEFAULT-VALUE}.")
+                description = "How long the hold lasts from the first attempt, at most 24h. Default: ${DEFAULT-VALUE}.")
         private Duration ttl;
 
         WithTtl(Operation operation) {

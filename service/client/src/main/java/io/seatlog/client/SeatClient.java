@@ -70,7 +70,10 @@ public final class SeatClient implements AutoCloseable {
         return batchClient.awaitConnected(timeout);
     }
 
-    /** Holds {@code seats} for {@code ttl}, if each is free or its hold has expired. */
+    /**
+     * Holds {@code seats}, if each is free or its hold has expired. The hold lasts at least {@code ttl} from this call, not
+     * from its result, so check {@link SeatResult.Executed#isExpired}.
+     */
     public CompletableFuture<SeatResult> hold(long owner, Duration ttl, int... seats) {
         return submit(SeatCommand.hold(owner, ttl, seats));
     }
@@ -85,7 +88,7 @@ public final class SeatClient implements AutoCloseable {
         return submit(SeatCommand.purchase(owner, seats));
     }
 
-    /** Makes the hold of {@code owner} on {@code seats} last for at least {@code ttl} from now. */
+    /** Makes the hold of {@code owner} on {@code seats} last for at least {@code ttl} from this call. */
     public CompletableFuture<SeatResult> extend(long owner, Duration ttl, int... seats) {
         return submit(SeatCommand.extend(owner, ttl, seats));
     }

@@ -19,14 +19,30 @@ public sealed interface SeatResult {
      * as {@code SEAT_UNAVAILABLE}, use a new request ID. {@code REQUEST_EXPIRED} means that the ID is older than the retry
      * window, and says nothing about earlier attempts: read the seats to find out.
      *
-     * @param expiresAt after a successful hold or extension, the earliest expiry of the seats
+     * @param expiresAt after a successful hold or extension, the earliest expiry of the seats. It can be in the past:
+     *     see {@link #isExpired}.
      * @param failedSeat after {@code SEAT_UNAVAILABLE}, {@code NOT_HELD} or {@code NOT_PURCHASED}, the first such seat
      */
     record Executed(UUID requestId, Status status, Optional<Instant> expiresAt, OptionalInt failedSeat)
             implements SeatResult {
-        /** Returns true if the status is {@code OK}. */
+        /** Returns true if the status is {@code OK}, also for a hold that {@linkplain #isExpired has expired} since. */
         public boolean isSuccessful() {
             return status == Status.OK;
+        }
+
+        /** Returns the time until {@link #expiresAt} by this machine's clock, which is negative after it. */
+        public Optional<Duration> getRemainingTime() {
+            return expiresAt.map(expiry -> Duration.between(Instant.now(), expiry));
+        }
+
+        /**
+         * Returns true if {@link #expiresAt} has passed by this machine's clock. A TTL can count from as early as the
+         * creation of the request ID, so after an outage or a late retry a new result can already be expired.
+         */
+        public boolean isExpired() {
+            return getRemainingTime()
+                    .filter(time -> time.compareTo(Duration.ZERO) <= 0)
+                    .isPresent();
         }
     }
 

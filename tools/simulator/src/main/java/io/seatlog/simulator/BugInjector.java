@@ -5,6 +5,7 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
+import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
@@ -95,6 +96,10 @@ final class BugInjector {
             rewritten.addEntry(results.getCommandIndex(entry), outcome).writeBytes(result, 0, result.length);
         }
         return rewritten.buildResults();
+    }
+
+    StateMachine wrapStateMachine(StateMachine stateMachine) {
+        return MistimedStateMachine.plantBug(bug, stateMachine);
     }
 
     Snapshot rewriteSnapshot(Snapshot snapshot) {

@@ -25,7 +25,7 @@ final class Checkers {
         contactTimeout = new ContactTimeout(context.scheduler());
         history = new History(context);
         consensus = new ConsensusChecker(context.scenario().thresholds());
-        executions = new ExecutionChecker(context, history);
+        executions = new ExecutionChecker(context, history, bug);
         diskLosses = new DiskLosses(context);
         bugInjector = new BugInjector(bug, context.scenario().getReplicaCount(), consensus, history);
         for (int index = 0; index < context.scenario().getReplicaCount(); index++) {

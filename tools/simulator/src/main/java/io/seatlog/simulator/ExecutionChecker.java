@@ -120,10 +120,10 @@ final class ExecutionChecker {
     private final Map<UUID, KeyState> statesByRequestId = new HashMap<>();
     private final Set<Request> executedRequests = new HashSet<>();
 
-    ExecutionChecker(Context context, History history) {
+    ExecutionChecker(Context context, History history, PlantedBug bug) {
         this.context = context;
         this.history = history;
-        model = new SequentialModel(context.scenario());
+        model = new SequentialModel(context.scenario(), bug);
     }
 
     ReplicaView createView(int replica, Supplier<Snapshot> getRestoredSnapshot) {

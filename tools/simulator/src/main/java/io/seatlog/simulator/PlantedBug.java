@@ -1,6 +1,6 @@
 package io.seatlog.simulator;
 
-/** A known protocol error that {@link BugInjector} adds around the production code, to show that the checks find it. */
+/** A known error that {@link BugInjector} adds around the production code, to show that the checks find it. */
 enum PlantedBug {
     NONE,
     /** Peers report no suspects in a validation. */
@@ -16,5 +16,11 @@ enum PlantedBug {
     /** A saved snapshot lacks the result sums of the commands after its last checkpoint. */
     LOST_PARTIAL_SUMS,
     /** A replica announces a lookahead lease that its proposals do not honor. */
-    BROKEN_LEASE
+    BROKEN_LEASE,
+    /** A TTL counts from the command's timestamp, even if the request ID is later. */
+    TTL_FROM_TIMESTAMP,
+    /** A hold ends before its reported expiry. */
+    EARLY_EXPIRY,
+    /** A hold outlasts its reported expiry. */
+    LATE_EXPIRY
 }

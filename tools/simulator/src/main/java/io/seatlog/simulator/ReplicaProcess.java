@@ -5,6 +5,7 @@ import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
+import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
@@ -71,13 +72,14 @@ final class ReplicaProcess implements Environment, History.Target {
         storeCredit = new StoreCredit(
                 machine.index, config.heap(), checkers.contactTimeout::getMaxMicros, checkers.reserveRequests);
         inventory = new SeatInventory(scenario.seatCount());
+        StateMachine stateMachine = checkers.bugInjector.wrapStateMachine(inventory);
         ReplicaStorage storage = ReplicaStorage.open(
                 machine.disk,
                 machine,
                 config,
                 scenario.segmentBytes(),
                 random.drawLong(),
-                inventory,
+                stateMachine,
                 checkers.executions.createView(machine.index, () -> readSnapshot(config)));
         core = storage.core();
         truncationReports = new TruncationReportChecker(machine.index, core);
@@ -86,7 +88,7 @@ final class ReplicaProcess implements Environment, History.Target {
         roundTripMeter = new RoundTripMeter(scenario.getReplicaCount(), machine.getWallMicros());
         transport = createTransport();
         pipeline = new Pipeline(
-                this, config, core, new ObservedStore(checkers, machine, storage), inventory, executionView);
+                this, config, core, new ObservedStore(checkers, machine, storage), stateMachine, executionView);
         threads.forEach(SimulatedThread::wakeUp);
         checkers.onStarted(machine.index);
     }

@@ -4,8 +4,10 @@ import static io.seatlog.simulator.Scheduler.MILLISECOND;
 
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
 import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.Outcome;
+import io.seatlog.command.StateMachine;
 import io.seatlog.seats.SeatInventory;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -18,12 +20,15 @@ final class SequentialModel {
 
     final SeatInventory inventory;
 
+    private final StateMachine stateMachine;
+    private final HoldChecker holds = new HoldChecker();
     private final long retryWindowMicros;
     private final Map<UUID, FirstExecution> firstExecutions = new HashMap<>();
     private final BatchReader reader = new BatchReader();
 
-    SequentialModel(Scenario scenario) {
+    SequentialModel(Scenario scenario, PlantedBug bug) {
         inventory = new SeatInventory(scenario.seatCount());
+        stateMachine = MistimedStateMachine.plantBug(bug, inventory);
         retryWindowMicros = scenario.retryWindowMicros();
     }
 
@@ -44,8 +49,10 @@ final class SequentialModel {
             new FutureRequestId(requestMillis, timestampMicros / MILLISECOND).encodeResult(output);
             return new Reply(Outcome.REQUEST_ID_IN_FUTURE, HexFormat.of().formatHex(output.toByteArray()));
         }
-        inventory.execute(
-                reader.load(request.command.withMaxLagMillis(maxLagMillis)).moveTo(0), timestampMicros, output);
+        Command command =
+                reader.load(request.command.withMaxLagMillis(maxLagMillis)).moveTo(0);
+        stateMachine.execute(command, timestampMicros, output);
+        holds.checkExecution(command, timestampMicros / MILLISECOND, output.toByteArray());
         String result = HexFormat.of().formatHex(output.toByteArray());
         firstExecutions.put(request.id, new FirstExecution(request, result));
         return new Reply(Outcome.EXECUTED, result);

@@ -13,6 +13,8 @@ final class Violation extends RuntimeException {
         LEASE,
         EXECUTION_ORDER,
         SEQUENTIAL_REPLAY,
+        HOLD_DURATION,
+        HOLD_EXPIRY,
         REAL_TIME_ORDER,
         ACKNOWLEDGMENT,
         REFUSAL,

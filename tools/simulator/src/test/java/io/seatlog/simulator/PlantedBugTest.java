@@ -59,6 +59,21 @@ class PlantedBugTest {
         assertFound(PlantedBug.JOIN_BY_ID_ALONE, Property.ACKNOWLEDGMENT, _ -> true);
     }
 
+    @Test
+    void ttlFromTimestampBreaksHoldDuration() {
+        assertFound(PlantedBug.TTL_FROM_TIMESTAMP, Property.HOLD_DURATION, _ -> true);
+    }
+
+    @Test
+    void earlyExpiryContradictsReportedExpiry() {
+        assertFound(PlantedBug.EARLY_EXPIRY, Property.HOLD_EXPIRY, _ -> true);
+    }
+
+    @Test
+    void lateExpiryContradictsReportedExpiry() {
+        assertFound(PlantedBug.LATE_EXPIRY, Property.HOLD_EXPIRY, _ -> true);
+    }
+
     /** Random seeds need several hundred runs for this bug, so its schedule is scripted. */
     @Test
     void skippedValidationBreaksVisibility() {

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The monotonic clock of R2 has stood still, so its clock samples are older than they seem. */
 class ResumedReplicaTest extends ClockScenario {
@@ -123,14 +122,24 @@ class ResumedReplicaTest extends ClockScenario {
         settleCluster();
     }
 
-    @Test
-    @ExpectedToFail(value = "R2 has the same inputs as without a freeze", withExceptions = AssertionError.class)
-    void retryWithCurrentIdStartsAtItsSubmissionBeforeAnyHeartbeat() {
+    /** R2 cannot know of the freeze yet, so the request ID is the only bound on the start. It has no tolerance. */
+    @ParameterizedTest(name = "first attempt {0} ms after the start of the freeze")
+    @ValueSource(longs = {-240, 0, 120, 240})
+    void retryBeforeAnyHeartbeatStartsNoEarlierThanItsRequestId(long offsetMillis) {
         startThreeReplicas();
-        Request request = createRequest("retry", KEY);
+        long requestMillis = cluster.getTime() / MILLISECOND + offsetMillis;
+        var request = new Request("retry", requestMillis * MILLISECOND, 0, KEY);
         freezeReplica(FREEZE);
+        Attempt attempt = submitRequest(R2, request);
+        runTimers(R2);
+        runFor(2 * SECOND);
 
-        assertExecutionFromSubmission(R2, request);
+        assertThat(attempt.outcome).isEqualTo(Outcome.EXECUTED);
+        Long startMicros = getReplica(R2).stateMachine.getStartMicros("retry");
+        assertThat(startMicros).isGreaterThanOrEqualTo(requestMillis * MILLISECOND);
+        assertThat(List.of(R0, R1))
+                .extracting(replica -> getReplica(replica).stateMachine.getStartMicros("retry"))
+                .containsOnly(startMicros);
     }
 
     /** Only a round trip before every proposal could tell them apart. The proposal is its own Accept, so no peer can veto it. */

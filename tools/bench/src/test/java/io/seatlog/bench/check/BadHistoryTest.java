@@ -4,15 +4,20 @@ import static io.seatlog.api.Operation.HOLD;
 import static io.seatlog.api.Operation.RELEASE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.bench.check.CheckReport.Verdict;
 import io.seatlog.bench.check.ScriptedRun.Replica;
 import io.seatlog.bench.check.ScriptedRun.Request;
 import io.seatlog.bench.check.ScriptedRun.Snapshot;
+import io.seatlog.command.Batch;
 import io.seatlog.command.Results;
 import io.seatlog.seats.SeatInventory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each history breaks one promise. Most use failing releases, which leave no trace in results or state. */
 class BadHistoryTest {
@@ -58,6 +63,28 @@ class BadHistoryTest {
         run.executeEverywhere(1_000, run.submit(0, HOLD, 1, 3));
         third.inventory.restoreSnapshot(new SeatInventory(ScriptedRun.SEAT_COUNT).captureSnapshot());
         run.executeEverywhere(2_000, run.submit(0, RELEASE, 1, 3));
+        assertViolations(ViolationKind.WRONG_RESULT);
+    }
+
+    /** Releases before 0.4.0 counted a TTL from the timestamp alone. */
+    @ParameterizedTest
+    @EnumSource(names = {"HOLD", "EXTEND"})
+    void rejectsAnExpiryBeforeTheRequestTimePlusTheTtl(Operation operation) {
+        if (operation == Operation.EXTEND) {
+            run.executeEverywhere(500, run.submit(0, HOLD, 1, 3));
+        }
+        run.replicas.forEach(
+                replica -> replica.rewriteBatch = batch -> new Batch(batch.data(), batch.commandCount(), true, 0));
+        run.executeEverywhere(1_000, run.submit(1_001, operation, 1, 3));
+        assertViolations(ViolationKind.WRONG_RESULT, ViolationKind.DIVERGENT_STATE);
+    }
+
+    @ParameterizedTest(name = "release {0} ms after the expiry, with a time error of {1} ms")
+    @CsvSource({"-1, 1", "0, -1"})
+    void rejectsAHoldThatEndsAtAnotherTimeThanItsExpiry(long delayMillis, long errorMillis) {
+        run.executeEverywhere(1_000, run.submit(0, HOLD, 1, 3));
+        run.replicas.forEach(replica -> replica.timestampErrorMillis = errorMillis);
+        run.executeEverywhere(1_000 + ScriptedRun.TTL_MILLIS + delayMillis, run.submit(2_000, RELEASE, 1, 3));
         assertViolations(ViolationKind.WRONG_RESULT);
     }
 

@@ -40,6 +40,14 @@ class GoodHistoryTest {
     }
 
     @Test
+    void acceptsAHoldThatCountsFromItsRequestTimeAndExpiresBeforeItsReply() {
+        var run = new ScriptedRun(true);
+        Request hold = run.submit(1_200, HOLD, 1, 3);
+        run.reply(hold, 7_000, run.executeEverywhere(1_000, hold), 0);
+        assertClean(run.finishRun(), 1);
+    }
+
+    @Test
     void acceptsUnknownRefusedAndExpiredRequests() {
         var run = new ScriptedRun(true);
         Request executed = run.submit(0, HOLD, 1, 3);

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A run that a test scripts step by step. Its replicas use the real applier and inventory. Times are in ms. */
@@ -54,10 +55,17 @@ final class ScriptedRun implements Workload {
         long watermarkMillis;
         long horizonMillis;
 
+        /** Changes each batch before its execution, to plant a bug. */
+        UnaryOperator<Batch> rewriteBatch = UnaryOperator.identity();
+
+        /** Is added to the timestamp that the inventory sees, to plant a bug. */
+        long timestampErrorMillis;
+
         /** Executes and reports one instance. */
         Results execute(long timestampMillis, Request... commands) {
             Batch batch = encodeBatch(commands);
-            Results results = applier.applyBatch(batch, toMicros(timestampMillis), null);
+            Results results = applier.applyBatch(
+                    rewriteBatch.apply(batch), toMicros(timestampMillis + timestampErrorMillis), null);
             undelivered.add(encodeInstance(toMicros(timestampMillis), batch, results));
             horizonMillis = Math.max(horizonMillis, timestampMillis);
             return results;
