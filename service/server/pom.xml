@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-mapping</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seatlog</groupId>
       <artifactId>seatlog-config</artifactId>
     </dependency>
     <dependency>

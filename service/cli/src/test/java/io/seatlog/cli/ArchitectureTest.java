@@ -39,6 +39,7 @@ class ArchitectureTest {
             entry("transport", Set.of()),
             entry("seats", Set.of("command")),
             entry("catalog", Set.of("command", "seats")),
+            entry("mapping", Set.of("api", "catalog")),
             entry("applier", Set.of("command")),
             entry("core", Set.of("command", "applier")),
             entry("replica", Set.of("command", "applier", "core", "storage", "transport")),
@@ -50,6 +51,7 @@ class ArchitectureTest {
                             "command",
                             "seats",
                             "catalog",
+                            "mapping",
                             "applier",
                             "replica",
                             "core",
@@ -57,8 +59,8 @@ class ArchitectureTest {
                             "transport")),
             entry("client", Set.of("api")),
             entry("cluster", Set.of("api", "config", "client", "replica")),
-            entry("bench", Set.of("api", "config", "client", "cluster", "command", "seats", "catalog")),
-            entry("cli", Set.of("catalog", "api", "config", "client", "cluster", "bench", "server")));
+            entry("bench", Set.of("api", "config", "client", "cluster", "command", "seats", "catalog", "mapping")),
+            entry("cli", Set.of("catalog", "mapping", "api", "config", "client", "cluster", "bench", "server")));
     private static final String[] DETERMINISTIC_PACKAGES = {
         "io.seatlog.command..",
         "io.seatlog.seats..",

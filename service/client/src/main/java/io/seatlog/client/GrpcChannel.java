@@ -11,7 +11,6 @@ import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
-import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.client.internal.ReplicaChannel;
 import java.lang.System.Logger.Level;
 import java.util.concurrent.TimeUnit;
@@ -22,10 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** The gRPC channel to one replica, with the emulated delay of its endpoint. Confined to the event loop. */
 final class GrpcChannel implements ReplicaChannel {
     private static final System.Logger LOGGER = System.getLogger("io.seatlog.client.BatchClient");
-    private static final MethodDescriptor<ByteString, ByteString> SUBMIT_STREAM =
-            SeatLogGrpc.getSubmitStreamMethod().toBuilder(
-                            new EncodedMessageMarshaller(), new EncodedMessageMarshaller())
-                    .build();
 
     /** A stream takes no further batch while this much waits for the socket or the flow control window. */
     private static final int MAX_UNSENT_BYTES = 4 << 20;
@@ -33,9 +28,12 @@ final class GrpcChannel implements ReplicaChannel {
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final ManagedChannel channel;
+    private final MethodDescriptor<ByteString, ByteString> streamMethod;
     private boolean credentialFailureLogged;
 
-    GrpcChannel(Endpoint endpoint, ClientCredentials credentials, EventLoop loop) {
+    GrpcChannel(Endpoint endpoint, ClientCredentials credentials, EventLoop loop, MethodDescriptor<?, ?> streamMethod) {
+        this.streamMethod = streamMethod.toBuilder(new EncodedMessageMarshaller(), new EncodedMessageMarshaller())
+                .build();
         this.endpoint = endpoint;
         this.loop = loop;
         channel = ChannelFactory.createChannel(endpoint, credentials, loop);
@@ -48,7 +46,7 @@ final class GrpcChannel implements ReplicaChannel {
             channel.enterIdle();
         }
         ClientCall<ByteString, ByteString> call =
-                channel.newCall(SUBMIT_STREAM, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
+                channel.newCall(streamMethod, CallOptions.DEFAULT.withOnReadyThreshold(MAX_UNSENT_BYTES));
         GrpcStream stream = new GrpcStream(call, listener);
         call.start(stream, new Metadata());
         call.request(64);

@@ -1,6 +1,5 @@
 package io.seatlog.client;
 
-import io.grpc.MethodDescriptor;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.GetSeatRequest;
 import io.seatlog.api.Operation;
@@ -11,15 +10,10 @@ import io.seatlog.api.Status;
 import io.seatlog.client.internal.PendingBatch;
 import io.seatlog.client.internal.ReplicaSet;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * The client for applications. It is thread-safe; share one per process.
@@ -37,28 +31,16 @@ import java.util.function.Supplier;
  * io.grpc.StatusRuntimeException} with the code UNAUTHENTICATED. Cancelling a future does not stop its command.
  */
 public final class SeatClient implements AutoCloseable {
-    private record PendingCall(UUID requestId, Operation operation, CompletableFuture<SeatResult> future) {}
+    private record Answer(Status status, long detail) {}
 
-    private static final Executor COMPLETION_EXECUTOR = ForkJoinPool.commonPool();
-
-    private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
-    /** The other half of the request timeout is left to the command, which would otherwise end as unknown. */
-    private final Duration capacityTimeout;
-
-    private final BatchClient batchClient;
-    private final SeatReader reader;
-    /** Guards the single-threaded methods of {@link #batchClient} and {@link #reader}, and the fields below. */
-    private final Object lock = new Object();
-
-    private long nextTag;
-    private boolean flushScheduled;
-    private boolean closed;
+    private final CallTable<BatchClient, Answer> calls;
 
     /** Starts to connect to all endpoints and returns at once. Their order only decides between equally near ones. */
     public SeatClient(ClientOptions options) {
-        capacityTimeout = options.requestTimeout().dividedBy(2);
-        batchClient = new BatchClient(options, new FutureCompleter(), ReplicaSet.Order.MEASURED_ROUND_TRIP);
-        reader = new SeatReader(options, batchClient.getCore(), batchClient.getChannels(), batchClient.getEventLoop());
+        calls = new CallTable<>(
+                options,
+                new Answer(Status.OVERLOADED, PendingBatch.LOCAL_RETRY_DELAY_MILLIS),
+                table -> new BatchClient(options, new FutureCompleter(table), ReplicaSet.Order.MEASURED_ROUND_TRIP));
     }
 
     /**
@@ -67,7 +49,7 @@ public final class SeatClient implements AutoCloseable {
      * @return false if no replica is ready after {@code timeout}
      */
     public boolean awaitConnected(Duration timeout) throws InterruptedException {
-        return batchClient.awaitConnected(timeout);
+        return calls.client.awaitConnected(timeout);
     }
 
     /**
@@ -110,21 +92,20 @@ public final class SeatClient implements AutoCloseable {
      * @throws IllegalStateException if the client is closed
      */
     public CompletableFuture<SeatResult> submit(UUID requestId, SeatCommand command) {
-        if (requestId.version() != 7) {
-            return CompletableFuture.failedFuture(
-                    new IllegalArgumentException("requestId must be a UUIDv7, got " + requestId));
-        }
-        PendingCall call = new PendingCall(requestId, command.operation(), new CompletableFuture<>());
         int[] seats = command.seats().stream().mapToInt(Integer::intValue).toArray();
         long ttlMillis = TimeUnit.MILLISECONDS.convert(command.ttl());
-        long startNanos = System.nanoTime();
-        while (!trySubmit(call, seats, command.owner(), ttlMillis, startNanos)) {
-            if (!awaitCapacity(capacityTimeout.minusNanos(System.nanoTime() - startNanos))) {
-                return CompletableFuture.completedFuture(
-                        createResult(call, Status.OVERLOADED, PendingBatch.LOCAL_RETRY_DELAY_MILLIS));
-            }
-        }
-        return call.future();
+        return calls.submitCall(
+                requestId,
+                tag -> calls.client.submit(
+                        tag,
+                        requestId.getMostSignificantBits(),
+                        requestId.getLeastSignificantBits(),
+                        command.operation(),
+                        seats,
+                        seats.length,
+                        command.owner(),
+                        ttlMillis),
+                answer -> createResult(requestId, command.operation(), answer));
     }
 
     /**
@@ -132,7 +113,7 @@ public final class SeatClient implements AutoCloseable {
      * {@link io.grpc.StatusRuntimeException}. A retry is always safe.
      */
     public CompletableFuture<Seat> getSeat(int seat) {
-        return startRead(
+        return calls.startRead(
                 SeatLogGrpc.getGetSeatMethod(),
                 GetSeatRequest.newBuilder().setSeat(seat).build());
     }
@@ -152,114 +133,40 @@ public final class SeatClient implements AutoCloseable {
     }
 
     private CompletableFuture<SeatMap> readSeatMap(GetSeatMapRequest.Builder request) {
-        return startRead(SeatMapsGrpc.getGetSeatMapMethod(), request.build()).thenApply(SeatMap::new);
-    }
-
-    private <Q, R> CompletableFuture<R> startRead(MethodDescriptor<Q, R> method, Q request) {
-        synchronized (lock) {
-            checkOpen();
-            // Unlike thenApplyAsync, whenCompleteAsync also passes a failure on through the executor.
-            return reader.startRead(method, request).whenCompleteAsync((result, error) -> {}, COMPLETION_EXECUTOR);
-        }
+        return calls.startRead(SeatMapsGrpc.getGetSeatMapMethod(), request.build())
+                .thenApply(SeatMap::new);
     }
 
     /** Closes the connections without waiting. Incomplete commands end as unknown, or as refused if never sent. */
     @Override
     public void close() {
-        synchronized (lock) {
-            if (closed) {
-                return;
-            }
-            closed = true;
-        }
-        reader.failAllReads();
-        batchClient.close();
+        calls.close();
     }
 
-    private boolean trySubmit(PendingCall call, int[] seats, long owner, long ttlMillis, long startNanos) {
-        synchronized (lock) {
-            checkOpen();
-            if (!batchClient.hasCapacity()) {
-                return false;
-            }
-            long tag = nextTag++;
-            pendingCalls.put(tag, call);
-            batchClient.getCore().startTimeout(startNanos);
-            batchClient.submit(
-                    tag,
-                    call.requestId().getMostSignificantBits(),
-                    call.requestId().getLeastSignificantBits(),
-                    call.operation(),
-                    seats,
-                    seats.length,
-                    owner,
-                    ttlMillis);
-            if (!flushScheduled) {
-                flushScheduled = true;
-                batchClient.getEventLoop().execute(this::flushCommands);
-            }
-            return true;
+    private static SeatResult createResult(UUID requestId, Operation operation, Answer answer) {
+        if (Statuses.isRefused(answer.status())) {
+            return new SeatResult.Refused(requestId, answer.status(), Duration.ofMillis(answer.detail()));
         }
+        if (!Statuses.isExecuted(answer.status())) {
+            return new SeatResult.Unknown(requestId);
+        }
+        return Statuses.createExecutedResult(requestId, operation, answer.status(), answer.detail());
     }
 
-    private void flushCommands() {
-        synchronized (lock) {
-            flushScheduled = false;
-            if (!closed) {
-                batchClient.flush();
-            }
-        }
-    }
-
-    private boolean awaitCapacity(Duration timeout) {
-        try {
-            return !timeout.isNegative() && batchClient.awaitCapacity(timeout);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            return false;
-        }
-    }
-
-    private void checkOpen() {
-        if (closed) {
-            throw new IllegalStateException("the client is closed");
-        }
-    }
-
-    private static SeatResult createResult(PendingCall call, Status status, long detail) {
-        if (Statuses.isRefused(status)) {
-            return new SeatResult.Refused(call.requestId(), status, Duration.ofMillis(detail));
-        }
-        if (!Statuses.isExecuted(status)) {
-            return new SeatResult.Unknown(call.requestId());
-        }
-        return Statuses.createExecutedResult(call.requestId(), call.operation(), status, detail);
-    }
-
-    private final class FutureCompleter implements ResultHandler {
+    private record FutureCompleter(CallTable<?, Answer> calls) implements ResultHandler {
         @Override
         public void onResult(long tag, Status status, long detail, int attemptCount) {
-            PendingCall call = Objects.requireNonNull(pendingCalls.remove(tag));
-            COMPLETION_EXECUTOR.execute(() -> call.future().complete(createResult(call, status, detail)));
+            calls.completeCall(tag, new Answer(status, detail));
         }
 
         @Override
         public void onInvalid(long tag, String message, int attemptCount) {
-            failCall(tag, () -> new IllegalArgumentException(message));
+            calls.failInvalidCall(tag, message);
         }
 
         @Override
         public void onAccessDenied(long tag, String message) {
-            failCall(
-                    tag,
-                    () -> io.grpc.Status.UNAUTHENTICATED
-                            .withDescription(message)
-                            .asRuntimeException());
-        }
-
-        private void failCall(long tag, Supplier<RuntimeException> createException) {
-            PendingCall call = Objects.requireNonNull(pendingCalls.remove(tag));
-            COMPLETION_EXECUTOR.execute(() -> call.future().completeExceptionally(createException.get()));
+            calls.failDeniedCall(tag, message);
         }
     }
 }

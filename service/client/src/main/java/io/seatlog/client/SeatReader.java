@@ -3,6 +3,7 @@ package io.seatlog.client;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.netty.channel.EventLoop;
+import io.seatlog.api.CatalogGrpc;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.client.internal.Backoff;
 import io.seatlog.client.internal.ClientCore;
@@ -23,16 +24,21 @@ import java.util.concurrent.TimeUnit;
  */
 final class SeatReader {
     private static final int MAX_CONCURRENT_READS = 10_000;
-    static final Set<Status.Code> PERMANENT_FAILURES =
-            Set.of(Status.Code.UNAUTHENTICATED, Status.Code.PERMISSION_DENIED, Status.Code.UNIMPLEMENTED);
+    static final Set<Status.Code> PERMANENT_FAILURES = Set.of(
+            Status.Code.UNAUTHENTICATED,
+            Status.Code.PERMISSION_DENIED,
+            Status.Code.UNIMPLEMENTED,
+            Status.Code.NOT_FOUND);
+    private static final Set<MethodDescriptor<?, ?>> SMALL_READS =
+            Set.of(SeatLogGrpc.getGetSeatMethod(), CatalogGrpc.getGetCartMethod());
 
     private final ClientOptions options;
-    private final ClientCore core;
+    private final ClientCore<?> core;
     private final List<GrpcChannel> channels;
     private final EventLoop loop;
     private final Set<Read<?, ?>> pendingReads = ConcurrentHashMap.newKeySet();
 
-    SeatReader(ClientOptions options, ClientCore core, List<GrpcChannel> channels, EventLoop loop) {
+    SeatReader(ClientOptions options, ClientCore<?> core, List<GrpcChannel> channels, EventLoop loop) {
         this.options = options;
         this.core = core;
         this.channels = channels;
@@ -128,7 +134,7 @@ final class SeatReader {
 
             void callReplica(ReplicaConnection replica, long timeoutNanos) {
                 // A seat map is large enough to delay the answer to a ping, so each of its hedges could cause the next.
-                if (mayHaveSuccessor && method.equals(SeatLogGrpc.getGetSeatMethod())) {
+                if (mayHaveSuccessor && SMALL_READS.contains(method)) {
                     endWatch = core.watchUnaryCall(replica, this::sendHedge);
                 }
                 // A transfer leaves half of the time to the other replicas, in case only this one's link is slow.

@@ -14,14 +14,8 @@ public final class Statuses {
     /** Returns true if the command is durable and ordered, whether it succeeded or not. */
     public static boolean isExecuted(Status status) {
         return switch (status) {
-            case OK,
-                    SEAT_UNAVAILABLE,
-                    NOT_HELD,
-                    ALREADY_PURCHASED,
-                    NOT_PURCHASED,
-                    REQUEST_ID_CONFLICT,
-                    REQUEST_EXPIRED -> true;
             case OVERLOADED, NO_QUORUM, OUTCOME_UNKNOWN, INVALID, STATUS_UNSPECIFIED, UNRECOGNIZED -> false;
+            default -> true;
         };
     }
 

@@ -6,8 +6,8 @@ import io.seatlog.api.Operation;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.ResultHandler;
-import io.seatlog.client.internal.ClientCore;
 import io.seatlog.client.internal.ReplicaSet;
+import io.seatlog.client.internal.SeatClientCore;
 import io.seatlog.client.internal.TaskScheduler;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +36,7 @@ final class SimulatedClient {
     private static final long FLUSH_DELAY_MICROS = MILLISECOND;
 
     private final Scheduler scheduler;
-    private final ClientCore core;
+    private final SeatClientCore core;
     private boolean isFlushScheduled;
 
     SimulatedClient(
@@ -54,7 +54,7 @@ final class SimulatedClient {
                         () -> Regions.getOneWayMicros(region, replica)
                                 + isolation.computeWaitMicros(region, replica, scheduler.getTime())))
                 .toList();
-        core = new ClientCore(
+        core = new SeatClientCore(
                 new ClientOptions(endpoints),
                 ReplicaSet.Order.LISTED,
                 new VirtualScheduler(scheduler),

@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.seatlog.command.Batch;
 import io.seatlog.command.Results;
 import io.seatlog.server.submission.BatchSubmitter;
-import io.seatlog.server.submission.CommandEncoder;
 import io.seatlog.server.submission.CommitLatencyEstimator;
 import io.seatlog.server.submission.MalformedBatchException;
+import io.seatlog.server.submission.SeatStreamFormat;
 import io.seatlog.server.submission.StreamCodec;
 import io.seatlog.server.submission.StreamSession;
 import java.io.IOException;
@@ -35,7 +35,7 @@ final class SimulatedServer implements BatchSubmitter {
         this.host = host;
         resources = new StreamSession.Resources(
                 this,
-                new CommandEncoder(cluster.context.scenario().seatCount()),
+                new SeatStreamFormat(cluster.context.scenario().seatCount()),
                 new StreamCodec(),
                 new CommitLatencyEstimator(),
                 () -> TimeUnit.MICROSECONDS.toNanos(cluster.context.getTime()));

@@ -1,26 +1,27 @@
 package io.seatlog.client.internal;
 
-import static io.seatlog.client.internal.CommandBuffer.MAX_SEATS_PER_COMMAND;
-
-import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.ResultHandler;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
-/** {@code BatchClient} without its thread, clock and sockets. That class documents the methods and their thread safety. */
-public final class ClientCore {
+/**
+ * {@code StreamingClient} without its thread, clock and sockets. That class documents the methods and their thread safety.
+ *
+ * @param <B> encodes the commands that a subclass submits
+ */
+public abstract class ClientCore<B extends CommandBuffer> {
     /** Commands expire this fraction of the request timeout early, because reporting a backlog takes time too. */
     private static final int TIMEOUT_PER_MARGIN = 20;
+
+    final B buffer;
 
     private final long expiryDelayNanos;
     private final TaskScheduler scheduler;
     private final ResultHandler handler;
     private final InFlightLimit inFlightLimit;
-    private final CommandBuffer buffer = new CommandBuffer();
     private final Dispatcher dispatcher;
     private boolean hasTimeoutStarted;
     private long timeoutStartNanos;
@@ -31,19 +32,21 @@ public final class ClientCore {
      * @param random used only on the event loop
      * @param channels one per element of {@link ClientOptions#endpoints}
      */
-    public ClientCore(
+    ClientCore(
             ClientOptions options,
             ReplicaSet.Order order,
             TaskScheduler scheduler,
             RandomGenerator random,
             List<? extends ReplicaChannel> channels,
-            ResultHandler handler) {
+            B buffer,
+            GuardedHandler handler) {
+        this.buffer = buffer;
         long requestTimeoutNanos = options.requestTimeout().toNanos();
         expiryDelayNanos = requestTimeoutNanos - requestTimeoutNanos / TIMEOUT_PER_MARGIN;
         this.scheduler = scheduler;
-        this.handler = new GuardedHandler(handler);
+        this.handler = handler;
         inFlightLimit = new InFlightLimit(options.maxInFlight());
-        dispatcher = new Dispatcher(options, order, scheduler, random, channels, this.handler, inFlightLimit);
+        dispatcher = new Dispatcher(options, order, scheduler, random, channels, handler, inFlightLimit);
         scheduler.executeTask(dispatcher::runPoll);
     }
 
@@ -89,36 +92,28 @@ public final class ClientCore {
         hasTimeoutStarted = true;
     }
 
-    public void submitCommand(
-            long tag,
-            long requestIdHigh,
-            long requestIdLow,
-            Operation operation,
-            int[] seats,
-            int seatCount,
-            long owner,
-            long ttlMillis) {
-        Objects.checkFromIndexSize(0, seatCount, seats.length);
-        int operationNumber = operation.getNumber();
-        // The replica validates the rest. An oversized batch would end the stream for all its commands.
-        if (seatCount > MAX_SEATS_PER_COMMAND) {
-            synchronized (handler) {
-                handler.onGroupStart();
-                handler.onInvalid(
-                        tag, "seats must name at most " + MAX_SEATS_PER_COMMAND + " seats, got " + seatCount, 0);
-            }
-            return;
+    final void rejectCommand(long tag, String message) {
+        synchronized (handler) {
+            handler.onGroupStart();
+            handler.onInvalid(tag, message, 0);
         }
+    }
+
+    /** Counts a command that the caller then buffers, or refuses it and returns false. */
+    final boolean admitCommand(long tag) {
         if (!inFlightLimit.hasCapacity()) {
             synchronized (handler) {
                 handler.onGroupStart();
                 handler.onResult(tag, Status.OVERLOADED, PendingBatch.LOCAL_RETRY_DELAY_MILLIS, 0);
             }
-            return;
+            return false;
         }
         inFlightLimit.acquirePermit();
-        buffer.addCommand(tag, requestIdHigh, requestIdLow, operationNumber, seats, seatCount, owner, ttlMillis);
-        if (buffer.getCommandCount() == CommandBuffer.MAX_COMMANDS) {
+        return true;
+    }
+
+    final void flushIfFull() {
+        if (buffer.isFull()) {
             flushCommands();
         }
     }

@@ -3,7 +3,6 @@ package io.seatlog.client.internal;
 import com.google.protobuf.ByteString;
 import io.seatlog.api.Status;
 import io.seatlog.client.ClientOptions;
-import io.seatlog.client.ResultHandler;
 import io.seatlog.client.Statuses;
 import java.io.IOException;
 import java.util.List;
@@ -22,7 +21,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
     final CountDownLatch connected = new CountDownLatch(1);
 
     private final TaskScheduler scheduler;
-    private final ResultHandler handler;
+    private final GuardedHandler handler;
     private final InFlightLimit inFlightLimit;
     private final long attemptTimeoutNanos;
     private final ResultColumns results = new ResultColumns();
@@ -47,7 +46,7 @@ final class Dispatcher implements ReplicaConnection.Listener {
             TaskScheduler scheduler,
             RandomGenerator random,
             List<? extends ReplicaChannel> channels,
-            ResultHandler handler,
+            GuardedHandler handler,
             InFlightLimit inFlightLimit) {
         this.scheduler = scheduler;
         this.handler = handler;
@@ -205,19 +204,22 @@ final class Dispatcher implements ReplicaConnection.Listener {
                 if (attempt.isFullyAnswered()) {
                     attempts.removeAttempt(attemptId);
                 }
-                handleAnswer(attempt, attempt.indexes[position], status, results.getDetail(i), error, nowNanos);
+                handleAnswer(attempt, attempt.indexes[position], i, error, nowNanos);
             }
         }
     }
 
-    private void handleAnswer(Attempt attempt, int index, Status status, long detail, String error, long nowNanos) {
+    private void handleAnswer(Attempt attempt, int index, int resultIndex, String error, long nowNanos) {
         PendingBatch batch = attempt.batch;
+        Status status = results.getStatus(resultIndex);
+        long detail = results.getDetail(resultIndex);
         if (batch.isCompleted(index)) {
             return;
         }
         if (Statuses.isExecuted(status)) {
             completeCommand(batch, index);
-            handler.onResult(batch.getTag(index), status, detail, batch.getAttemptCount(index));
+            handler.onExecuted(
+                    batch.getTag(index), status, detail, results.getBody(resultIndex), batch.getAttemptCount(index));
         } else if (status != Status.INVALID) {
             handleFailure(attempt, index, status, detail, nowNanos);
         } else if (detail != 0 && batch.hasOtherUnresolvedAttempt(index)) {

@@ -1,9 +1,6 @@
 package io.seatlog.client.internal;
 
-import static io.seatlog.client.internal.CommandBuffer.REQUEST_ID_BYTES;
-
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.Status;
 import java.util.ArrayList;
@@ -20,9 +17,7 @@ public final class PendingBatch {
     /** Orders equal deadlines in the {@link DeadlineQueue}. */
     long queueSequence;
 
-    /** A {@link CommandBatch} without its first sequence number. */
-    private final ByteString encodedCommands;
-
+    private final EncodedCommands commands;
     private final long[] tags;
     private final boolean[] completed;
     private final byte[] attemptCounts;
@@ -33,8 +28,8 @@ public final class PendingBatch {
     private long retryDelayMillis = LOCAL_RETRY_DELAY_MILLIS;
     private int remainingCount;
 
-    PendingBatch(ByteString encodedCommands, long[] tags, long flushNanos, long timeoutNanos) {
-        this.encodedCommands = encodedCommands;
+    PendingBatch(EncodedCommands commands, long[] tags, long flushNanos, long timeoutNanos) {
+        this.commands = commands;
         this.tags = tags;
         this.flushNanos = flushNanos;
         deadlineNanos = flushNanos + timeoutNanos;
@@ -123,51 +118,14 @@ public final class PendingBatch {
         remainingCount--;
     }
 
-    /** Returns an encoded {@link CommandBatch} of the commands at {@code indexes}, which must ascend. */
+    /** Returns an encoded batch of the commands at {@code indexes}, which must ascend. */
     ByteString encodeCommands(int[] indexes, long firstSequence, boolean mayHaveExecuted) {
-        // Concatenated protobuf messages decode as one message.
+        // Concatenated protobuf messages decode as one message, and all types of batch share these fields.
         ByteString header = CommandBatch.newBuilder()
                 .setFirstSequence(firstSequence)
                 .setMayHaveExecuted(mayHaveExecuted)
                 .build()
                 .toByteString();
-        try {
-            return header.concat(
-                    indexes.length == tags.length
-                            ? encodedCommands
-                            : selectCommands(CommandBatch.parseFrom(encodedCommands), indexes)
-                                    .toByteString());
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("CommandBuffer encoded an invalid CommandBatch", e);
-        }
-    }
-
-    private static CommandBatch selectCommands(CommandBatch commands, int[] indexes) {
-        CommandBatch.Builder selection = CommandBatch.newBuilder();
-        byte[] allRequestIds = commands.getRequestIds().toByteArray();
-        byte[] requestIds = new byte[indexes.length * REQUEST_ID_BYTES];
-        int seatOffset = 0;
-        int selectedCount = 0;
-        for (int index = 0; selectedCount < indexes.length; index++) {
-            int seatCount = commands.getSeatCounts(index);
-            if (index == indexes[selectedCount]) {
-                System.arraycopy(
-                        allRequestIds,
-                        index * REQUEST_ID_BYTES,
-                        requestIds,
-                        selectedCount++ * REQUEST_ID_BYTES,
-                        REQUEST_ID_BYTES);
-                selection
-                        .addOperationsValue(commands.getOperationsValue(index))
-                        .addSeatCounts(seatCount)
-                        .addOwners(commands.getOwners(index))
-                        .addTtlsMs(commands.getTtlsMs(index));
-                for (int i = 0; i < seatCount; i++) {
-                    selection.addSeats(commands.getSeats(seatOffset + i));
-                }
-            }
-            seatOffset += seatCount;
-        }
-        return selection.setRequestIds(ByteString.copyFrom(requestIds)).build();
+        return header.concat(indexes.length == tags.length ? commands.getMessage() : commands.selectCommands(indexes));
     }
 }

@@ -2,7 +2,10 @@ package io.seatlog.client.internal;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.WireFormat;
+import io.seatlog.api.CatalogResponse;
+import io.seatlog.api.CatalogResponseBatch;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
 import io.seatlog.api.StreamState;
@@ -18,6 +21,7 @@ final class ResultColumns {
     private final Column statuses = new Column();
     private final Column details = new Column();
     private final List<String> errors = new ArrayList<>();
+    private final List<CatalogResponse> bodies = new ArrayList<>();
     private @Nullable StreamState state;
 
     /** @throws IOException if the message is malformed, or its columns differ in length */
@@ -26,6 +30,7 @@ final class ResultColumns {
         statuses.size = 0;
         details.size = 0;
         errors.clear();
+        bodies.clear();
         state = null;
         CodedInputStream input = message.newCodedInput();
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
@@ -35,12 +40,18 @@ final class ResultColumns {
                 case ResultBatch.DETAILS_FIELD_NUMBER -> details.readField(input, tag);
                 case ResultBatch.ERRORS_FIELD_NUMBER -> errors.add(input.readString());
                 case ResultBatch.STATE_FIELD_NUMBER -> state = StreamState.parseFrom(input.readByteArray());
+                case CatalogResponseBatch.RESPONSES_FIELD_NUMBER ->
+                    bodies.add(input.readMessage(CatalogResponse.parser(), ExtensionRegistryLite.getEmptyRegistry()));
                 default -> input.skipField(tag);
             }
         }
         if (statuses.size != sequences.size || details.size != sequences.size) {
             throw new IOException("ResultBatch has " + sequences.size + " sequences, " + statuses.size
                     + " statuses and " + details.size + " details");
+        }
+        if (!bodies.isEmpty() && bodies.size() != sequences.size) {
+            throw new IOException(
+                    "CatalogResponseBatch has " + sequences.size + " sequences and " + bodies.size() + " results");
         }
     }
 
@@ -64,6 +75,12 @@ final class ResultColumns {
 
     long getDetail(int index) {
         return details.values[index];
+    }
+
+    /** Returns null unless the message is a {@link CatalogResponseBatch}. */
+    @Nullable
+    CatalogResponse getBody(int index) {
+        return bodies.isEmpty() ? null : bodies.get(index);
     }
 
     /** Returns the message of the INVALID result with this index among those, or an empty string. */

@@ -2,7 +2,6 @@ package io.seatlog.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +49,8 @@ class DeadlineQueueTest {
     }
 
     private PendingBatch addBatch(long deadlineMillis) {
-        var batch = new PendingBatch(ByteString.EMPTY, new long[1], 0, TimeUnit.MILLISECONDS.toNanos(deadlineMillis));
+        var batch = new PendingBatch(
+                new SeatCommandBuffer().takeCommands(), new long[1], 0, TimeUnit.MILLISECONDS.toNanos(deadlineMillis));
         queue.addBatch(batch);
         return batch;
     }

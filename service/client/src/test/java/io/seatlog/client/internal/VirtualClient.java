@@ -27,7 +27,7 @@ final class VirtualClient {
     long handlerMillis;
 
     private final List<Long> flushMillis = new ArrayList<>();
-    private final ClientCore core;
+    private final SeatClientCore core;
 
     VirtualClient() {
         this(options -> options, 0, 100, 150);
@@ -40,7 +40,7 @@ final class VirtualClient {
         first = replicas.get(0);
         second = replicas.get(1);
         third = replicas.get(2);
-        core = new ClientCore(
+        core = new SeatClientCore(
                 customizer.apply(new ClientOptions(Collections.nCopies(replicas.size(), new Endpoint("unused", 1)))),
                 ReplicaSet.Order.LISTED,
                 scheduler,

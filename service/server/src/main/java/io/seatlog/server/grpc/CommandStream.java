@@ -5,6 +5,7 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.netty.channel.Channel;
+import io.seatlog.server.access.Caller;
 import io.seatlog.server.connection.ClientConnection;
 import io.seatlog.server.connection.ClientConnections;
 import io.seatlog.server.connection.ResponseStream;
@@ -27,6 +28,7 @@ final class CommandStream extends ServerCall.Listener<InputStream> implements St
     private final ResponseStream responses;
     private final Set<CommandStream> openStreams;
     private final StreamSession session;
+    private final Caller caller = Caller.getCurrent();
     private boolean readingPaused;
     private boolean closed;
     // Set once the stream reads no more commands; sent after the last pending result.
@@ -78,6 +80,11 @@ final class CommandStream extends ServerCall.Listener<InputStream> implements St
         if (call.isReady()) {
             onReady();
         }
+    }
+
+    @Override
+    public Caller getCaller() {
+        return caller;
     }
 
     @Override

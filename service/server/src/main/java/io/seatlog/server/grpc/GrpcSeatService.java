@@ -1,17 +1,9 @@
 package io.seatlog.server.grpc;
 
-import io.grpc.Grpc;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
-import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
-import io.grpc.ServiceDescriptor;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
-import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
-import io.netty.channel.Channel;
 import io.seatlog.api.Command;
 import io.seatlog.api.GetSeatRequest;
 import io.seatlog.api.GetStatusRequest;
@@ -23,19 +15,12 @@ import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
-import io.seatlog.server.connection.ClientConnections;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.metrics.BuildInfo;
 import io.seatlog.server.metrics.MetricsExporter;
-import io.seatlog.server.submission.CommitLatencyEstimator;
 import io.seatlog.server.submission.Dispatcher;
 import io.seatlog.server.submission.InvalidInputException;
-import io.seatlog.server.submission.StreamCodec;
-import io.seatlog.server.submission.StreamSession;
-import java.io.InputStream;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** The SeatLog gRPC service. Its methods run on the event loop of their connection. */
@@ -46,19 +31,14 @@ public final class GrpcSeatService {
     private final CommandLog log;
     private final FrontEndOptions options;
     private final Supplier<Dispatcher> currentDispatcher;
-    private final ClientConnections connections;
-    private final Set<CommandStream> openStreams = ConcurrentHashMap.newKeySet();
-    private final CommitLatencyEstimator commitLatency = new CommitLatencyEstimator();
+    private final CommandStreams streams;
 
     public GrpcSeatService(
-            CommandLog log,
-            FrontEndOptions options,
-            Supplier<Dispatcher> currentDispatcher,
-            ClientConnections connections) {
+            CommandLog log, FrontEndOptions options, Supplier<Dispatcher> currentDispatcher, CommandStreams streams) {
         this.log = log;
         this.options = options;
         this.currentDispatcher = currentDispatcher;
-        this.connections = connections;
+        this.streams = streams;
     }
 
     public GrpcService createService() {
@@ -77,25 +57,14 @@ public final class GrpcSeatService {
     }
 
     private ServerServiceDefinition createDefinition() {
-        MethodDescriptor<InputStream, InputStream> streamMethod = SeatLogGrpc.getSubmitStreamMethod().toBuilder(
-                        StreamCodec.RAW_MARSHALLER, StreamCodec.RAW_MARSHALLER)
-                .build();
-        ServiceDescriptor generatedService = SeatLogGrpc.getServiceDescriptor();
-        ServiceDescriptor.Builder service = ServiceDescriptor.newBuilder(generatedService.getName())
-                .setSchemaDescriptor(generatedService.getSchemaDescriptor());
-        for (MethodDescriptor<?, ?> method : generatedService.getMethods()) {
-            service.addMethod(method.equals(SeatLogGrpc.getSubmitStreamMethod()) ? streamMethod : method);
-        }
-        return ServerServiceDefinition.builder(service.build())
+        return streams.defineService(
+                        SeatLogGrpc.getServiceDescriptor(),
+                        SeatLogGrpc.getSubmitStreamMethod(),
+                        dispatcher -> dispatcher.seatFormat)
                 .addMethod(SeatLogGrpc.getSubmitMethod(), ServerCalls.asyncUnaryCall(this::submitCommand))
-                .addMethod(streamMethod, (call, _) -> openStream(call))
                 .addMethod(SeatLogGrpc.getGetSeatMethod(), ServerCalls.asyncUnaryCall(this::getSeat))
                 .addMethod(SeatLogGrpc.getGetStatusMethod(), ServerCalls.asyncUnaryCall(this::getStatus))
                 .build();
-    }
-
-    public void drainStreams() {
-        openStreams.forEach(CommandStream::drainStream);
     }
 
     private void submitCommand(Command command, StreamObserver<Result> observer) {
@@ -104,25 +73,11 @@ public final class GrpcSeatService {
                     .get()
                     .submitCommand(
                             command,
-                            result -> sendResponse(observer, result),
+                            result -> UnaryCalls.sendResponse(observer, result),
                             error -> observer.onError(error.createGrpcError()));
         } catch (InvalidInputException exception) {
             observer.onError(exception.createGrpcError());
         }
-    }
-
-    private ServerCall.Listener<InputStream> openStream(ServerCall<InputStream, InputStream> call) {
-        Channel channel = connections.findChannel(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
-        if (channel == null) {
-            call.close(Status.UNAVAILABLE.withDescription("the connection is closed"), new Metadata());
-            return new ServerCall.Listener<>() {};
-        }
-        Dispatcher dispatcher = currentDispatcher.get();
-        var resources = new StreamSession.Resources(
-                dispatcher, dispatcher.streamEncoder, dispatcher.streamCodec, commitLatency, System::nanoTime);
-        var stream = new CommandStream(call, resources, connections, channel, openStreams);
-        stream.startStream();
-        return stream;
     }
 
     private void getSeat(GetSeatRequest request, StreamObserver<Seat> observer) {
@@ -131,8 +86,9 @@ public final class GrpcSeatService {
                     .get()
                     .readSeat(
                             request.getSeat(),
-                            seat -> sendResponse(observer, seat),
-                            failure -> observer.onError(convertReadFailure(failure)));
+                            seat -> UnaryCalls.sendResponse(observer, seat),
+                            failure -> observer.onError(
+                                    UnaryCalls.createReadFailure(failure.getStatus(), failure.getRetryAfterMs())));
         } catch (InvalidInputException exception) {
             observer.onError(exception.createGrpcError());
         }
@@ -151,27 +107,6 @@ public final class GrpcSeatService {
                 .forEach(index ->
                         response.addSuspectedReplicas(options.replicaNames().get(index)));
         status.metrics().forEach((metric, value) -> response.putMetrics(MetricsExporter.getMetricName(metric), value));
-        sendResponse(observer, response.build());
-    }
-
-    private static <T> void sendResponse(StreamObserver<T> observer, T response) {
-        // Responding to a cancelled call can throw, which would lose the other responses of its batch.
-        if (!((ServerCallStreamObserver<T>) observer).isCancelled()) {
-            observer.onNext(response);
-            observer.onCompleted();
-        }
-    }
-
-    private static StatusRuntimeException convertReadFailure(Result failure) {
-        Status status = switch (failure.getStatus()) {
-            case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
-            case NO_QUORUM -> Status.UNAVAILABLE;
-            default -> Status.DEADLINE_EXCEEDED;
-        };
-        var trailers = new Metadata();
-        if (failure.hasRetryAfterMs()) {
-            trailers.put(RETRY_DELAY_KEY, Integer.toString(failure.getRetryAfterMs()));
-        }
-        return status.withDescription(failure.getStatus().name()).asRuntimeException(trailers);
+        UnaryCalls.sendResponse(observer, response.build());
     }
 }

@@ -1,6 +1,7 @@
 package io.seatlog.server.grpc;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status.Code;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
+import io.seatlog.api.CatalogGrpc;
 import io.seatlog.api.Command;
 import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.SeatLogGrpc;
@@ -27,7 +29,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses Submit and GetSeat calls while the {@link ReadTurn} is overdue. It answers their HTTP/2 frames itself, because a
+ * Refuses unary commands and linearizable reads while the {@link ReadTurn} is overdue. It answers their HTTP/2 frames itself, because a
  * refusal through gRPC costs as much as an admission. See journal/late-answers-in-overload.md.
  */
 final class UnaryShedder extends Http2FrameListenerDecorator {
@@ -36,10 +38,11 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
         ANSWERED
     }
 
-    private static final AsciiString SUBMIT_PATH =
-            AsciiString.of("/" + SeatLogGrpc.getSubmitMethod().getFullMethodName());
-    private static final AsciiString GET_SEAT_PATH =
-            AsciiString.of("/" + SeatLogGrpc.getGetSeatMethod().getFullMethodName());
+    // Both types of command, and their results, have the same field numbers for a request ID and a refusal.
+    private static final List<AsciiString> COMMAND_PATHS =
+            List.of(createPath(SeatLogGrpc.getSubmitMethod()), createPath(CatalogGrpc.getSubmitMethod()));
+    private static final List<AsciiString> READ_PATHS =
+            List.of(createPath(SeatLogGrpc.getGetSeatMethod()), createPath(CatalogGrpc.getGetCartMethod()));
     private static final Http2Headers HEADERS = createHeaders();
     private static final Http2Headers TRAILERS = addStatus(new DefaultHttp2Headers(), Code.OK);
     private static final Http2Headers READ_REFUSAL = addStatus(createHeaders(), Code.RESOURCE_EXHAUSTED)
@@ -50,7 +53,7 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
     /** A compression flag and a length. */
     private static final int PREFIX_BYTES = 5;
 
-    /** No valid command is longer. */
+    /** The refusal of a longer command does not repeat its request ID. */
     private static final int MAX_ECHOED_COMMAND_BYTES = 1 << 10;
 
     private final ClientConnection connection;
@@ -93,13 +96,13 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
         if (state != null) {
             return;
         }
-        boolean isRead = AsciiString.contentEquals(GET_SEAT_PATH, headers.path());
+        boolean isRead = hasPath(headers, READ_PATHS);
         // After a stream's first headers, gRPC may have a call that executes. It also rejects a wrong token.
         if (stream == null
                 || stream.isTrailersReceived()
                 || endOfStream
                 || !connection.isAuthenticated()
-                || !(isRead || AsciiString.contentEquals(SUBMIT_PATH, headers.path()))
+                || !(isRead || hasPath(headers, COMMAND_PATHS))
                 || ReadTurn.getCurrentTurn().admitCall()
                 || !isAuthorized(headers)) {
             super.onHeadersRead(context, streamId, headers, streamDependency, weight, exclusive, padding, endOfStream);
@@ -169,6 +172,14 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
         } catch (InvalidProtocolBufferException _) {
             return "";
         }
+    }
+
+    private static AsciiString createPath(MethodDescriptor<?, ?> method) {
+        return AsciiString.of("/" + method.getFullMethodName());
+    }
+
+    private static boolean hasPath(Http2Headers headers, List<AsciiString> paths) {
+        return headers.path() != null && paths.contains(AsciiString.of(headers.path()));
     }
 
     private static Http2Headers createHeaders() {

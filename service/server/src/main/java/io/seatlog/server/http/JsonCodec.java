@@ -23,9 +23,10 @@ import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Converts between JSON and the API's messages. Unlike protobuf's JSON mapping, it has 64-bit values as numbers. */
-final class JsonCodec {
+public final class JsonCodec {
     private static final List<String> COMMAND_FIELDS = List.of("requestId", "operation", "seats", "owner", "ttlMs");
     private static final Pattern REPEATED_FIELD = Pattern.compile("Duplicate property \"(.*?)\"");
     private static final int CONTEXT_BYTES = 24;
@@ -41,6 +42,11 @@ final class JsonCodec {
     /** Checks the fields' presence and types; {@link CommandEncoder} checks their values. */
     static Command parseCommand(byte[] body) throws InvalidInputException {
         JsonNode root = parseObject(body);
+        for (Map.Entry<String, JsonNode> field : root.properties()) {
+            if (!COMMAND_FIELDS.contains(field.getKey())) {
+                throw createUnknownFieldError("body", field, COMMAND_FIELDS);
+            }
+        }
         var command = Command.newBuilder()
                 .setRequestId(getString(root, "requestId"))
                 .setOperation(parseOperation(getString(root, "operation")))
@@ -61,25 +67,25 @@ final class JsonCodec {
         return command.build();
     }
 
-    private static JsonNode parseObject(byte[] body) throws InvalidInputException {
+    public static ObjectNode parseObject(byte[] body) throws InvalidInputException {
         JsonNode root;
         try {
             root = MAPPER.readTree(body);
         } catch (JacksonException exception) {
             throw new InvalidInputException("body", "is not valid JSON" + describeSyntaxError(exception, body));
         }
-        if (!root.isObject()) {
+        if (!(root instanceof ObjectNode object)) {
             throw createTypeError("body", root, "a JSON object");
         }
-        for (Map.Entry<String, JsonNode> field : root.properties()) {
-            if (!COMMAND_FIELDS.contains(field.getKey())) {
-                throw new InvalidInputException(
-                        "body",
-                        "has the unknown field " + quoteText(field.getKey()) + " with "
-                                + describeValue(field.getValue()) + "; expected only " + COMMAND_FIELDS);
-            }
-        }
-        return root;
+        return object;
+    }
+
+    public static InvalidInputException createUnknownFieldError(
+            String parent, Map.Entry<String, JsonNode> field, List<String> knownFields) {
+        return new InvalidInputException(
+                parent,
+                "has the unknown field " + quoteText(field.getKey()) + " with " + describeValue(field.getValue())
+                        + "; expected only " + knownFields);
     }
 
     /** The parser's own messages name its classes and options. */
@@ -112,7 +118,7 @@ final class JsonCodec {
         return value;
     }
 
-    private static String getString(JsonNode root, String field) throws InvalidInputException {
+    public static String getString(JsonNode root, String field) throws InvalidInputException {
         JsonNode value = getField(root, field);
         if (!value.isString()) {
             throw createTypeError(field, value, "a string");
@@ -120,14 +126,14 @@ final class JsonCodec {
         return value.stringValue();
     }
 
-    private static long convertToLong(String field, JsonNode value) throws InvalidInputException {
+    public static long convertToLong(String field, JsonNode value) throws InvalidInputException {
         if (!value.isInt() && !value.isLong()) {
             throw createTypeError(field, value, "a 64-bit integer");
         }
         return value.longValue();
     }
 
-    private static InvalidInputException createTypeError(String field, JsonNode value, String expected) {
+    public static InvalidInputException createTypeError(String field, JsonNode value, String expected) {
         return new InvalidInputException(field, describeValue(value), expected);
     }
 
@@ -170,7 +176,7 @@ final class JsonCodec {
         }
     }
 
-    private static byte[] formatObject(Consumer<JsonGenerator> writeProperties) {
+    public static byte[] formatObject(Consumer<JsonGenerator> writeProperties) {
         var output = new ByteArrayOutputStream(128);
         try (JsonGenerator json = MAPPER.createGenerator(output)) {
             json.writeStartObject();

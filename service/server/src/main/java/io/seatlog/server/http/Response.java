@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import io.seatlog.api.ResponseMarker;
+import io.seatlog.api.Status;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -42,6 +43,20 @@ public record Response(HttpResponseStatus status, String contentType, ByteString
 
     public static Response createError(HttpResponseStatus status, String message) {
         return createJson(status, JsonCodec.formatProperty("error", message));
+    }
+
+    /** Returns the response to a command: 200 if it has executed, whatever its status. */
+    public static Response createOutcome(Status outcome, int retryAfterMillis, byte[] json) {
+        HttpResponseStatus status = switch (outcome) {
+            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            case NO_QUORUM -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
+            default -> HttpResponseStatus.OK;
+        };
+        Response response = createJson(status, json);
+        return retryAfterMillis == 0
+                ? response
+                : response.withHeader("retry-after", Integer.toString(Math.ceilDiv(retryAfterMillis, 1000)));
     }
 
     public Response withHeader(String name, String value) {

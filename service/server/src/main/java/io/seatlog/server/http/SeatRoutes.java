@@ -64,15 +64,6 @@ public final class SeatRoutes {
     }
 
     private static Response convertResult(Result result) {
-        HttpResponseStatus status = switch (result.getStatus()) {
-            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
-            case NO_QUORUM -> HttpResponseStatus.SERVICE_UNAVAILABLE;
-            case OUTCOME_UNKNOWN -> HttpResponseStatus.GATEWAY_TIMEOUT;
-            default -> HttpResponseStatus.OK;
-        };
-        Response response = Response.createJson(status, JsonCodec.formatResult(result));
-        return result.hasRetryAfterMs()
-                ? response.withHeader("retry-after", Integer.toString(Math.ceilDiv(result.getRetryAfterMs(), 1000)))
-                : response;
+        return Response.createOutcome(result.getStatus(), result.getRetryAfterMs(), JsonCodec.formatResult(result));
     }
 }

@@ -1,31 +1,29 @@
 package io.seatlog.server.submission;
 
 import io.seatlog.api.Operation;
-import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.seats.SeatCommands;
 import io.seatlog.seats.SeatOperation;
 import java.time.Duration;
-import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 
-/** Validates the commands of every API and encodes them into a batch. A valid command allocates nothing. */
+/** Validates the seat commands of every API and encodes them into a batch. A valid command allocates nothing. */
 public final class CommandEncoder {
     public static final String OPERATION_NAMES = "hold, release, purchase, extend or refund";
     private static final long MAX_TTL_MILLIS = Duration.ofHours(24).toMillis();
 
     private final int inventorySize;
-    private final BatchBuilder builder = new BatchBuilder();
     private final ByteWriter payload = new ByteWriter(32);
     private final long[] keys = new long[SeatCommands.MAX_SEATS_PER_COMMAND];
 
-    public CommandEncoder(int inventorySize) {
+    CommandEncoder(int inventorySize) {
         this.inventorySize = inventorySize;
     }
 
     /** Appends a command on {@code seatCount} elements of {@code seats} from {@code seatOffset}, if it is valid. */
-    public void addCommand(
+    void addCommand(
+            BatchBuilder batch,
             long requestIdHigh,
             long requestIdLow,
             int operationNumber,
@@ -35,7 +33,6 @@ public final class CommandEncoder {
             long owner,
             long ttlMillis)
             throws InvalidInputException {
-        RequestIds.checkVersion(requestIdHigh, requestIdLow);
         SeatOperation operation = convertOperation(operationNumber);
         loadKeys(seats, seatOffset, seatCount);
         if (owner <= 0) {
@@ -43,24 +40,16 @@ public final class CommandEncoder {
         }
         checkTtl(operation, ttlMillis);
         SeatCommands.writePayload(payload, operation, owner, ttlMillis);
-        builder.addCommand(requestIdHigh, requestIdLow, keys, seatCount, payload);
+        batch.addCommand(requestIdHigh, requestIdLow, keys, seatCount, payload);
     }
 
-    void addRead(UUID requestId, int seat) throws InvalidInputException {
+    void addRead(BatchBuilder batch, long requestIdHigh, long requestIdLow, int seat) throws InvalidInputException {
         if (!isSeat(seat)) {
             throw createSeatError("seat", seat);
         }
         keys[0] = seat;
         SeatCommands.writePayload(payload, SeatOperation.READ, 0, 0);
-        builder.addCommand(requestId.getMostSignificantBits(), requestId.getLeastSignificantBits(), keys, 1, payload);
-    }
-
-    public int getCommandCount() {
-        return builder.getCommandCount();
-    }
-
-    public Batch buildBatch() {
-        return builder.build();
+        batch.addCommand(requestIdHigh, requestIdLow, keys, 1, payload);
     }
 
     private InvalidInputException createSeatError(String field, int seat) {

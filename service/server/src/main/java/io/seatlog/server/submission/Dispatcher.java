@@ -6,6 +6,7 @@ import io.seatlog.api.Result;
 import io.seatlog.api.Seat;
 import io.seatlog.api.Status;
 import io.seatlog.command.Batch;
+import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
@@ -18,15 +19,21 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Connects the requests of one event loop to the log. Single requests that arrive in the same turn of the loop share a
  * batch. Every method is called on that loop, and so is every callback.
  */
 public final class Dispatcher implements BatchSubmitter {
+    /** Validates one command and appends it to a batch. */
+    @FunctionalInterface
+    public interface RequestEncoder {
+        void addCommand(BatchBuilder batch, long requestIdHigh, long requestIdLow) throws InvalidInputException;
+    }
 
-    /** Shared by the streams of this loop, each of which leaves them empty. */
-    public final CommandEncoder streamEncoder;
+    /** Shared by the streams of this loop. */
+    public final SeatStreamFormat seatFormat;
 
     public final StreamCodec streamCodec = new StreamCodec();
 
@@ -36,7 +43,8 @@ public final class Dispatcher implements BatchSubmitter {
     private final CommandEncoder encoder;
     private final ResultDecoder decoder = new ResultDecoder();
     private final SecureRandom random = new SecureRandom();
-    private List<Consumer<ResultDecoder>> callbacks = new ArrayList<>();
+    private final BatchBuilder requests = new BatchBuilder();
+    private List<ObjIntConsumer<Results>> callbacks = new ArrayList<>();
     private long clusterTimeMillis;
 
     public Dispatcher(CommandLog log, EventExecutor eventLoop, int seatCount, LatencyHistogram latencies) {
@@ -44,7 +52,7 @@ public final class Dispatcher implements BatchSubmitter {
         this.eventLoop = eventLoop;
         this.latencies = latencies;
         encoder = new CommandEncoder(seatCount);
-        streamEncoder = new CommandEncoder(seatCount);
+        seatFormat = new SeatStreamFormat(seatCount);
     }
 
     public EventExecutor getEventLoop() {
@@ -54,21 +62,45 @@ public final class Dispatcher implements BatchSubmitter {
     /** @param onError receives an error that only the log can detect */
     public void submitCommand(Command command, Consumer<Result> onResult, Consumer<InvalidInputException> onError)
             throws InvalidInputException {
-        String requestIdText = command.getRequestId();
+        String requestId = command.getRequestId();
+        submitRequest(
+                requestId,
+                (batch, high, low) -> encoder.addCommand(
+                        batch,
+                        high,
+                        low,
+                        command.getOperationValue(),
+                        command::getSeats,
+                        0,
+                        command.getSeatsCount(),
+                        command.getOwner(),
+                        command.getTtlMs()),
+                decoder,
+                () -> onResult.accept(decoder.buildResult(requestId)),
+                onError);
+    }
+
+    /**
+     * Submits a command of any type.
+     *
+     * @param onDecoded runs while {@code resultDecoder} holds the command's entry
+     * @param onError receives an error that only the log can detect
+     */
+    public void submitRequest(
+            String requestIdText,
+            RequestEncoder requestEncoder,
+            OutcomeDecoder resultDecoder,
+            Runnable onDecoded,
+            Consumer<InvalidInputException> onError)
+            throws InvalidInputException {
         UUID requestId = RequestIds.parseRequestId(requestIdText);
-        encoder.addCommand(
-                requestId.getMostSignificantBits(),
-                requestId.getLeastSignificantBits(),
-                command.getOperationValue(),
-                command::getSeats,
-                0,
-                command.getSeatsCount(),
-                command.getOwner(),
-                command.getTtlMs());
-        addCallback(result -> {
-            InvalidInputException error = result.createError();
+        RequestIds.checkVersion(requestId.getMostSignificantBits(), requestId.getLeastSignificantBits());
+        requestEncoder.addCommand(requests, requestId.getMostSignificantBits(), requestId.getLeastSignificantBits());
+        addCallback((results, entry) -> {
+            InvalidInputException error =
+                    resultDecoder.decodeEntry(results, entry).createError();
             if (error == null) {
-                onResult.accept(result.buildResult(requestIdText));
+                onDecoded.run();
             } else {
                 onError.accept(error);
             }
@@ -77,19 +109,40 @@ public final class Dispatcher implements BatchSubmitter {
 
     /** @param onFailure receives OVERLOADED, NO_QUORUM or OUTCOME_UNKNOWN */
     public void readSeat(int seat, Consumer<Seat> onSeat, Consumer<Result> onFailure) throws InvalidInputException {
+        submitRead(
+                (batch, high, low) -> encoder.addRead(batch, high, low, seat),
+                decoder,
+                () -> onSeat.accept(decoder.buildSeat(seat)),
+                onFailure);
+    }
+
+    /**
+     * Submits a linearizable read of any type, under a new request ID.
+     *
+     * @param onDecoded runs while {@code resultDecoder} holds the result of the read
+     * @param onFailure receives OVERLOADED, NO_QUORUM or OUTCOME_UNKNOWN
+     */
+    public void submitRead(
+            RequestEncoder requestEncoder, OutcomeDecoder resultDecoder, Runnable onDecoded, Consumer<Result> onFailure)
+            throws InvalidInputException {
         if (clusterTimeMillis == 0 || callbacks.isEmpty()) { // Once per batch.
             clusterTimeMillis = readClusterTimeMillis();
         }
-        encoder.addRead(RequestIds.createRequestId(clusterTimeMillis, random), seat);
-        addCallback(result -> {
-            switch (result.getStatus()) {
-                case OK -> onSeat.accept(result.buildSeat(seat));
-                case OVERLOADED, NO_QUORUM -> onFailure.accept(result.buildResult(""));
+        UUID requestId = RequestIds.createRequestId(clusterTimeMillis, random);
+        requestEncoder.addCommand(requests, requestId.getMostSignificantBits(), requestId.getLeastSignificantBits());
+        addCallback((results, entry) -> {
+            Status status = resultDecoder.decodeEntry(results, entry).getStatus();
+            if (resultDecoder.hasResult()) {
+                onDecoded.run();
+            } else if (status == Status.OVERLOADED || status == Status.NO_QUORUM) {
+                onFailure.accept(Result.newBuilder()
+                        .setStatus(status)
+                        .setRetryAfterMs((int) resultDecoder.getDetail())
+                        .build());
+            } else {
                 // The request ID is not the client's, so its expiry after a stall is only a missing answer.
-                default ->
-                    onFailure.accept(Result.newBuilder()
-                            .setStatus(Status.OUTCOME_UNKNOWN)
-                            .build());
+                onFailure.accept(
+                        Result.newBuilder().setStatus(Status.OUTCOME_UNKNOWN).build());
             }
         });
     }
@@ -105,7 +158,7 @@ public final class Dispatcher implements BatchSubmitter {
                 : (watermarkMicros + lagMicros) / 1000;
     }
 
-    private void addCallback(Consumer<ResultDecoder> callback) {
+    private void addCallback(ObjIntConsumer<Results> callback) {
         callbacks.add(callback);
         if (callbacks.size() == 1) {
             eventLoop.execute(this::flushRequests);
@@ -118,15 +171,15 @@ public final class Dispatcher implements BatchSubmitter {
         if (callbacks.isEmpty()) {
             return;
         }
-        List<Consumer<ResultDecoder>> batchCallbacks = callbacks;
+        List<ObjIntConsumer<Results>> batchCallbacks = callbacks;
         callbacks = new ArrayList<>();
         clusterTimeMillis = 0;
         submitBatch(
-                encoder.buildBatch(),
+                requests.build(),
                 /* isRetry= */ false,
                 results -> {
                     for (int entry = 0; entry < results.getCount(); entry++) {
-                        batchCallbacks.get(results.getCommandIndex(entry)).accept(decoder.decodeEntry(results, entry));
+                        batchCallbacks.get(results.getCommandIndex(entry)).accept(results, entry);
                     }
                 });
     }

@@ -2,10 +2,13 @@ package io.seatlog.server.submission;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** A request that is invalid and changed nothing. It has no stack trace, because a client can cause one per command. */
 public final class InvalidInputException extends Exception {
     private static final int MAX_QUOTED_CHARACTERS = 64;
+    private static final Pattern WORD_START = Pattern.compile("_([a-z])");
 
     private final String field;
     private final String problem;
@@ -35,6 +38,14 @@ public final class InvalidInputException extends Exception {
         }
     }
 
+    public static long parseLong(String field, String text) throws InvalidInputException {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException exception) {
+            throw new InvalidInputException(field, quoteText(text), "a 64-bit integer");
+        }
+    }
+
     public StatusRuntimeException createGrpcError() {
         return Status.INVALID_ARGUMENT.withDescription(getProtoMessage()).asRuntimeException();
     }
@@ -46,10 +57,6 @@ public final class InvalidInputException extends Exception {
 
     /** Returns the message with the field name of the JSON API. */
     public String getJsonMessage() {
-        return field.replace("request_id", "requestId")
-                        .replace("ttl_ms", "ttlMs")
-                        .replace("first_seat", "firstSeat")
-                        .replace("seat_count", "seatCount")
-                + " " + problem;
+        return WORD_START.matcher(field).replaceAll(match -> match.group(1).toUpperCase(Locale.ROOT)) + " " + problem;
     }
 }

@@ -31,7 +31,7 @@ public final class RequestIds {
         return requestId;
     }
 
-    static void checkVersion(long high, long low) throws InvalidInputException {
+    public static void checkVersion(long high, long low) throws InvalidInputException {
         if ((high & VERSION_MASK) != VERSION_7 || (low & VARIANT_MASK) != RFC_VARIANT) {
             throw createError(new UUID(high, low).toString());
         }

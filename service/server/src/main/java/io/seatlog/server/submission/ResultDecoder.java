@@ -5,39 +5,21 @@ import io.seatlog.api.Seat;
 import io.seatlog.api.SeatState;
 import io.seatlog.api.Status;
 import io.seatlog.command.ByteReader;
-import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.Results;
 import io.seatlog.seats.SeatResult;
-import org.jspecify.annotations.Nullable;
 
-/** Maps the log's results to those of the API, one entry at a time. Reusable, and not thread-safe. */
-public final class ResultDecoder {
-    // Admission capacity returns as commands execute; a quorum takes several round trips to return.
-    public static final int OVERLOADED_RETRY_MILLIS = 100;
-    private static final int NO_QUORUM_RETRY_MILLIS = 500;
-
-    private final ByteReader reader = new ByteReader();
+/** Maps the results of commands on numbered seats to those of the API. */
+public final class ResultDecoder extends OutcomeDecoder {
     private final SeatResult seatResult = new SeatResult();
-    private Status status = Status.STATUS_UNSPECIFIED;
-    private FutureRequestId futureRequestId = new FutureRequestId(0, 0);
 
+    @Override
     public ResultDecoder decodeEntry(Results results, int entry) {
-        status = switch (results.getOutcome(entry)) {
-            case EXECUTED, DUPLICATE -> decodeStatus(results.readResult(entry, reader));
-            case REQUEST_ID_CONFLICT -> Status.REQUEST_ID_CONFLICT;
-            case REQUEST_EXPIRED -> Status.REQUEST_EXPIRED;
-            case OVERLOADED -> Status.OVERLOADED;
-            case NO_QUORUM -> Status.NO_QUORUM;
-            case OUTCOME_UNKNOWN -> Status.OUTCOME_UNKNOWN;
-            case REQUEST_ID_IN_FUTURE -> {
-                futureRequestId = FutureRequestId.decodeResult(results.readResult(entry, reader));
-                yield Status.INVALID;
-            }
-        };
+        super.decodeEntry(results, entry);
         return this;
     }
 
-    private Status decodeStatus(ByteReader result) {
+    @Override
+    protected Status decodeResult(ByteReader result) {
         return switch (seatResult.decode(result).getStatus()) {
             case OK -> Status.OK;
             case SEAT_UNAVAILABLE -> Status.SEAT_UNAVAILABLE;
@@ -48,40 +30,20 @@ public final class ResultDecoder {
         };
     }
 
-    public Status getStatus() {
-        return status;
-    }
-
-    /** Returns null unless the status is INVALID. */
-    public @Nullable InvalidInputException createError() {
-        return status == Status.INVALID
-                ? new InvalidInputException("request_id", futureRequestId.describeProblem())
-                : null;
-    }
-
-    /** Returns the time until the request ID is valid. Requires that the status is INVALID. */
-    long computeValidityDelayMillis() {
-        return futureRequestId.requestMillis()
-                - futureRequestId.clusterMillis()
-                - FutureRequestId.MAX_LEAD_MICROS / 1000;
-    }
-
-    /** Returns the expiry, the failed seat, the retry delay or the cluster's time, whichever the status has, or 0. */
-    public long getDetail() {
-        return switch (status) {
+    /** Returns the expiry or the failed seat, whichever the status has, or 0. */
+    @Override
+    protected long getResultDetail() {
+        return switch (getStatus()) {
             case OK -> seatResult.getExpiresAtMillis();
             case SEAT_UNAVAILABLE, NOT_HELD, NOT_PURCHASED -> seatResult.getFailedSeat();
-            case OVERLOADED -> OVERLOADED_RETRY_MILLIS;
-            case NO_QUORUM -> NO_QUORUM_RETRY_MILLIS;
-            case INVALID -> futureRequestId.clusterMillis();
             default -> 0;
         };
     }
 
     Result buildResult(String requestId) {
-        var result = Result.newBuilder().setRequestId(requestId).setStatus(status);
+        var result = Result.newBuilder().setRequestId(requestId).setStatus(getStatus());
         long detail = getDetail();
-        switch (status) {
+        switch (getStatus()) {
             case SEAT_UNAVAILABLE, NOT_HELD, NOT_PURCHASED -> result.setFailedSeat((int) detail);
             case OVERLOADED, NO_QUORUM -> result.setRetryAfterMs((int) detail);
             default -> {

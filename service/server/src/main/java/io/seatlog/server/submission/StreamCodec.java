@@ -1,17 +1,18 @@
 package io.seatlog.server.submission;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.DiscardUnknownFieldsParser;
-import com.google.protobuf.Parser;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
 import io.grpc.Drainable;
 import io.grpc.MethodDescriptor;
+import io.seatlog.api.CatalogRequestBatch;
+import io.seatlog.api.CatalogResponseBatch;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
 import io.seatlog.api.StreamState;
+import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import java.io.ByteArrayInputStream;
@@ -51,12 +52,16 @@ public final class StreamCodec {
     record BatchHeader(
             long firstSequence,
             int commandCount,
+            int requestIdOffset,
+            int requestIdBytes,
             long oldestRequestMillis,
             boolean mayHaveExecuted,
             long ping,
             long refusedCount) {}
 
-    private static final Parser<CommandBatch> BATCH_PARSER = DiscardUnknownFieldsParser.wrap(CommandBatch.parser());
+    /** A result message ends once its bodies have this size, well within gRPC's default limit of 4 MiB. */
+    private static final int MAX_BODY_BYTES = 1 << 20;
+
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_COLUMN_BYTES = MAX_VARINT_BYTES * MAX_SUBMISSION_COMMANDS;
     private static final int FIRST_SEQUENCE_TAG =
@@ -65,21 +70,28 @@ public final class StreamCodec {
             CommandBatch.REQUEST_IDS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int OPERATIONS_TAG =
             CommandBatch.OPERATIONS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int COMMANDS_TAG =
+            CatalogRequestBatch.REQUESTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int RESULTS_TAG =
+            CatalogResponseBatch.RESPONSES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
     private static final int MAY_HAVE_EXECUTED_TAG =
             CommandBatch.MAY_HAVE_EXECUTED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
     private static final int PING_TAG = CommandBatch.PING_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
     private static final int REFUSED_COUNT_TAG =
             CommandBatch.REFUSED_COUNT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
 
+    final BatchBuilder batchBuilder = new BatchBuilder();
+
     private final ByteWriter sequences = new ByteWriter(MAX_COLUMN_BYTES);
     private final ByteWriter statuses = new ByteWriter(MAX_COLUMN_BYTES);
     private final ByteWriter details = new ByteWriter(MAX_COLUMN_BYTES);
+    private final ByteWriter bodies = new ByteWriter(MAX_COLUMN_BYTES);
     private final ResultBatch.Builder otherFields = ResultBatch.newBuilder();
-    private final byte[] output = new byte[4 * MAX_COLUMN_BYTES];
+    private byte[] output = new byte[4 * MAX_COLUMN_BYTES];
     private byte[] input = new byte[1 << 16];
     private int inputLength;
 
-    /** Copies {@code message} for {@link #decodeBatch}, or throws {@link #OVERSIZED_MESSAGE}. */
+    /** Copies {@code message} for {@link #openBatch}, or throws {@link #OVERSIZED_MESSAGE}. */
     BatchHeader readBatch(InputStream message) throws IOException {
         inputLength = message.readNBytes(input, 0, input.length);
         while (inputLength == input.length) {
@@ -91,31 +103,38 @@ public final class StreamCodec {
         }
         CodedInputStream fields = CodedInputStream.newInstance(input, 0, inputLength);
         long firstSequence = 0;
+        int requestIdOffset = 0;
         int requestIdBytes = 0;
         long oldestRequestMillis = Long.MAX_VALUE;
         boolean mayHaveExecuted = false;
         long ping = 0;
         long refusedCount = 0;
-        int operationBytes = 0;
+        int commandCount = 0;
         for (int tag = fields.readTag(); tag != 0; tag = fields.readTag()) {
             switch (tag) {
                 case FIRST_SEQUENCE_TAG -> firstSequence = fields.readInt64();
                 case REQUEST_IDS_TAG -> {
                     requestIdBytes = skipColumn(fields);
-                    oldestRequestMillis =
-                            findOldestRequestMillis(fields.getTotalBytesRead() - requestIdBytes, requestIdBytes);
+                    requestIdOffset = fields.getTotalBytesRead() - requestIdBytes;
+                    oldestRequestMillis = findOldestRequestMillis(requestIdOffset, requestIdBytes);
                 }
-                case OPERATIONS_TAG -> operationBytes += skipColumn(fields);
+                // A valid operation takes one byte.
+                case OPERATIONS_TAG -> commandCount += skipColumn(fields);
+                case COMMANDS_TAG -> {
+                    skipColumn(fields);
+                    commandCount++;
+                }
                 case MAY_HAVE_EXECUTED_TAG -> mayHaveExecuted = fields.readBool();
                 case PING_TAG -> ping = fields.readInt64();
                 case REFUSED_COUNT_TAG -> refusedCount = Integer.toUnsignedLong(fields.readUInt32());
                 default -> fields.skipField(tag);
             }
         }
-        // A valid operation takes one byte.
         return new BatchHeader(
                 firstSequence,
-                requestIdBytes == RequestIds.BYTES * operationBytes ? operationBytes : 0,
+                requestIdBytes == RequestIds.BYTES * commandCount ? commandCount : 0,
+                requestIdOffset,
+                requestIdBytes,
                 oldestRequestMillis,
                 mayHaveExecuted,
                 ping,
@@ -138,8 +157,21 @@ public final class StreamCodec {
         return byteCount;
     }
 
-    CommandBatch decodeBatch() throws IOException {
-        return BATCH_PARSER.parseFrom(input, 0, inputLength);
+    /** Passes the last message to {@code format}, and returns its number of commands. */
+    int openBatch(BatchHeader header, StreamFormat format) throws IOException, InvalidInputException {
+        int commandCount = format.openBatch(input, inputLength);
+        if (header.requestIdBytes() != (long) RequestIds.BYTES * commandCount) {
+            throw new InvalidInputException(
+                    "request_ids",
+                    "has length " + header.requestIdBytes() + "; expected " + (long) RequestIds.BYTES * commandCount
+                            + " for " + commandCount + " commands");
+        }
+        return commandCount;
+    }
+
+    /** Returns a view of the request IDs of the last message. */
+    ByteBuffer getRequestIds(BatchHeader header) {
+        return ByteBuffer.wrap(input).slice(header.requestIdOffset(), header.requestIdBytes());
     }
 
     /** At most {@link #MAX_SUBMISSION_COMMANDS} calls precede each {@link #takeResults}. */
@@ -147,6 +179,18 @@ public final class StreamCodec {
         sequences.writeVarint(sequence);
         statuses.writeVarint(status.getNumber());
         details.writeVarint(detail);
+    }
+
+    /** Adds the body of the last result. */
+    void addBody(MessageLite body) {
+        byte[] bytes = body.toByteArray();
+        bodies.writeVarint(RESULTS_TAG);
+        bodies.writeVarint(bytes.length);
+        bodies.writeBytes(bytes, 0, bytes.length);
+    }
+
+    boolean isFull() {
+        return bodies.getLength() >= MAX_BODY_BYTES;
     }
 
     /** Adds the message of the last result, which is INVALID. */
@@ -160,20 +204,22 @@ public final class StreamCodec {
 
     /** Returns the added results as a {@link ResultBatch}, which is valid until the next call. */
     InputStream takeResults() {
+        ResultBatch suffix = otherFields.build();
+        otherFields.clear();
+        int maxByteCount = 4 * MAX_COLUMN_BYTES + bodies.getLength() + suffix.getSerializedSize();
+        if (output.length < maxByteCount) {
+            output = new byte[maxByteCount + MAX_COLUMN_BYTES];
+        }
         CodedOutputStream fields = CodedOutputStream.newInstance(output);
         try {
             moveColumn(sequences, ResultBatch.SEQUENCES_FIELD_NUMBER, fields);
             moveColumn(statuses, ResultBatch.STATUSES_FIELD_NUMBER, fields);
             moveColumn(details, ResultBatch.DETAILS_FIELD_NUMBER, fields);
+            fields.writeRawBytes(bodies.getArray(), 0, bodies.getLength());
+            bodies.truncate(0);
             // Concatenated protobuf messages decode as one message.
-            ResultBatch suffix = otherFields.build();
-            otherFields.clear();
-            if (suffix.getSerializedSize() <= fields.spaceLeft()) {
-                suffix.writeTo(fields);
-                return new EncodedMessage(output, fields.getTotalBytesWritten());
-            }
-            byte[] message = Bytes.concat(Arrays.copyOf(output, fields.getTotalBytesWritten()), suffix.toByteArray());
-            return new EncodedMessage(message, message.length);
+            suffix.writeTo(fields);
+            return new EncodedMessage(output, fields.getTotalBytesWritten());
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

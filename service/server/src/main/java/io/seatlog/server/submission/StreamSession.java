@@ -1,16 +1,17 @@
 package io.seatlog.server.submission;
 
-import io.seatlog.api.CommandBatch;
+import com.google.protobuf.Empty;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.Status;
 import io.seatlog.api.StreamState;
+import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
+import io.seatlog.server.access.Caller;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 
 /**
@@ -24,14 +25,18 @@ public final class StreamSession {
 
         boolean isOpen();
 
+        default Caller getCaller() {
+            return Caller.UNRESTRICTED;
+        }
+
         /** Follows each change of {@link #getPendingCommandCount}, and the message that caused it. */
         default void onPendingCountChanged(int delta) {}
     }
 
-    /** What the sessions of one event loop share. Each leaves {@code encoder} and {@code codec} empty. */
+    /** What the sessions of one event loop share. Each leaves {@code codec} empty. */
     public record Resources(
             BatchSubmitter log,
-            CommandEncoder encoder,
+            StreamFormat format,
             StreamCodec codec,
             CommitLatencyEstimator commitLatency,
             LongSupplier clockNanos) {}
@@ -49,19 +54,20 @@ public final class StreamSession {
     private static final long MAX_IDLE_GRANT = 24_000;
 
     private final BatchSubmitter log;
-    private final CommandEncoder encoder;
+    private final StreamFormat format;
     private final StreamCodec codec;
     private final CommitLatencyEstimator commitLatency;
     private final LongSupplier clockNanos;
     private final Transport transport;
-    private final ResultDecoder decoder = new ResultDecoder();
+    private final OutcomeDecoder decoder;
     private long pendingCommandCount;
     private long usedCredits;
     private boolean reportsState;
 
     public StreamSession(Resources resources, Transport transport) {
         log = resources.log;
-        encoder = resources.encoder;
+        format = resources.format;
+        decoder = format.getDecoder();
         codec = resources.codec;
         commitLatency = resources.commitLatency;
         clockNanos = resources.clockNanos;
@@ -85,7 +91,7 @@ public final class StreamSession {
                     && log.refuseIfOverloaded(header.commandCount(), header.oldestRequestMillis())) {
                 refuseBatch(header);
             } else {
-                submitBatch(codec.decodeBatch());
+                submitBatch(header);
             }
             // On a slow link, a ping waits behind a whole burst of hedges, so each of them is acknowledged.
             if (header.ping() != 0 || (reportsState && header.mayHaveExecuted())) {
@@ -101,92 +107,59 @@ public final class StreamSession {
         for (int start = 0; start < header.commandCount(); start += StreamCodec.MAX_SUBMISSION_COMMANDS) {
             int end = Math.min(header.commandCount(), start + StreamCodec.MAX_SUBMISSION_COMMANDS);
             for (int index = start; index < end; index++) {
-                codec.addResult(
-                        header.firstSequence() + index, Status.OVERLOADED, ResultDecoder.OVERLOADED_RETRY_MILLIS);
+                addFailure(header.firstSequence() + index, Status.OVERLOADED, OutcomeDecoder.OVERLOADED_RETRY_MILLIS);
             }
             sendMessage(0);
         }
     }
 
-    private void submitBatch(CommandBatch batch) throws MalformedBatchException {
+    private void submitBatch(StreamCodec.BatchHeader header) throws IOException, MalformedBatchException {
+        int commandCount;
         try {
-            checkColumns(batch);
+            commandCount = codec.openBatch(header, format);
         } catch (InvalidInputException exception) {
             throw new MalformedBatchException(
-                    "in the batch with first_sequence " + batch.getFirstSequence() + ", " + exception.getProtoMessage(),
+                    "in the batch with first_sequence " + header.firstSequence() + ", " + exception.getProtoMessage(),
                     exception);
         }
-        int commandCount = batch.getOperationsCount();
-        usedCredits += batch.getMayHaveExecuted() ? 0 : commandCount;
-        int seatOffset = 0;
+        usedCredits += header.mayHaveExecuted() ? 0 : commandCount;
         for (int start = 0; start < commandCount && transport.isOpen(); start += StreamCodec.MAX_SUBMISSION_COMMANDS) {
-            int end = Math.min(commandCount, start + StreamCodec.MAX_SUBMISSION_COMMANDS);
-            seatOffset = submitCommands(batch, start, end, seatOffset);
+            submitCommands(header, start, Math.min(commandCount, start + StreamCodec.MAX_SUBMISSION_COMMANDS));
         }
     }
 
-    private static void checkColumns(CommandBatch batch) throws InvalidInputException {
-        int commandCount = batch.getOperationsCount();
-        String basis = commandCount + " operations";
-        checkLength("request_ids", batch.getRequestIds().size(), (long) RequestIds.BYTES * commandCount, basis);
-        checkLength("seat_counts", batch.getSeatCountsCount(), commandCount, basis);
-        checkLength("owners", batch.getOwnersCount(), commandCount, basis);
-        checkLength("ttls_ms", batch.getTtlsMsCount(), commandCount, basis);
-        long totalSeatCount = 0;
-        for (int index = 0; index < commandCount; index++) {
-            totalSeatCount += Math.max(0, batch.getSeatCounts(index));
-        }
-        checkLength("seats", batch.getSeatsCount(), totalSeatCount, "these seat_counts");
-    }
-
-    private static void checkLength(String column, int length, long expectedLength, String basis)
-            throws InvalidInputException {
-        if (length != expectedLength) {
-            throw new InvalidInputException(
-                    column, "has length " + length + "; expected " + expectedLength + " for " + basis);
-        }
-    }
-
-    /** Submits the valid commands from {@code start} to {@code end}, and returns the offset of the next one's seats. */
-    private int submitCommands(CommandBatch batch, int start, int end, int firstSeatOffset) {
-        ByteBuffer requestIds = batch.getRequestIds().asReadOnlyByteBuffer().slice();
-        IntUnaryOperator seats = batch::getSeats;
-        long firstSequence = batch.getFirstSequence();
+    /** Submits the valid commands from {@code start} to {@code end}. */
+    private void submitCommands(StreamCodec.BatchHeader header, int start, int end) {
+        ByteBuffer requestIds = codec.getRequestIds(header);
+        BatchBuilder batch = codec.batchBuilder;
+        long firstSequence = header.firstSequence();
         int[] messageIndexes = new int[end - start];
-        int seatOffset = firstSeatOffset;
         for (int index = start; index < end; index++) {
-            int seatCount = batch.getSeatCounts(index);
-            messageIndexes[encoder.getCommandCount()] = index;
+            messageIndexes[batch.getCommandCount()] = index;
             try {
-                encoder.addCommand(
+                format.encodeNextCommand(
+                        batch,
                         requestIds.getLong(RequestIds.BYTES * index),
                         requestIds.getLong(RequestIds.BYTES * index + Long.BYTES),
-                        batch.getOperationsValue(index),
-                        seats,
-                        seatOffset,
-                        seatCount,
-                        batch.getOwners(index),
-                        batch.getTtlsMs(index));
+                        transport.getCaller());
             } catch (InvalidInputException exception) {
-                codec.addResult(firstSequence + index, Status.INVALID, 0);
+                addFailure(firstSequence + index, Status.INVALID, 0);
                 codec.addError(exception.getProtoMessage());
             }
-            seatOffset += Math.max(0, seatCount);
         }
-        int validCount = encoder.getCommandCount();
+        int validCount = batch.getCommandCount();
         if (validCount > 0) {
             pendingCommandCount += validCount;
             long startNanos = clockNanos.getAsLong();
             log.submitBatch(
-                    encoder.buildBatch(),
-                    batch.getMayHaveExecuted(),
+                    batch.build(),
+                    header.mayHaveExecuted(),
                     results -> sendResults(results, firstSequence, messageIndexes, startNanos));
         }
         if (validCount < end - start) {
             sendMessage(0);
         }
         transport.onPendingCountChanged(validCount);
-        return seatOffset;
     }
 
     private void sendResults(Results results, long firstSequence, int[] messageIndexes, long startNanos) {
@@ -200,6 +173,9 @@ public final class StreamSession {
         }
         if (transport.isOpen()) {
             for (int entry = 0; entry < results.getCount(); entry++) {
+                if (codec.isFull()) {
+                    sendMessage(0);
+                }
                 decoder.decodeEntry(results, entry);
                 addDecodedResult(firstSequence + messageIndexes[results.getCommandIndex(entry)]);
             }
@@ -212,13 +188,23 @@ public final class StreamSession {
         InvalidInputException futureRequestIdError = decoder.createError();
         if (futureRequestIdError == null) {
             codec.addResult(sequence, decoder.getStatus(), decoder.getDetail());
+            if (format.hasResultBodies()) {
+                codec.addBody(decoder.buildBody());
+            }
         } else if (reportsState) {
-            codec.addResult(sequence, Status.INVALID, decoder.getDetail());
+            addFailure(sequence, Status.INVALID, decoder.getDetail());
             codec.addError(futureRequestIdError.getProtoMessage());
         } else {
             // The client of 0.3.0 sends no ping. It takes INVALID as final, although an earlier attempt can execute
             // once the ID is valid. A refusal covers only this attempt.
-            codec.addResult(sequence, Status.OVERLOADED, decoder.computeValidityDelayMillis());
+            addFailure(sequence, Status.OVERLOADED, decoder.computeValidityDelayMillis());
+        }
+    }
+
+    private void addFailure(long sequence, Status status, long detail) {
+        codec.addResult(sequence, status, detail);
+        if (format.hasResultBodies()) {
+            codec.addBody(Empty.getDefaultInstance());
         }
     }
 

@@ -14,7 +14,7 @@ public final class RegionCounters {
     static final long MAX_LATENCY_MICROS = 1L << 30;
 
     private static final int SIGNIFICANT_DIGITS = 3;
-    private static final int STATUS_NUMBER_LIMIT = 64;
+    private static final int STATUS_NUMBER_LIMIT = 128;
 
     public enum Counter {
         /** Commands that were sent more than once. */

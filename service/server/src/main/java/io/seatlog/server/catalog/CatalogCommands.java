@@ -1,0 +1,77 @@
+package io.seatlog.server.catalog;
+
+import com.google.common.base.CaseFormat;
+import io.grpc.StatusException;
+import io.seatlog.api.CartInfo;
+import io.seatlog.api.CatalogRequest;
+import io.seatlog.api.CatalogResponse;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogOperation;
+import io.seatlog.mapping.RequestMapper;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
+import io.seatlog.server.submission.InvalidInputException;
+import java.util.Objects;
+
+/** The rules that every interface applies to a catalog command. */
+final class CatalogCommands {
+    /** Holds the largest valid command. */
+    static final int MAX_REQUEST_BYTES = 256 << 10;
+
+    static final Access ANY_COMMAND = Access.allowScopes(Scope.READ, Scope.SELL, Scope.REFUND, Scope.CATALOG);
+
+    private CatalogCommands() {}
+
+    static CatalogCommand validateRequest(CatalogRequest request) throws InvalidInputException {
+        try {
+            return RequestMapper.toCommand(request);
+        } catch (IllegalArgumentException exception) {
+            String message = Objects.requireNonNull(exception.getMessage());
+            int fieldEnd = message.indexOf(' ');
+            throw new InvalidInputException(
+                    CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, message.substring(0, fieldEnd)),
+                    message.substring(fieldEnd + 1));
+        }
+    }
+
+    static Scope getRequiredScope(CatalogOperation operation) {
+        return switch (operation) {
+            case READ_CART, READ_EVENT -> Scope.READ;
+            case HOLD, EXTEND, RELEASE, PURCHASE, TRANSFER, EXCHANGE, SCAN -> Scope.SELL;
+            case REFUND -> Scope.REFUND;
+            case CREATE_EVENT,
+                    OPEN_EVENT,
+                    CLOSE_EVENT,
+                    CANCEL_EVENT,
+                    ARCHIVE_EVENT,
+                    BLOCK,
+                    UNBLOCK,
+                    RETIRE_LIMIT_GROUP,
+                    IMPORT_CARTS -> Scope.CATALOG;
+        };
+    }
+
+    /** Returns the cart that an executed {@code read} has found. */
+    static CartInfo convertCart(CatalogRequest.ReadCart read, CatalogResponse response)
+            throws StatusException, InvalidInputException {
+        switch (response.getStatus()) {
+            case OK -> {}
+            case EVENTS_MISMATCH ->
+                throw new InvalidInputException(
+                        "events", read.getEventsList(), "all events of cart " + read.getCartId());
+            default ->
+                throw io.grpc.Status.NOT_FOUND
+                        .withDescription("owner " + read.getOwner() + " has no cart " + read.getCartId() + " ("
+                                + response.getStatus() + ")")
+                        .asException();
+        }
+        CartInfo.Builder cart = CartInfo.newBuilder()
+                .setCartId(read.getCartId())
+                .setOwner(read.getOwner())
+                .setState(response.getCartState())
+                .setVersion(response.getVersion())
+                .addAllItems(response.getItemsList())
+                .addAllScannedEvents(response.getScannedEventsList());
+        return (response.hasExpiresAtMs() ? cart.setExpiresAtMs(response.getExpiresAtMs()) : cart).build();
+    }
+}

@@ -1,0 +1,193 @@
+package io.seatlog.server.catalog;
+
+import com.google.common.base.Suppliers;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.Message;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.seatlog.api.CartPage;
+import io.seatlog.api.EventInfo;
+import io.seatlog.api.GetEventRequest;
+import io.seatlog.api.GetSectionMapRequest;
+import io.seatlog.api.ListCartsRequest;
+import io.seatlog.api.SectionMapInfo;
+import io.seatlog.catalog.CatalogView;
+import io.seatlog.server.connection.ReadTurn;
+import io.seatlog.server.submission.InvalidInputException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers stale reads from a {@link CatalogView}, on a voter or a read replica. All readers of an event or a section share
+ * one message and its JSON until it changes. Thread-safe, and called on event loops.
+ */
+public final class ViewReader {
+    /** @param message has no age */
+    record Content<M extends Message>(M message, Supplier<ViewJson> json) {
+        Content(M message) {
+            this(message, Suppliers.memoize(() -> ViewJson.encodeMessage(message)));
+        }
+    }
+
+    record Answer<M extends Message>(Content<M> content, long asOfMillis, long stalenessMillis) {}
+
+    private record SectionKey(long eventId, int section) {}
+
+    private record Reading<M>(M message, long validUntilMillis) {}
+
+    private record Entry<M extends Message>(
+            Content<M> content, long changeCount, long asOfMillis, long validUntilMillis, long reuseEndNanos) {}
+
+    private interface Source<M> {
+        Reading<M> readView(long asOfMillis) throws StatusException;
+    }
+
+    private static final int DEFAULT_PAGE_SIZE = 100;
+    private static final int MAX_PAGE_SIZE = 1000;
+
+    /** A page ends early with this many items, so that it stays well below gRPC's default limit of 4 MiB. */
+    private static final int MAX_PAGE_ITEMS = 10_000;
+
+    private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 64;
+    private static final int HEAP_BYTES_PER_ENTRY = 600;
+    private static final int HEAP_BYTES_PER_ENCODED_BYTE = 8;
+
+    /** What changes all the time is shared for this multiple of the time that building it took. */
+    private static final int REUSE_PER_BUILD_TIME = 20;
+
+    private static final long MAX_REUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final CatalogView view;
+    private final StateClock clock;
+    private final Cache<Long, Entry<EventInfo>> events = createCache();
+    private final Cache<SectionKey, Entry<SectionMapInfo>> maps = createCache();
+
+    public ViewReader(CatalogView view, StateClock clock) {
+        this.view = view;
+        this.clock = clock;
+    }
+
+    private static <K, M extends Message> Cache<K, Entry<M>> createCache() {
+        return CacheBuilder.newBuilder()
+                .maximumWeight(MAX_CACHE_BYTES)
+                .<K, Entry<M>>weigher((_, entry) ->
+                        HEAP_BYTES_PER_ENTRY + HEAP_BYTES_PER_ENCODED_BYTE * entry.content.message.getSerializedSize())
+                .build();
+    }
+
+    Answer<EventInfo> readEvent(GetEventRequest request) throws InvalidInputException, StatusException {
+        long eventId = checkId("event_id", request.getEventId());
+        Long maxStalenessMillis = request.hasMaxStalenessMs() ? request.getMaxStalenessMs() : null;
+        return readShared(events, eventId, eventId, maxStalenessMillis, asOfMillis -> {
+            CatalogView.EventSummary event =
+                    view.findEvent(eventId, asOfMillis).orElseThrow(() -> createNotFound("event " + eventId));
+            return new Reading<>(ViewMessages.convertEvent(event), event.validUntilMs());
+        });
+    }
+
+    Answer<SectionMapInfo> readSectionMap(GetSectionMapRequest request) throws InvalidInputException, StatusException {
+        long eventId = checkId("event_id", request.getEventId());
+        int section = request.getSection();
+        if (section < 0) {
+            throw new InvalidInputException("section", section, "0 or more");
+        }
+        Long maxStalenessMillis = request.hasMaxStalenessMs() ? request.getMaxStalenessMs() : null;
+        return readShared(maps, new SectionKey(eventId, section), eventId, maxStalenessMillis, asOfMillis -> {
+            CatalogView.SectionMap map = view.findSectionMap(eventId, section, asOfMillis)
+                    .orElseThrow(() -> createNotFound("section " + section + " of event " + eventId));
+            return new Reading<>(ViewMessages.convertMap(eventId, section, map), map.validUntilMs());
+        });
+    }
+
+    Answer<CartPage> listCarts(ListCartsRequest request) throws InvalidInputException, StatusException {
+        long owner = checkId("owner", request.getOwner());
+        if (request.getAfter() < 0) {
+            throw new InvalidInputException("after", request.getAfter(), "0 or a cart ID");
+        }
+        int limit = request.hasLimit() ? request.getLimit() : DEFAULT_PAGE_SIZE;
+        if (limit < 1 || limit > MAX_PAGE_SIZE) {
+            throw new InvalidInputException("limit", limit, "1 to " + MAX_PAGE_SIZE);
+        }
+        long asOfMillis = startRead(request.hasMaxStalenessMs() ? request.getMaxStalenessMs() : null);
+        List<CatalogView.CartSummary> carts = view.listCarts(owner, request.getAfter(), limit + 1, asOfMillis);
+        CartPage.Builder page = CartPage.newBuilder();
+        int itemCount = 0;
+        for (CatalogView.CartSummary cart : carts) {
+            if (page.getCartsCount() == limit || itemCount >= MAX_PAGE_ITEMS) {
+                page.setNextAfter(carts.get(page.getCartsCount() - 1).cartId());
+                break;
+            }
+            itemCount += cart.items().size();
+            page.addCarts(ViewMessages.convertCart(owner, cart));
+        }
+        return createAnswer(new Content<>(page.build()), asOfMillis);
+    }
+
+    private <K, M extends Message> Answer<M> readShared(
+            Cache<K, Entry<M>> cache, K key, long eventId, @Nullable Long maxStalenessMillis, Source<M> source)
+            throws InvalidInputException, StatusException {
+        // In this order, the content is at least as new as the time and the count that are stored with it.
+        long asOfMillis = startRead(maxStalenessMillis);
+        long changeCount = view.getChangeCount(eventId);
+        Entry<M> entry = cache.getIfPresent(key);
+        if (entry != null && entry.changeCount == changeCount && asOfMillis < entry.validUntilMillis) {
+            return createAnswer(entry.content, asOfMillis);
+        }
+        long startNanos = System.nanoTime();
+        if (entry != null && startNanos - entry.reuseEndNanos < 0 && isFresh(entry.asOfMillis, maxStalenessMillis)) {
+            return createAnswer(entry.content, entry.asOfMillis);
+        }
+        Reading<M> reading = source.readView(asOfMillis);
+        var content = new Content<>(reading.message);
+        long endNanos = System.nanoTime();
+        long reuseNanos = Math.min(REUSE_PER_BUILD_TIME * (endNanos - startNanos), MAX_REUSE_NANOS);
+        cache.put(key, new Entry<>(content, changeCount, asOfMillis, reading.validUntilMillis, endNanos + reuseNanos));
+        return createAnswer(content, asOfMillis);
+    }
+
+    /** Returns the time of the state. */
+    private long startRead(@Nullable Long maxStalenessMillis) throws InvalidInputException, StatusException {
+        if (maxStalenessMillis != null && maxStalenessMillis < 0) {
+            throw new InvalidInputException("max_staleness_ms", maxStalenessMillis, "0 or more");
+        }
+        if (!ReadTurn.getCurrentTurn().admitCall()) {
+            throw Status.RESOURCE_EXHAUSTED.withDescription("OVERLOADED").asException();
+        }
+        long asOfMillis = clock.readStateMillis();
+        if (!isFresh(asOfMillis, maxStalenessMillis)) {
+            throw Status.UNAVAILABLE
+                    .withDescription("the replica's state is " + measureStaleness(asOfMillis)
+                            + " ms old; expected at most " + maxStalenessMillis)
+                    .asException();
+        }
+        return asOfMillis;
+    }
+
+    private boolean isFresh(long asOfMillis, @Nullable Long maxStalenessMillis) {
+        return maxStalenessMillis == null || measureStaleness(asOfMillis) <= maxStalenessMillis;
+    }
+
+    private long measureStaleness(long asOfMillis) {
+        return Math.max(0, clock.readCurrentMillis() - asOfMillis);
+    }
+
+    private <M extends Message> Answer<M> createAnswer(Content<M> content, long asOfMillis) {
+        return new Answer<>(content, asOfMillis, measureStaleness(asOfMillis));
+    }
+
+    private static long checkId(String field, long value) throws InvalidInputException {
+        if (value <= 0) {
+            throw new InvalidInputException(field, value, "a positive integer");
+        }
+        return value;
+    }
+
+    private static StatusException createNotFound(String subject) {
+        return Status.NOT_FOUND
+                .withDescription("this replica has no " + subject)
+                .asException();
+    }
+}

@@ -1,0 +1,88 @@
+package io.seatlog.server.catalog;
+
+import static io.seatlog.server.submission.InvalidInputException.parseInteger;
+import static io.seatlog.server.submission.InvalidInputException.parseLong;
+
+import io.grpc.StatusException;
+import io.seatlog.api.GetEventRequest;
+import io.seatlog.api.GetSectionMapRequest;
+import io.seatlog.api.ListCartsRequest;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
+import io.seatlog.server.http.CachePolicy;
+import io.seatlog.server.http.Request;
+import io.seatlog.server.http.Response;
+import io.seatlog.server.http.Route;
+import io.seatlog.server.submission.InvalidInputException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/** The HTTP routes of stale reads of events, section maps and an owner's carts. */
+public final class ViewRoutes {
+    private static final String MAX_STALENESS = "maxStalenessMs";
+
+    private final ViewReader reader;
+
+    public ViewRoutes(ViewReader reader) {
+        this.reader = reader;
+    }
+
+    public List<Route> listRoutes() {
+        Access access = Access.allowScopes(Scope.READ);
+        return List.of(
+                Route.createGet(
+                        "/v1/events/{eventId}", List.of(MAX_STALENESS), CachePolicy.ONE_SECOND, access, this::getEvent),
+                Route.createGet(
+                        "/v1/events/{eventId}/sections/{section}",
+                        List.of(MAX_STALENESS),
+                        CachePolicy.ONE_SECOND,
+                        access,
+                        this::getSectionMap),
+                Route.createGet(
+                        "/v1/owners/{owner}/carts",
+                        List.of("after", "limit", MAX_STALENESS),
+                        CachePolicy.NO_STORE,
+                        access,
+                        this::listCarts));
+    }
+
+    private CompletableFuture<Response> getEvent(Request request) throws InvalidInputException, StatusException {
+        GetEventRequest.Builder read =
+                GetEventRequest.newBuilder().setEventId(parseLong("eventId", request.getPathParameter("eventId")));
+        copyParameter(request, MAX_STALENESS, read::setMaxStalenessMs);
+        return convertAnswer(reader.readEvent(read.build()));
+    }
+
+    private CompletableFuture<Response> getSectionMap(Request request) throws InvalidInputException, StatusException {
+        GetSectionMapRequest.Builder read = GetSectionMapRequest.newBuilder()
+                .setEventId(parseLong("eventId", request.getPathParameter("eventId")))
+                .setSection(parseInteger("section", request.getPathParameter("section")));
+        copyParameter(request, MAX_STALENESS, read::setMaxStalenessMs);
+        return convertAnswer(reader.readSectionMap(read.build()));
+    }
+
+    private CompletableFuture<Response> listCarts(Request request) throws InvalidInputException, StatusException {
+        ListCartsRequest.Builder read =
+                ListCartsRequest.newBuilder().setOwner(parseLong("owner", request.getPathParameter("owner")));
+        copyParameter(request, "after", read::setAfter);
+        copyParameter(request, MAX_STALENESS, read::setMaxStalenessMs);
+        String limit = request.findQueryParameter("limit");
+        if (limit != null) {
+            read.setLimit(parseInteger("limit", limit));
+        }
+        return convertAnswer(reader.listCarts(read.build()));
+    }
+
+    private static void copyParameter(Request request, String name, LongConsumer setter) throws InvalidInputException {
+        String value = request.findQueryParameter(name);
+        if (value != null) {
+            setter.accept(parseLong(name, value));
+        }
+    }
+
+    private static CompletableFuture<Response> convertAnswer(ViewReader.Answer<?> answer) {
+        return CompletableFuture.completedFuture(
+                answer.content().json().get().createResponse(answer.asOfMillis(), answer.stalenessMillis()));
+    }
+}

@@ -1,0 +1,62 @@
+package io.seatlog.server.catalog;
+
+import static io.seatlog.server.grpc.UnaryCalls.answerCall;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.grpc.stub.StreamObserver;
+import io.seatlog.api.CartPage;
+import io.seatlog.api.CatalogViewsGrpc;
+import io.seatlog.api.EventInfo;
+import io.seatlog.api.GetEventRequest;
+import io.seatlog.api.GetSectionMapRequest;
+import io.seatlog.api.ListCartsRequest;
+import io.seatlog.api.SectionMapInfo;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
+import io.seatlog.server.grpc.GrpcService;
+
+/** The CatalogViews gRPC service. */
+public final class ViewService extends CatalogViewsGrpc.CatalogViewsImplBase {
+    private final ViewReader reader;
+
+    public ViewService(ViewReader reader) {
+        this.reader = reader;
+    }
+
+    public GrpcService createService() {
+        return GrpcService.create(this, Access.allowScopes(Scope.READ));
+    }
+
+    @Override
+    public void getEvent(GetEventRequest request, StreamObserver<EventInfo> observer) {
+        answerCall(observer, () -> {
+            ViewReader.Answer<EventInfo> answer = reader.readEvent(request);
+            return completedFuture(answer.content().message().toBuilder()
+                    .setAsOfMs(answer.asOfMillis())
+                    .setStalenessMs(answer.stalenessMillis())
+                    .build());
+        });
+    }
+
+    @Override
+    public void getSectionMap(GetSectionMapRequest request, StreamObserver<SectionMapInfo> observer) {
+        answerCall(observer, () -> {
+            ViewReader.Answer<SectionMapInfo> answer = reader.readSectionMap(request);
+            return completedFuture(answer.content().message().toBuilder()
+                    .setAsOfMs(answer.asOfMillis())
+                    .setStalenessMs(answer.stalenessMillis())
+                    .build());
+        });
+    }
+
+    @Override
+    public void listCarts(ListCartsRequest request, StreamObserver<CartPage> observer) {
+        answerCall(observer, () -> {
+            ViewReader.Answer<CartPage> answer = reader.listCarts(request);
+            return completedFuture(answer.content().message().toBuilder()
+                    .setAsOfMs(answer.asOfMillis())
+                    .setStalenessMs(answer.stalenessMillis())
+                    .build());
+        });
+    }
+}
