@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * The application that the log replicates. One thread calls all methods.
+ * The application that the log replicates. One thread calls all methods that use the state.
  *
  * <p>Commands that share a key execute in the same order on every replica; other commands may not. A command must
  * therefore read and write only the state of its own keys, and depend on nothing but its arguments.
@@ -39,6 +39,14 @@ public interface StateMachine {
      * not written to disk again, so copy-on-write pages make snapshots cheap.
      */
     List<byte[]> captureSnapshot();
+
+    /**
+     * Returns the verifier of the {@link CheckValues} in {@code parts}, a snapshot of this or another replica. It sees each
+     * part that is saved or sent. Any thread may call this, so it must not use the state.
+     */
+    default PartVerifier createSnapshotVerifier(List<byte[]> parts) {
+        return PartVerifier.NONE;
+    }
 
     /** Replaces the whole state with the parts of a snapshot, which must not be modified. */
     void restoreSnapshot(List<byte[]> parts);
