@@ -41,6 +41,7 @@ final class BatchTask {
 
     /** Decodes the batch, decides which commands are new, and reserves their request IDs. */
     void reserveRequestIds(OrderedBatch batch, DeduplicationTable table) {
+        table.verifyFields();
         commands.load(batch.batch());
         timestampMicros = batch.timestampMicros();
         needsRequestHashes = batch.needsRequestHashes();

@@ -2,6 +2,8 @@ package io.seatlog.applier;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.CheckValues;
+import io.seatlog.command.CorruptedStateException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,8 +16,25 @@ final class BucketRanges {
     /** The inclusive start and the exclusive end of each range, strictly ascending. */
     private final long[] bounds;
 
+    private final int check;
+
     private BucketRanges(long[] bounds) {
         this.bounds = bounds;
+        check = computeCheck();
+    }
+
+    void verifyRanges() {
+        if (check != computeCheck()) {
+            throw new CorruptedStateException("the times of the expired request IDs");
+        }
+    }
+
+    private int computeCheck() {
+        long state = CheckValues.startCheck(bounds.length);
+        for (long bound : bounds) {
+            state = CheckValues.addWord(state, bound);
+        }
+        return CheckValues.finishCheck(state);
     }
 
     static BucketRanges createPrefix(long end) {
@@ -31,6 +50,7 @@ final class BucketRanges {
         if (index % 2 == 1) {
             return this;
         }
+        verifyRanges();
         long[] newBounds = new long[bounds.length + 2];
         System.arraycopy(bounds, 0, newBounds, 0, index);
         newBounds[index] = number;
@@ -41,6 +61,7 @@ final class BucketRanges {
 
     /** Returns the numbers below {@code end}. */
     BucketRanges selectBelow(long end) {
+        verifyRanges();
         int count = countBoundsThrough(end - 1);
         long[] newBounds = Arrays.copyOf(bounds, count + count % 2);
         if (count % 2 == 1) {
@@ -58,6 +79,7 @@ final class BucketRanges {
     }
 
     void encodeRanges(ByteWriter output) {
+        verifyRanges();
         output.writeVarint(bounds.length / 2);
         for (int index = 0; index < bounds.length; index++) {
             output.writeVarint(bounds[index] - (index == 0 ? 0 : bounds[index - 1]));

@@ -1,8 +1,8 @@
 package io.seatlog.applier;
 
 import io.seatlog.command.Batch;
-import io.seatlog.command.ByteReader;
-import io.seatlog.command.ByteWriter;
+import io.seatlog.command.CheckedParts;
+import io.seatlog.command.PartVerifier;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import java.util.ArrayDeque;
@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class CommandApplier {
     /** The part of {@link #estimateEntryBytes} that no snapshot has. */
     public static final int INDEX_BYTES_PER_ENTRY = EntryIndex.BYTES_PER_ENTRY;
-
-    /** Version 1 has 32-bit fingerprints, and no record of the buckets that have expired. */
-    private static final int FORMAT_VERSION = 2;
 
     /** Results up to this size survive a rewind, since dropping them also expires new request IDs with their times. */
     private static final long MAX_FUTURE_CHUNK_BYTES = 1 << 20;
@@ -178,12 +175,12 @@ public final class CommandApplier {
         BucketRanges expiredBuckets =
                 table.getExpiredBuckets().selectBelow(maxExpiredMillis / (TimeBucket.DURATION_MICROS / 1000) + 1);
         long maxRetainedNumber = maxRetainedMillis / (TimeBucket.DURATION_MICROS / 1000);
-        Predicate<byte[]> isFutureChunk = chunk -> EntryArena.readBucketNumber(chunk) > maxRetainedNumber;
+        Predicate<byte[]> isFutureChunk = chunk -> EntryChunks.readBucketNumber(chunk) > maxRetainedNumber;
         List<byte[]> futureChunks = chunks.stream().filter(isFutureChunk).toList();
         if (futureChunks.stream().mapToLong(chunk -> chunk.length).sum() > MAX_FUTURE_CHUNK_BYTES) {
             chunks.removeIf(isFutureChunk);
             for (byte[] chunk : futureChunks) {
-                expiredBuckets = expiredBuckets.addNumber(EntryArena.readBucketNumber(chunk));
+                expiredBuckets = expiredBuckets.addNumber(EntryChunks.readBucketNumber(chunk));
             }
         }
         table = new DeduplicationTable(hashSeed, 0, expiredBuckets, expiredBuckets, chunks);
@@ -192,7 +189,7 @@ public final class CommandApplier {
 
     /** Returns what a command with a result of {@code resultBytes} adds to {@link #getTableBytes}. */
     public static int estimateEntryBytes(int resultBytes) {
-        return EntryArena.countEntryBytes(resultBytes) + INDEX_BYTES_PER_ENTRY;
+        return EntryChunks.countEntryBytes(resultBytes) + INDEX_BYTES_PER_ENTRY;
     }
 
     /** Returns the size of the deduplication table's arrays. Takes one step per 256 ms of the retry window. */
@@ -206,18 +203,36 @@ public final class CommandApplier {
      */
     public List<byte[]> captureSnapshot() {
         List<byte[]> stateMachineParts = stateMachine.captureSnapshot();
-        var header = new ByteWriter(32);
-        header.writeByte(FORMAT_VERSION);
-        header.writeVarint(retryWindowMicros);
-        header.writeVarint(table.getFirstRetainedNumber());
-        header.writeVarint(stateMachineParts.size());
-        table.getExpiredBuckets().encodeRanges(header);
-        table.getRewoundBuckets().encodeRanges(header);
+        var header = new SnapshotHeader(
+                false,
+                retryWindowMicros,
+                table.getFirstRetainedNumber(),
+                1 + stateMachineParts.size(),
+                table.getExpiredBuckets(),
+                table.getRewoundBuckets());
         List<byte[]> parts = new ArrayList<>();
-        parts.add(header.toByteArray());
+        parts.add(header.encodeHeader());
         parts.addAll(stateMachineParts);
         table.captureChunks(parts);
-        return parts;
+        return new CheckedParts(parts, new LazyVerifier(stateMachine, parts));
+    }
+
+    /** Returns the verifier for a result of {@link #captureSnapshot} on any replica. Any thread may call this. */
+    public static PartVerifier createSnapshotVerifier(StateMachine stateMachine, List<byte[]> parts) {
+        SnapshotHeader header = SnapshotHeader.decodeHeader(parts);
+        if (header.isUnchecked()) {
+            return PartVerifier.NONE;
+        }
+        PartVerifier stateVerifier = stateMachine.createSnapshotVerifier(parts.subList(1, header.firstChunkIndex()));
+        return partIndex -> {
+            if (partIndex == 0) {
+                SnapshotHeader.verifyHeader(parts.getFirst());
+            } else if (partIndex < header.firstChunkIndex()) {
+                stateVerifier.verifyPart(partIndex - 1);
+            } else {
+                EntryChunks.verifyChunk(parts.get(partIndex));
+            }
+        };
     }
 
     /** Returns the state without the table, whose bytes differ between replicas. */
@@ -231,30 +246,20 @@ public final class CommandApplier {
      * @throws IllegalArgumentException if the snapshot has another format version or retry window
      */
     public void restoreSnapshot(List<byte[]> parts) {
-        if (parts.isEmpty()) {
-            throw new IllegalArgumentException("applier snapshot has no header");
-        }
-        ByteReader header = ByteReader.wrap(parts.getFirst());
-        long version = header.readVarint();
-        if (version < 1 || version > FORMAT_VERSION) {
-            throw new IllegalArgumentException(
-                    "applier snapshot format version is " + version + "; expected 1 to " + FORMAT_VERSION);
-        }
+        SnapshotHeader header = SnapshotHeader.decodeHeader(parts);
         // Under a longer window, a request whose entry has expired would execute again.
-        header.expectVarint("applier snapshot retryWindowMicros", retryWindowMicros);
-        long firstRetainedNumber = header.readVarint();
-        long stateMachinePartCount = header.readVarint();
-        if (stateMachinePartCount < 0 || stateMachinePartCount >= parts.size()) {
-            throw new IllegalArgumentException("applier snapshot has " + parts.size() + " parts, but its header lists "
-                    + stateMachinePartCount + " more for the state machine");
+        if (header.retryWindowMicros() != retryWindowMicros) {
+            throw new IllegalArgumentException("applier snapshot retryWindowMicros is " + header.retryWindowMicros()
+                    + "; expected " + retryWindowMicros);
         }
-        int firstChunk = 1 + (int) stateMachinePartCount;
-        BucketRanges expiredBuckets =
-                version == 1 ? BucketRanges.createPrefix(firstRetainedNumber) : BucketRanges.decodeRanges(header);
-        BucketRanges rewoundBuckets = version == 1 ? BucketRanges.EMPTY : BucketRanges.decodeRanges(header);
+        List<byte[]> chunks = parts.subList(header.firstChunkIndex(), parts.size());
         var restoredTable = new DeduplicationTable(
-                hashSeed, firstRetainedNumber, expiredBuckets, rewoundBuckets, parts.subList(firstChunk, parts.size()));
-        stateMachine.restoreSnapshot(parts.subList(1, firstChunk));
+                hashSeed,
+                header.firstRetainedNumber(),
+                header.expiredBuckets(),
+                header.rewoundBuckets(),
+                header.isUnchecked() ? UncheckedChunks.convertChunks(chunks) : chunks);
+        stateMachine.restoreSnapshot(parts.subList(1, header.firstChunkIndex()));
         table = restoredTable;
     }
 }

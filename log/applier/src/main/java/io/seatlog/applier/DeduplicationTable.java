@@ -1,6 +1,9 @@
 package io.seatlog.applier;
 
+import io.seatlog.command.CheckValues;
+import io.seatlog.command.CorruptedStateException;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,7 @@ final class DeduplicationTable {
     // A direct-mapped cache of the map. Its length is a power of two that grows with the bucket count.
     private @Nullable TimeBucket[] bucketCache = new TimeBucket[4];
     private long firstRetainedNumber;
+    private int fieldCheck;
     private long highestNumber;
 
     /** The buckets with a request ID that has expired here. Affects no outcome until a rewind. */
@@ -32,14 +36,40 @@ final class DeduplicationTable {
             List<byte[]> chunks) {
         this.hashSeed = hashSeed;
         this.firstRetainedNumber = firstRetainedNumber;
+        fieldCheck = computeFieldCheck();
         this.expiredBuckets = expiredBuckets;
         this.rewoundBuckets = rewoundBuckets;
         var arenas = new TreeMap<Long, EntryArena>();
         for (byte[] chunk : chunks) {
-            arenas.computeIfAbsent(EntryArena.readBucketNumber(chunk), EntryArena::new)
+            arenas.computeIfAbsent(EntryChunks.readBucketNumber(chunk), EntryArena::new)
                     .restoreChunk(chunk);
         }
         arenas.forEach(this::addBucket);
+    }
+
+    /** Verifies the fields that affect every lookup. */
+    void verifyFields() {
+        if (fieldCheck != computeFieldCheck()) {
+            throw new CorruptedStateException("the table of stored results");
+        }
+        rewoundBuckets.verifyRanges();
+    }
+
+    private int computeFieldCheck() {
+        return CheckValues.finishCheck(CheckValues.addWord(CheckValues.startCheck(hashSeed), firstRetainedNumber));
+    }
+
+    /** A damaged key that misdirects the search is the floor or the ceiling of {@code number}. */
+    private @Nullable TimeBucket findBucket(long number) {
+        verifyBucket(buckets.floorEntry(number));
+        verifyBucket(buckets.ceilingEntry(number));
+        return buckets.get(number);
+    }
+
+    private static void verifyBucket(Map.@Nullable Entry<Long, TimeBucket> entry) {
+        if (entry != null && !entry.getValue().hasNumber(entry.getKey())) {
+            throw new CorruptedStateException("the time of a bucket of stored results");
+        }
     }
 
     /** Most restored buckets expire without a lookup, so each is indexed at its first. */
@@ -73,7 +103,7 @@ final class DeduplicationTable {
     }
 
     boolean hasBucket(long idHigh) {
-        return buckets.containsKey(TimeBucket.getNumberOfId(idHigh));
+        return findBucket(TimeBucket.getNumberOfId(idHigh)) != null;
     }
 
     /** Returns null if no request ID of that time slice has an entry. Creates no bucket. */
@@ -81,7 +111,7 @@ final class DeduplicationTable {
     EntryIndex findIndex(long idHigh) {
         long number = TimeBucket.getNumberOfId(idHigh);
         TimeBucket bucket = bucketCache[getCacheIndex(number)];
-        if (bucket != null && bucket.number == number) {
+        if (bucket != null && bucket.hasNumber(number)) {
             return bucket.findIndex(idHigh);
         }
         return number <= highestNumber && hasBucket(idHigh) ? loadBucket(number).findIndex(idHigh) : null;
@@ -90,7 +120,7 @@ final class DeduplicationTable {
     TimeBucket getOrCreateBucket(long idHigh) {
         long number = TimeBucket.getNumberOfId(idHigh);
         TimeBucket bucket = bucketCache[getCacheIndex(number)];
-        return bucket != null && bucket.number == number ? bucket : loadBucket(number);
+        return bucket != null && bucket.hasNumber(number) ? bucket : loadBucket(number);
     }
 
     private TimeBucket loadBucket(long number) {
@@ -99,7 +129,7 @@ final class DeduplicationTable {
             throw new IllegalStateException("timestampMicros is below an earlier watermarkMicros: time bucket " + number
                     + " is in its retry window, but the buckets below " + firstRetainedNumber + " have expired");
         }
-        TimeBucket bucket = buckets.get(number);
+        TimeBucket bucket = findBucket(number);
         if (bucket == null) {
             bucket = addBucket(number, new EntryArena(number));
         } else if (!bucket.hasIndexes()) {
@@ -134,8 +164,11 @@ final class DeduplicationTable {
 
     /** Drops every bucket whose request IDs are all older than {@code limitMicros}. */
     void expireBuckets(long limitMicros) {
+        verifyFields();
         firstRetainedNumber = Math.max(firstRetainedNumber, limitMicros / TimeBucket.DURATION_MICROS);
+        fieldCheck = computeFieldCheck();
         while (!buckets.isEmpty() && buckets.firstKey() < firstRetainedNumber) {
+            verifyBucket(buckets.firstEntry());
             long number = buckets.pollFirstEntry().getKey();
             bucketCache[getCacheIndex(number)] = null;
             expiredBuckets = expiredBuckets.addNumber(number);
@@ -163,8 +196,10 @@ final class DeduplicationTable {
     }
 
     void captureChunks(List<byte[]> parts) {
-        for (TimeBucket bucket : buckets.values()) {
-            bucket.arena.captureChunks(parts);
+        verifyFields();
+        for (Map.Entry<Long, TimeBucket> entry : buckets.entrySet()) {
+            verifyBucket(entry);
+            entry.getValue().arena.captureChunks(parts);
         }
     }
 }

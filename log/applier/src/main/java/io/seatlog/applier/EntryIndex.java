@@ -23,7 +23,6 @@ final class EntryIndex implements IndexSegment.Directory {
     private final IntSupplier expectedEntryCount;
     private final LongConsumer onAllocation;
     private IndexSegment[] directory;
-    private int directoryDepth;
 
     /**
      * @param expectedEntryCount a good estimate saves rehashing and memory
@@ -58,29 +57,25 @@ final class EntryIndex implements IndexSegment.Directory {
             depth++;
         }
         deepenDirectory(depth);
-        int oldSpan = 1 << (directoryDepth - oldSegment.depth);
-        int newSpan = 1 << (directoryDepth - depth);
+        int oldSpan = directory.length >> oldSegment.depth;
+        int newSpan = directory.length >> depth;
         int start = getDirectoryIndex(hash) & -oldSpan;
         for (int index = start; index < start + oldSpan; index++) {
             directory[index] =
                     index % newSpan == 0 ? new IndexSegment(this, arena, slotCount, depth) : directory[index - 1];
         }
         onAllocation.accept(Long.BYTES * ((long) slotCount * (oldSpan / newSpan) - oldSegment.slots.length));
-        for (long slot : oldSegment.slots) {
-            if (slot != 0) {
-                getSegment(slot).insertAddress(slot, slot);
-            }
-        }
+        oldSegment.moveEntries();
     }
 
     private void deepenDirectory(int depth) {
+        int directoryDepth = Integer.numberOfTrailingZeros(directory.length);
         if (depth > directoryDepth) {
             var deeperDirectory = new IndexSegment[1 << depth];
             for (int index = 0; index < deeperDirectory.length; index++) {
                 deeperDirectory[index] = directory[index >>> (depth - directoryDepth)];
             }
             directory = deeperDirectory;
-            directoryDepth = depth;
         }
     }
 
@@ -90,6 +85,6 @@ final class EntryIndex implements IndexSegment.Directory {
     }
 
     private int getDirectoryIndex(long hash) {
-        return (int) (hash >>> 32 >>> (32 - directoryDepth));
+        return (int) (((hash >>> 32) * directory.length) >>> 32);
     }
 }

@@ -17,6 +17,7 @@ final class ResultFinder {
     }
 
     FoundDuplicates findDuplicates(OrderedBatch batch, DeduplicationTable table) {
+        table.verifyFields();
         commands.load(batch.batch());
         int[] commandIndexes = batch.listCommandIndexes();
         for (int commandIndex : commandIndexes) {

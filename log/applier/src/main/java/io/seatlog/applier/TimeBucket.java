@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * processor's cache; see journal/applier-speed.md.
  */
 final class TimeBucket {
-    static final long DURATION_MICROS = 1000L << (EntryArena.STORED_ID_BITS - 16);
+    static final long DURATION_MICROS = 1000L << (EntryChunks.STORED_ID_BITS - 16);
 
     private static final int SLICE_BITS = 5;
     static final int SLICE_COUNT = 1 << SLICE_BITS;
@@ -28,11 +28,16 @@ final class TimeBucket {
     }
 
     static long getNumberOfId(long idHigh) {
-        return idHigh >>> EntryArena.STORED_ID_BITS;
+        return idHigh >>> EntryChunks.STORED_ID_BITS;
+    }
+
+    /** Compares the two copies of the number, since a wrong one hides all entries. */
+    boolean hasNumber(long expectedNumber) {
+        return number == expectedNumber && arena.bucketNumber == expectedNumber;
     }
 
     private static int getSlice(long idHigh) {
-        return (int) (idHigh >>> (EntryArena.STORED_ID_BITS - SLICE_BITS)) & (SLICE_COUNT - 1);
+        return (int) (idHigh >>> (EntryChunks.STORED_ID_BITS - SLICE_BITS)) & (SLICE_COUNT - 1);
     }
 
     @Nullable

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommandApplierTest {
@@ -236,16 +237,19 @@ class CommandApplierTest {
     void writesGoldenSnapshot() {
         applyRequest(NOW_MICROS, REQUEST);
 
-        String chunkHeader = "01000001a3185c50" + "00000001";
-        String entry = "0070008000000000000001" + "28b36efc09e74976" + "04" + "01000000";
+        String chunkHeader = "02000001a3185c50" + "00000001" + "14f8acfb";
+        String entry = "d6dd" + "0070008000000000000001" + "28b36efc09e74976" + "04" + "01000000";
         assertThat(applier.captureSnapshot().stream().map(HexFormat.of()::formatHex))
-                .containsExactly("02808ece1c00010000", "01", chunkHeader + entry + "00".repeat(92));
+                .containsExactly("04808ece1c00010000" + "07f04b76", "01", chunkHeader + entry + "00".repeat(86));
     }
 
-    @Test
-    void answersRetriesFromSnapshotOfVersionOneAndAddsEntriesToItsBucket() {
-        String chunk = "00000001a3185c50" + "00000001" + "0070008000000000000001" + "d4de6f0a" + "04" + "01000000";
-        applier.restoreSnapshot(Stream.of("01808ece1c0001", "01", chunk + "00".repeat(96))
+    @ParameterizedTest
+    @CsvSource({"01808ece1c0001, 00, d4de6f0a", "02808ece1c00010000, 01, 28b36efc09e74976"})
+    void answersRetriesFromReleasedSnapshotAndAddsEntriesToItsBucket(
+            String header, String chunkVersion, String fingerprint) {
+        String chunk = chunkVersion + "000001a3185c50" + "00000001" + "0070008000000000000001" + fingerprint + "04"
+                + "01000000";
+        applier.restoreSnapshot(Stream.of(header, "01", chunk + "00".repeat(96))
                 .map(HexFormat.of()::parseHex)
                 .toList());
         Request later = Request.create(NOW_MILLIS, 2);
@@ -268,6 +272,6 @@ class CommandApplierTest {
                 .withMessage("applier snapshot retryWindowMicros is 5; expected 60000000");
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> applier.restoreSnapshot(List.of(new byte[] {3})))
-                .withMessage("applier snapshot format version is 3; expected 1 to 2");
+                .withMessage("applier snapshot format version is 3; expected 1, 2 or 4");
     }
 }

@@ -30,7 +30,7 @@ public final class CheckValues {
     /** Returns the next state. It differs whenever exactly one of the arguments does. */
     public static long addWord(long state, long word) {
         long product = (state ^ word) * MULTIPLIER;
-        return product ^ product >>> 29;
+        return product ^ (product >>> 29);
     }
 
     /** Adds {@code byteCount} and that many bytes of {@code data}. */
@@ -46,18 +46,18 @@ public final class CheckValues {
         if (offset <= data.length - Long.BYTES) {
             // Two shifts, because one cannot shift by 64 bits.
             int halfBitCount = 4 * (end - offset);
-            return (long) LONG_VIEW.get(data, offset) & ~(-1L << halfBitCount << halfBitCount);
+            return (long) LONG_VIEW.get(data, offset) & ~((-1L << halfBitCount) << halfBitCount);
         }
         long word = 0;
         for (int index = end - 1; index >= offset; index--) {
-            word = word << Byte.SIZE | (data[index] & 0xFF);
+            word = (word << Byte.SIZE) | (data[index] & 0xFF);
         }
         return word;
     }
 
     /** Returns the check value, which is never 0. */
     public static int finishCheck(long state) {
-        int check = (int) (state * MULTIPLIER >>> 32);
+        int check = (int) ((state * MULTIPLIER) >>> 32);
         return check == 0 ? 1 : check;
     }
 

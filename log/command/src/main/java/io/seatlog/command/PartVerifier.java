@@ -8,4 +8,10 @@ public interface PartVerifier {
 
     /** @throws CorruptedStateException if the part at {@code partIndex} is damaged */
     void verifyPart(int partIndex);
+
+    default void verifyParts(int partCount) {
+        for (int partIndex = 0; partIndex < partCount; partIndex++) {
+            verifyPart(partIndex);
+        }
+    }
 }

@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import io.seatlog.command.CheckedParts;
 import java.util.List;
 
 /**
@@ -10,6 +11,16 @@ import java.util.List;
  */
 public record Backup(long watermarkMicros, List<byte[]> parts) {
     public Backup {
-        parts = List.copyOf(parts);
+        parts = new CheckedParts(List.copyOf(parts), CheckedParts.getVerifier(parts));
+    }
+
+    /**
+     * Returns a part whose check values are correct. A download takes long, so call this just before sending each.
+     *
+     * @throws io.seatlog.command.CorruptedStateException if the part is damaged, which also stops its replica
+     */
+    public byte[] readVerifiedPart(int partIndex) {
+        CheckedParts.getVerifier(parts).verifyPart(partIndex);
+        return parts.get(partIndex);
     }
 }

@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.Batch;
+import io.seatlog.command.CheckedParts;
 import io.seatlog.command.CommandLog;
+import io.seatlog.command.CorruptedStateException;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
+import io.seatlog.command.PartVerifier;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.Snapshot;
@@ -268,7 +271,7 @@ public final class Replica implements CommandLog, AutoCloseable {
                 future.completeExceptionally(new TimeoutException("the barrier command ended with " + reply.outcome()));
             }
         });
-        return future.thenApply(Replica::createBackup);
+        return future.thenApply(this::createBackup);
     }
 
     /**
@@ -281,7 +284,7 @@ public final class Replica implements CommandLog, AutoCloseable {
         }
         var future = new CompletableFuture<Snapshot>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
         pipeline.requestLocalBackup(future);
-        return future.thenApply(Replica::createBackup);
+        return future.thenApply(this::createBackup);
     }
 
     @Override
@@ -334,7 +337,8 @@ public final class Replica implements CommandLog, AutoCloseable {
         pipeline.receiveEnvelope(peer, decoder.get().decode(message), message.length);
     }
 
-    private void stopAfterFailure(Throwable cause) {
+    /** Stops like a failure on one of its own threads: for a corruption that another reader of the state has found. */
+    public void stopAfterFailure(Throwable cause) {
         heapReserve.set(null);
         try {
             pipeline.stopAdmission();
@@ -350,7 +354,17 @@ public final class Replica implements CommandLog, AutoCloseable {
         }
     }
 
-    private static Backup createBackup(Snapshot snapshot) {
-        return new Backup(snapshot.watermark(), snapshot.applierParts());
+    private Backup createBackup(Snapshot snapshot) {
+        List<byte[]> parts = snapshot.applierParts();
+        PartVerifier verifier = partIndex -> {
+            try {
+                CheckedParts.getVerifier(parts).verifyPart(partIndex);
+            } catch (CorruptedStateException exception) {
+                stopAfterFailure(exception);
+                throw exception;
+            }
+        };
+        verifier.verifyParts(parts.size());
+        return new Backup(snapshot.watermark(), new CheckedParts(parts, verifier));
     }
 }

@@ -250,11 +250,11 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
 
     @Override
     public void saveSnapshot(Snapshot snapshot, Runnable throttle) {
-        snapshotStore.save(snapshot.encodeParts(), throttle);
+        snapshotStore.save(snapshot.encodeParts(), throttle, snapshot::verifyEncodedPart);
     }
 
     @Override
     public void saveSnapshotUrgently(Snapshot snapshot) {
-        snapshotStore.saveUrgently(snapshot.encodeParts());
+        snapshotStore.saveUrgently(snapshot.encodeParts(), snapshot::verifyEncodedPart);
     }
 }

@@ -240,7 +240,8 @@ class ReplicaTest {
             Replica.restoreDataDirectory(options, backup);
             replicas[index] = Replica.start(
                     options,
-                    disablePeriodicSnapshots(options.createCoreConfig(state, new ExecutionListener() {})),
+                    setSnapshotInterval(
+                            options.createCoreConfig(state, new ExecutionListener() {}), Duration.ofDays(1)),
                     index == 0 ? state : new ConstantValue(),
                     createTransport(index),
                     new ExecutionListener() {});
@@ -319,7 +320,7 @@ class ReplicaTest {
         return new ReplicaOptions(clusterId, REPLICA_COUNT, index, directory.resolve(name));
     }
 
-    private static CoreConfig disablePeriodicSnapshots(CoreConfig config) {
+    static CoreConfig setSnapshotInterval(CoreConfig config, Duration interval) {
         return new CoreConfig(
                 config.thresholds(),
                 config.self(),
@@ -327,7 +328,7 @@ class ReplicaTest {
                 config.retryWindowMicros(),
                 config.maxBatchCommands(),
                 config.lookahead(),
-                Duration.ofDays(1).toNanos() / 1000,
+                interval.toNanos() / 1000,
                 config.heap(),
                 config.admissionHeadroom(),
                 config.admissionStep(),

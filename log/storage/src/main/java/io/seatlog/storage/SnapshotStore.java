@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,18 +102,27 @@ public final class SnapshotStore {
 
     /** Like {@link #save(List)}. {@code throttle} runs before each write of parts, and may block to delay it. */
     public void save(List<byte[]> parts, Runnable throttle) {
-        failureLatch.runGuarded(() -> replaceSnapshot(parts, false, throttle));
+        save(parts, throttle, _ -> {});
+    }
+
+    /** {@code verifier} gets the index of each part that was written. If it throws, the previous snapshot stays. */
+    public void save(List<byte[]> parts, Runnable throttle, IntConsumer verifier) {
+        failureLatch.runGuarded(() -> replaceSnapshot(parts, false, throttle, verifier));
+    }
+
+    public void saveUrgently(List<byte[]> parts) {
+        saveUrgently(parts, _ -> {});
     }
 
     /**
      * Like {@link #save}, but in larger steps: it finishes sooner, and delays log syncs on the same disk for longer. It may
      * be the last save, so it also rewrites an array that a fault has changed in memory.
      */
-    public void saveUrgently(List<byte[]> parts) {
-        failureLatch.runGuarded(() -> replaceSnapshot(parts, true, () -> {}));
+    public void saveUrgently(List<byte[]> parts, IntConsumer verifier) {
+        failureLatch.runGuarded(() -> replaceSnapshot(parts, true, () -> {}, verifier));
     }
 
-    private void replaceSnapshot(List<byte[]> parts, boolean isUrgent, Runnable throttle) {
+    private void replaceSnapshot(List<byte[]> parts, boolean isUrgent, Runnable throttle, IntConsumer verifier) {
         if (!isWritable) {
             startWriting();
         }
@@ -137,6 +147,7 @@ public final class SnapshotStore {
             StoredPart location = locations.get(part);
             if (location == null) {
                 location = writer.writePart(part);
+                verifier.accept(newParts.size());
             }
             newParts.add(location);
             newLocations.put(part, location);

@@ -10,6 +10,7 @@ import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFeedGrpc;
 import io.seatlog.api.WatchRequest;
 import io.seatlog.client.SeatResult;
+import io.seatlog.command.CheckValues;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.SnapshotStore;
@@ -33,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class DivergedReplicaTest {
     private static final int SEAT_COUNT = 11;
-    private static final int SEAT_BYTES = 16;
+    private static final int SEAT_BYTES = 20;
 
     @TempDir
     Path directory;
@@ -108,9 +109,13 @@ class DivergedReplicaTest {
                     .toList();
             // The headers of the executor, the applier and the inventory precede the first page of seats.
             assertThat(parts.get(3)).hasSize(SEAT_COUNT * SEAT_BYTES);
+            // The check value is correct, as after a wrong computation.
+            long ownership = Long.MIN_VALUE | owner;
+            long state = CheckValues.addWord(CheckValues.addWord(CheckValues.startCheck(seat), ownership), 0);
             ByteBuffer.wrap(parts.get(3))
                     .order(ByteOrder.LITTLE_ENDIAN)
-                    .putLong(seat * SEAT_BYTES, Long.MIN_VALUE | owner);
+                    .putLong(seat * SEAT_BYTES, ownership)
+                    .putInt(seat * SEAT_BYTES + 2 * Long.BYTES, CheckValues.finishCheck(state));
             store.save(parts);
         }
     }

@@ -5,16 +5,21 @@ import static io.seatlog.seats.Transition.SOLD_FLAG;
 
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
+import io.seatlog.command.CorruptedStateException;
+import io.seatlog.command.PartVerifier;
 import io.seatlog.command.StateMachine;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * The seat inventory. A command's keys are seat numbers, and it changes all of its seats or none.
  *
  * <p>Timestamps can decrease, so expiry must be irreversible: every valid command first clears the expired holds on all
  * of its seats, even a read or a command that then fails.
+ *
+ * <p>Each seat has a check value. Whatever reads a damaged seat throws {@link CorruptedStateException}.
  */
 public final class SeatInventory implements StateMachine {
     private static final long NO_EXPIRY = 0;
@@ -22,6 +27,7 @@ public final class SeatInventory implements StateMachine {
     private final int seatCount;
     private final SeatPages pages;
     private final SeatPayload payload = new SeatPayload();
+    private volatile Consumer<CorruptedStateException> corruptionHandler = _ -> {};
 
     @SuppressWarnings("UnusedVariable") // Java has no prefetch instruction; this store keeps the loads alive.
     private long prefetchSink;
@@ -45,10 +51,10 @@ public final class SeatInventory implements StateMachine {
 
     @Override
     public OptionalLong getMaxStateBytes() {
-        return OptionalLong.of((long) SeatPages.SEAT_BYTES * seatCount);
+        return OptionalLong.of((long) SeatRecords.SEAT_BYTES * seatCount);
     }
 
-    /** A page has 8 KiB, and the header one bit per page. */
+    /** A page has 20 KiB, and the header one bit per page. */
     @Override
     public int getMaxSnapshotPartBytes() {
         return 32 << 10;
@@ -56,7 +62,8 @@ public final class SeatInventory implements StateMachine {
 
     /** Returns a seat without clearing its expired hold. Clients must use {@link SeatOperation#READ} instead. */
     public StoredSeat getStoredSeat(int seat) {
-        long ownership = pages.getOwnership(Objects.checkIndex(seat, seatCount));
+        pages.verifySeat(Objects.checkIndex(seat, seatCount));
+        long ownership = pages.getOwnership(seat);
         return new StoredSeat(getState(ownership), ownership & ~SOLD_FLAG, pages.getExpiry(seat));
     }
 
@@ -68,12 +75,23 @@ public final class SeatInventory implements StateMachine {
      * command may show on only some of its seats.
      */
     public byte[] packSeatStates(int firstSeat, int count, long nowMillis) {
-        return pages.packStates(Objects.checkFromIndexSize(firstSeat, count, seatCount), count, nowMillis);
+        try {
+            return pages.packStates(Objects.checkFromIndexSize(firstSeat, count, seatCount), count, nowMillis);
+        } catch (CorruptedStateException exception) {
+            corruptionHandler.accept(exception);
+            throw exception;
+        }
+    }
+
+    /** Sets who stops the replica when {@link #packSeatStates}, which runs outside of it, finds a damaged seat. */
+    public void setCorruptionHandler(Consumer<CorruptedStateException> handler) {
+        corruptionHandler = handler;
     }
 
     /** Makes every hold expire {@code millis} earlier. Only for a copy that is outside any cluster. */
     public void rewindExpiries(long millis) {
         for (int seat = 0; seat < seatCount; seat++) {
+            pages.verifySeat(seat);
             long expiry = pages.getExpiry(seat);
             if (expiry != NO_EXPIRY) {
                 pages.setSeat(seat, pages.getOwnership(seat), Math.max(1, expiry - millis));
@@ -100,6 +118,7 @@ public final class SeatInventory implements StateMachine {
                 SeatResult.writeStatus(result, SeatStatus.INVALID, 0);
                 return;
             }
+            pages.verifySeat((int) key);
             irregularities |=
                     (pages.getOwnership((int) key) ^ expectedOwnership) | getExpiredFlag((int) key, nowMillis);
         }
@@ -187,7 +206,7 @@ public final class SeatInventory implements StateMachine {
         long sum = 0;
         for (int index = 0; index < keyCount; index++) {
             if (isSeat(keys[index])) {
-                sum += pages.getOwnership((int) keys[index]);
+                sum += pages.prefetchSeat((int) keys[index]);
             }
         }
         prefetchSink = sum;
@@ -196,6 +215,11 @@ public final class SeatInventory implements StateMachine {
     @Override
     public List<byte[]> captureSnapshot() {
         return pages.captureSnapshot();
+    }
+
+    @Override
+    public PartVerifier createSnapshotVerifier(List<byte[]> parts) {
+        return SeatSnapshots.createVerifier(parts, seatCount);
     }
 
     /** @throws IllegalArgumentException if the snapshot is malformed or has another seat count; nothing changes then */

@@ -1,62 +1,74 @@
 package io.seatlog.seats;
 
-import io.seatlog.command.ByteReader;
-import io.seatlog.command.ByteWriter;
+import static io.seatlog.seats.SeatRecords.PAGE_SHIFT;
+import static io.seatlog.seats.SeatRecords.SEATS_PER_PAGE;
+
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
-/**
- * Two little-endian longs per seat, the ownership and the expiry, in copy-on-write pages. Both are initially 0.
- *
- * <p>A snapshot is a header (version byte, seat count as a varint, bit set of the written pages), then those pages.
- */
+/** The {@link SeatRecords} in copy-on-write pages. The ownership and the expiry of a seat are initially 0. */
 final class SeatPages {
-    private static final int FORMAT_VERSION = 1;
-    private static final VarHandle LONG_VIEW =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    /** Has no bytes, since one flipped bit in a shared page of zeros would change many seats. */
+    static final byte[] UNWRITTEN_PAGE = {};
+
     private static final VarHandle PAGE_VIEW = MethodHandles.arrayElementVarHandle(byte[][].class);
-    static final int SEAT_BYTES = 2 * Long.BYTES;
-    // Small pages spread the copying after a snapshot over many commands; see journal/seat-pages.md.
-    private static final int PAGE_SHIFT = 9;
-    private static final int SEATS_PER_PAGE = 1 << PAGE_SHIFT;
-    private static final byte[] UNWRITTEN_PAGE = new byte[SEATS_PER_PAGE * SEAT_BYTES];
 
     private final int seatCount;
     private final byte[][] pages;
-    // False for a page that a snapshot references, and for UNWRITTEN_PAGE.
-    private boolean[] writable;
-    private BitSet writtenPages = new BitSet();
+
+    /** Equals {@link #pages} where no snapshot has the page. A flag could flip, and let a write change a snapshot. */
+    private byte[][] writablePages;
+
+    /** A sequence lock, odd during a write. With it, another thread tells a torn read from a damaged record. */
+    private final AtomicLong writeSequence = new AtomicLong();
 
     SeatPages(int seatCount) {
         this.seatCount = seatCount;
         pages = new byte[Math.ceilDiv(seatCount, SEATS_PER_PAGE)][];
-        writable = new boolean[pages.length];
+        writablePages = new byte[pages.length][];
         Arrays.fill(pages, UNWRITTEN_PAGE);
     }
 
+    /** Must precede the getters. */
+    void verifySeat(int seat) {
+        byte[] page = pages[seat >>> PAGE_SHIFT];
+        if (page.length > 0) {
+            SeatRecords.verifyRecord(page, seat);
+        }
+    }
+
     long getOwnership(int seat) {
-        return (long) LONG_VIEW.get(pages[seat >>> PAGE_SHIFT], getOffset(seat));
+        byte[] page = pages[seat >>> PAGE_SHIFT];
+        return page.length == 0 ? 0 : SeatRecords.readOwnership(page, seat);
     }
 
     long getExpiry(int seat) {
-        return (long) LONG_VIEW.get(pages[seat >>> PAGE_SHIFT], getOffset(seat) + Long.BYTES);
+        byte[] page = pages[seat >>> PAGE_SHIFT];
+        return page.length == 0 ? 0 : SeatRecords.readExpiry(page, seat);
+    }
+
+    /** Loads both ends of the record, which can span two cache lines. The result has no meaning. */
+    long prefetchSeat(int seat) {
+        byte[] page = pages[seat >>> PAGE_SHIFT];
+        return page.length == 0 ? 0 : SeatRecords.readOwnership(page, seat) + SeatRecords.readCheck(page, seat);
     }
 
     void setSeat(int seat, long ownership, long expiry) {
         int pageIndex = seat >>> PAGE_SHIFT;
-        if (!writable[pageIndex]) {
-            PAGE_VIEW.setRelease(pages, pageIndex, Arrays.copyOf(pages[pageIndex], getPageBytes(pageIndex)));
-            writable[pageIndex] = true;
-            writtenPages.set(pageIndex);
-        }
         byte[] page = pages[pageIndex];
-        LONG_VIEW.set(page, getOffset(seat), ownership);
-        LONG_VIEW.set(page, getOffset(seat) + Long.BYTES, expiry);
+        if (page != writablePages[pageIndex]) {
+            page = page.length == 0 ? SeatRecords.createPage(pageIndex, seatCount) : page.clone();
+            PAGE_VIEW.setRelease(pages, pageIndex, page);
+            writablePages[pageIndex] = page;
+        }
+        long sequence = writeSequence.getPlain();
+        writeSequence.setOpaque(sequence | 1);
+        VarHandle.storeStoreFence();
+        SeatRecords.writeRecord(page, seat, ownership, expiry);
+        writeSequence.setRelease((sequence | 1) + 1);
     }
 
     /** Implements {@link SeatInventory#packSeatStates}, on any thread. */
@@ -65,74 +77,53 @@ final class SeatPages {
         for (int index = 0; index < count; ) {
             byte[] page = (byte[]) PAGE_VIEW.getAcquire(pages, (firstSeat + index) >>> PAGE_SHIFT);
             int endIndex = Math.min(count, ((firstSeat + index) | (SEATS_PER_PAGE - 1)) + 1 - firstSeat);
-            for (; index < endIndex; index++) {
-                int offset = getOffset(firstSeat + index);
-                long ownership = (long) LONG_VIEW.get(page, offset);
-                long expiry = (long) LONG_VIEW.get(page, offset + Long.BYTES);
-                // Sign bits replace unpredictable branches. Amid setSeat, an owner without an expiry counts as held,
-                // which the seat either was or is about to be.
-                long heldFlag = (-ownership & ~ownership & ((expiry - 1) | (nowMillis - expiry))) >>> 63;
-                long soldFlag = ownership >>> 63;
-                states[index >>> 2] |= (byte) ((heldFlag | (soldFlag << 1)) << (2 * (index & 3)));
+            for (index = page.length == 0 ? endIndex : index; index < endIndex; index++) {
+                states[index >>> 2] |= (byte) (readState(page, firstSeat + index, nowMillis) << (2 * (index & 3)));
             }
         }
         return states;
     }
 
-    private static int getOffset(int seat) {
-        return (seat & (SEATS_PER_PAGE - 1)) * SEAT_BYTES;
+    private long readState(byte[] page, int seat, long nowMillis) {
+        long ownership = SeatRecords.readOwnership(page, seat);
+        long expiry = SeatRecords.readExpiry(page, seat);
+        return SeatRecords.readCheck(page, seat) == SeatRecords.computeCheck(seat, ownership, expiry)
+                ? computeState(ownership, expiry, nowMillis)
+                : readStateBetweenWrites(page, seat, nowMillis);
     }
 
-    private int getPageBytes(int pageIndex) {
-        return Math.min(SEATS_PER_PAGE, seatCount - (pageIndex << PAGE_SHIFT)) * SEAT_BYTES;
+    private long readStateBetweenWrites(byte[] page, int seat, long nowMillis) {
+        while (true) {
+            long sequence = writeSequence.getAcquire();
+            long ownership = SeatRecords.readOwnership(page, seat);
+            long expiry = SeatRecords.readExpiry(page, seat);
+            if (SeatRecords.readCheck(page, seat) == SeatRecords.computeCheck(seat, ownership, expiry)) {
+                return computeState(ownership, expiry, nowMillis);
+            }
+            VarHandle.loadLoadFence();
+            if (sequence % 2 == 0 && sequence == writeSequence.getOpaque()) {
+                throw SeatRecords.describeCorruption(seat);
+            }
+            Thread.onSpinWait();
+        }
+    }
+
+    /** Sign bits replace unpredictable branches. */
+    private static long computeState(long ownership, long expiry, long nowMillis) {
+        long heldFlag = (-ownership & ~ownership & (nowMillis - expiry)) >>> 63;
+        return heldFlag | ((ownership >>> 63) << 1);
     }
 
     List<byte[]> captureSnapshot() {
-        writable = new boolean[pages.length];
-        byte[] bitmap = writtenPages.toByteArray();
-        var header = new ByteWriter(16 + bitmap.length);
-        header.writeByte(FORMAT_VERSION);
-        header.writeVarint(seatCount);
-        header.writeBytes(bitmap, 0, bitmap.length);
-        List<byte[]> parts = new ArrayList<>(1 + pages.length);
-        parts.add(header.toByteArray());
-        // This method runs too rarely to be compiled, so it copies runs of pages in bulk.
-        for (int start = writtenPages.nextSetBit(0); start >= 0; ) {
-            int end = writtenPages.nextClearBit(start);
-            parts.addAll(Arrays.asList(Arrays.copyOfRange(pages, start, end)));
-            start = writtenPages.nextSetBit(end);
-        }
-        return parts;
+        writablePages = new byte[pages.length][];
+        return SeatSnapshots.encodePages(pages, seatCount);
     }
 
     void restoreSnapshot(List<byte[]> parts) {
-        if (parts.isEmpty()) {
-            throw new IllegalArgumentException("seat snapshot has no header");
-        }
-        ByteReader header = ByteReader.wrap(parts.getFirst());
-        header.expectVarint("seat snapshot format version", FORMAT_VERSION);
-        header.expectVarint("seat snapshot seatCount", seatCount);
-        BitSet restoredIndexes = BitSet.valueOf(header.readBytes(header.getRemaining()));
-        checkField("page count", parts.size() - 1, restoredIndexes.cardinality());
-        byte[][] restoredPages = new byte[pages.length][];
-        int partIndex = 1;
+        byte[][] restoredPages = SeatSnapshots.decodePages(parts, seatCount);
         for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-            restoredPages[pageIndex] = UNWRITTEN_PAGE;
-            if (restoredIndexes.get(pageIndex)) {
-                restoredPages[pageIndex] = parts.get(partIndex++);
-                checkField("page length", restoredPages[pageIndex].length, getPageBytes(pageIndex));
-            }
+            PAGE_VIEW.setRelease(pages, pageIndex, restoredPages[pageIndex]);
         }
-        checkField("part count", parts.size(), partIndex);
-        System.arraycopy(restoredPages, 0, pages, 0, pages.length);
-        writtenPages = restoredIndexes;
-        Arrays.fill(writable, false);
-    }
-
-    private static void checkField(String fieldName, long actual, long expected) {
-        if (actual != expected) {
-            throw new IllegalArgumentException(
-                    "seat snapshot has " + fieldName + " " + actual + "; expected " + expected);
-        }
+        writablePages = new byte[pages.length][];
     }
 }

@@ -51,7 +51,25 @@ class SeatFormatTest {
     @Test
     void writesGoldenSnapshot() {
         assertThat(createDriver(2).inventory().captureSnapshot().stream().map(HEX::formatHex))
-                .containsExactly("010201", "00".repeat(16) + "2a00000000000000" + "0001000000000000");
+                .containsExactly(
+                        "020201" + "a479effb",
+                        "00".repeat(16) + "c18f5a71" + "2a00000000000000" + "0001000000000000" + "3c722324");
+    }
+
+    @Test
+    void restoresSnapshotWithoutCheckValues() {
+        // Of 1,537 seats, the second and the fourth page of 512 are written.
+        String heldSeat = "2a00000000000000" + "0001000000000000";
+        List<byte[]> parts = List.of(
+                HEX.parseHex("01810c0a"), HEX.parseHex(heldSeat + "00".repeat(511 * 16)), HEX.parseHex(heldSeat));
+        var expected = new InventoryDriver(new SeatInventory(1537));
+        expected.runCommand(0, SeatOperation.HOLD, 42, 256, 512, 1536);
+        var inventory = new SeatInventory(1537);
+
+        inventory.restoreSnapshot(parts);
+
+        assertThat(inventory.captureSnapshot().toArray())
+                .isEqualTo(expected.inventory().captureSnapshot().toArray());
     }
 
     @Test
@@ -71,7 +89,7 @@ class SeatFormatTest {
 
     @ParameterizedTest
     @CsvSource({
-        "020201, format version is 2; expected 1",
+        "030201, format version is 3; expected 1 to 2",
         "010301, seatCount is 3; expected 2",
         "010201, page count 0; expected 1",
         "010201 00, page length 1; expected 32",

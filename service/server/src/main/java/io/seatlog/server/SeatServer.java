@@ -131,6 +131,7 @@ public final class SeatServer implements AutoCloseable {
         } catch (WrongOwnerException exception) {
             throw createWrongOwnerError(config, name, dataDirectory, exception);
         }
+        inventory.setCorruptionHandler(replica::stopAfterFailure);
         try {
             config.emulation()
                     .ifPresent(emulation -> services.add(GrpcService.create(

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.CheckedParts;
 import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.ResultSums;
@@ -84,6 +85,16 @@ public record Snapshot(
         return executedCommands.isEmpty()
                 ? watermark
                 : executedCommands.lastKey().timestamp();
+    }
+
+    /**
+     * Verifies the check values of one of the {@link #encodeParts} of a captured snapshot. Call it after the part has been
+     * copied, and before the copy is committed or sent.
+     */
+    public void verifyEncodedPart(int partIndex) {
+        if (partIndex > 0) {
+            CheckedParts.getVerifier(applierParts).verifyPart(partIndex - 1);
+        }
     }
 
     /** Returns the form for disk and wire: a header, followed by {@link #applierParts}. */

@@ -1,7 +1,9 @@
 package io.seatlog.replica.pipeline;
 
 import com.google.common.base.Ticker;
+import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
+import io.seatlog.command.CheckedParts;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
@@ -65,6 +67,7 @@ public final class Pipeline implements CommandLog {
         // prolong that.
         snapshots = environment.scheduleStage(new SnapshotStage(
                 store,
+                snapshot -> verifyPeerSnapshot(stateMachine, snapshot.applierParts()),
                 snapshotPacer,
                 () -> isStopping || protocol.isSnapshotUrgent(),
                 // A laggard must vote again whatever its listener waits for.
@@ -165,6 +168,13 @@ public final class Pipeline implements CommandLog {
         LogStatus status = protocol.getStatus();
         return status.state() == LogStatus.State.STOPPING
                 && status.metrics().getOrDefault(Metric.IN_FLIGHT_COMMANDS, 0L) == 0;
+    }
+
+    /** The store verifies a captured snapshot. A peer's has been in this memory for the whole transfer. */
+    private static void verifyPeerSnapshot(StateMachine stateMachine, List<byte[]> parts) {
+        if (!(parts instanceof CheckedParts)) {
+            CommandApplier.createSnapshotVerifier(stateMachine, parts).verifyParts(parts.size());
+        }
     }
 
     private StageDelay measureStageDelay() {

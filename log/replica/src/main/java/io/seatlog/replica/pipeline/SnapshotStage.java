@@ -13,6 +13,7 @@ final class SnapshotStage implements Stage<Snapshot> {
     private static final long DURABILITY_POLL_MICROS = 50_000;
 
     private final DurableStore store;
+    private final Consumer<Snapshot> verifySnapshot;
     private final SnapshotPacer snapshotPacer;
     private final BooleanSupplier isUrgent;
     private final Predicate<Snapshot> canReplacePredecessor;
@@ -21,11 +22,13 @@ final class SnapshotStage implements Stage<Snapshot> {
 
     SnapshotStage(
             DurableStore store,
+            Consumer<Snapshot> verifySnapshot,
             SnapshotPacer snapshotPacer,
             BooleanSupplier isUrgent,
             Predicate<Snapshot> canReplacePredecessor,
             Consumer<Snapshot> onSaved) {
         this.store = store;
+        this.verifySnapshot = verifySnapshot;
         this.snapshotPacer = snapshotPacer;
         this.isUrgent = isUrgent;
         this.canReplacePredecessor = canReplacePredecessor;
@@ -47,6 +50,7 @@ final class SnapshotStage implements Stage<Snapshot> {
         waitingSnapshots.addAll(snapshots);
         while (!waitingSnapshots.isEmpty() && canReplacePredecessor.test(waitingSnapshots.element())) {
             Snapshot snapshot = waitingSnapshots.remove();
+            verifySnapshot.accept(snapshot);
             if (isUrgent.getAsBoolean()) {
                 store.saveSnapshotUrgently(snapshot);
             } else {

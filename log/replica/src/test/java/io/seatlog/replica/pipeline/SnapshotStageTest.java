@@ -20,6 +20,7 @@ class SnapshotStageTest implements DurableStore {
     void snapshotWaitsUntilItMayReplaceItsPredecessor() {
         var stage = new SnapshotStage(
                 this,
+                _ -> {},
                 new SnapshotPacer(Ticker.systemTicker()),
                 () -> false,
                 snapshot -> snapshot.getHorizon() <= durableMicros,

@@ -32,6 +32,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * A verified backup on disk: a line with the format version, the length-delimited {@link BackupChunk}s, and the SHA-256
@@ -61,9 +62,9 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
                 Iterators.singletonIterator(
                         BackupChunk.newBuilder().setHeader(completeHeader).build()),
                 Iterators.transform(
-                        backup.parts().iterator(),
-                        part -> BackupChunk.newBuilder()
-                                .setPart(UnsafeByteOperations.unsafeWrap(part))
+                        IntStream.range(0, backup.parts().size()).iterator(),
+                        partIndex -> BackupChunk.newBuilder()
+                                .setPart(UnsafeByteOperations.unsafeWrap(backup.readVerifiedPart(partIndex)))
                                 .build()));
     }
 

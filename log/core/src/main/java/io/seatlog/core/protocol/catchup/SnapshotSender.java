@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves snapshots to lagging peers. Each is captured on request and sent from memory. */
@@ -37,6 +38,7 @@ public final class SnapshotSender {
     private static final class Transfer {
         final long snapshotId;
         final long byteCount;
+        final int[] firstPartIndexes;
 
         /** Null once {@link #packs} is empty. */
         @Nullable
@@ -59,6 +61,18 @@ public final class SnapshotSender {
             this.watermark = snapshot.watermark();
             this.capture = capture;
             this.packs = SnapshotPacks.groupParts(snapshot.encodeParts());
+            firstPartIndexes = new int[packs.size() + 1];
+            for (int index = 0; index < packs.size(); index++) {
+                firstPartIndexes[index + 1] =
+                        firstPartIndexes[index] + packs.get(index).size();
+            }
+        }
+
+        byte[] encodePack(int packIndex) {
+            byte[] pack = SnapshotPacks.encodePack(packs.get(packIndex));
+            IntStream.range(firstPartIndexes[packIndex], firstPartIndexes[packIndex + 1])
+                    .forEach(Objects.requireNonNull(capture).snapshot::verifyEncodedPart);
+            return pack;
         }
 
         void releaseSnapshot() {
@@ -247,11 +261,6 @@ public final class SnapshotSender {
         transfer.hasSentLastPart |= index == transfer.packs.size() - 1;
         transfer.requestedAt = clock.getMonotonicMicros();
         outbox.sendBulk(
-                peer,
-                new SnapshotPart(
-                        transfer.snapshotId,
-                        index,
-                        transfer.packs.size(),
-                        SnapshotPacks.encodePack(transfer.packs.get(index))));
+                peer, new SnapshotPart(transfer.snapshotId, index, transfer.packs.size(), transfer.encodePack(index)));
     }
 }
