@@ -14,10 +14,11 @@ each send 2 MiB of a 3 MiB message to a replica with 256 MiB of direct memory. W
 | A timeout per message | Bounds the duration, not the memory. Not built |
 | An allocator per connection | Exact, but it wraps every buffer on the per-command path. Not built |
 | A `ServerStreamTracer` that counts fragments, and eviction of the largest connections | The replica survives the test with at most 8 of those connections open, but not [four others](#what-a-tracer-does-not-see) |
-| The tracer, and a listener that sees each DATA frame before gRPC does | On main |
+| The tracer, and a listener that counts each DATA frame as a receive buffer | Released in 0.4.0. It [disconnected valid clients](#an-estimate-that-disconnected-valid-clients) |
+| The same listener copies each frame to the heap | On main |
 | Counting each call without a complete message as one buffer | Would evict idle streams, and miss a prefix after the first message. Not built |
 
-A fragment is a slice that retains its whole receive buffer, so counting payload bytes would miss small fragments between
+In 0.4.0 a fragment was a slice that retained its whole receive buffer, so counting payload bytes would miss small fragments between
 other traffic. Each counts as 64 KiB instead, which overestimates a large message fourfold. The limit is only a quarter of
 the direct memory, because Netty can merge two reads into a larger buffer, and closed connections release theirs later.
 
@@ -45,6 +46,20 @@ jobs (load average over 20); the difference is within the noise:
 |---|---|---|
 | Tracer alone | 193,000, 174,000, 198,000 | 8,490 to 8,570 |
 | With the frame listener | 187,000, 196,000, 180,000 | 8,510 to 8,560 |
+
+## An estimate that disconnected valid clients
+
+gRPC for Node.js sends a call's END_STREAM in a later frame than its message. In a burst, each message of 49 bytes thus
+counted as 64 KiB, and 1,024 calls reached the limit of a small heap: the whole connection was closed. The wrong guess was
+that only a faulty client delays a half-close.
+
+Each frame is now copied to the heap, so the count is the real size, and the three rules that guessed at gRPC's slices are
+gone. The copy is about 36 bytes per streamed command; its time was not measured. Copying only the frames that gRPC retains
+would need a buffer that can swap its memory, or a second parser of the prefixes. Neither was built.
+
+Exact counts were not enough: 32,768 open calls, which the server's own setting permits, take the whole 64 MiB. So a
+connection above its share of the budget has its unary calls refused before gRPC creates them. The share is per connection,
+because one stalled client would otherwise get everybody's calls refused.
 
 ## Not counted
 

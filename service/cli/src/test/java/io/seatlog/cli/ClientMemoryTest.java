@@ -106,7 +106,9 @@ class ClientMemoryTest extends SmallReplicaFixture {
     @Test
     void countsOpenCallsAndClosesConnectionsWithOnlyHealthCallsFirst() throws IOException {
         StallingClient largestClient = connectClient();
-        largestClient.sendIncompleteMessage(512, 1);
+        for (int index = 0; index < 16; index++) {
+            largestClient.sendIncompleteMessage(128, StallingClient.FRAME_BYTES);
+        }
         List<StallingClient> watchers = List.of(connectClient(), connectClient(), connectClient());
 
         for (StallingClient watcher : watchers) {

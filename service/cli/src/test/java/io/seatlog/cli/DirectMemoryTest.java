@@ -2,19 +2,14 @@ package io.seatlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Futures;
-import io.grpc.ManagedChannel;
-import io.seatlog.api.Command;
 import io.seatlog.api.SeatLogGrpc;
-import io.seatlog.client.ClientCredentials;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
+import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,10 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Netty and gRPC catch an OutOfMemoryError, and close only the connection on which it was thrown. */
 @Timeout(120)
 class DirectMemoryTest {
-    // Too little for the smallest limit on incomplete messages, which admits 16 MiB of payload.
+    // Too little for the smallest limit on unsent responses.
     private static final int DIRECT_MEMORY_MIB = 16;
-    private static final int REQUEST_MIB = 3;
-    private static final int CONCURRENT_REQUEST_COUNT = 16;
 
     @Test
     void exhaustionOnAnEventLoopEndsTheReplica(@TempDir Path directory) throws Exception {
@@ -40,7 +33,7 @@ class DirectMemoryTest {
         try (var cluster = LocalCluster.open(directory.resolve("data"), options)) {
             ReplicaConfig replica = cluster.getConfig().replicas().getFirst();
 
-            sendLargeRequests(replica);
+            requestLargeResponses(replica);
             while (cluster.isRunning(replica.name())) {
                 Thread.sleep(20);
             }
@@ -50,21 +43,17 @@ class DirectMemoryTest {
         }
     }
 
-    /** HTTP/2 interleaves the requests, and the replica keeps each in direct memory until it is complete. */
-    private static void sendLargeRequests(ReplicaConfig replica) throws Exception {
-        Command command =
-                Command.newBuilder().setRequestId("0".repeat(REQUEST_MIB << 20)).build();
-        ManagedChannel channel = ClientCredentials.PLAINTEXT
-                .createChannelBuilder(replica.host(), replica.grpcPort())
-                .build();
-        try {
-            var stub = SeatLogGrpc.newFutureStub(channel).withDeadlineAfter(Duration.ofSeconds(60));
-            Futures.successfulAsList(Stream.generate(() -> stub.submit(command))
-                            .limit(CONCURRENT_REQUEST_COUNT)
-                            .toList())
-                    .get();
-        } finally {
-            channel.shutdownNow();
+    /** The replica keeps the errors of these commands in direct memory, because the client's window is closed. */
+    private static void requestLargeResponses(ReplicaConfig replica) {
+        try (var client = new StallingClient(replica)) {
+            client.setStreamWindow(0);
+            for (int index = 0; index < 16; index++) {
+                client.startCall(SeatLogGrpc.getSubmitStreamMethod());
+                client.writeMessage(StallingClient.createInvalidBatch(32_768), false);
+                client.awaitPingResponse();
+            }
+        } catch (IOException _) {
+            // The replica has ended.
         }
     }
 }

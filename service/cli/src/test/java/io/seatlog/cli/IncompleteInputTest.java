@@ -11,7 +11,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.seatlog.api.Command;
 import io.seatlog.api.CommandBatch;
+import io.seatlog.api.Operation;
+import io.seatlog.api.Result;
 import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.Status;
+import io.seatlog.client.RequestIds;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Clients stall in the middle of gRPC messages. The replica has 256 MiB of direct memory, so its limit is 64 MiB. */
 class IncompleteInputTest extends SmallReplicaFixture {
     private static final int FRAME_BYTES = StallingClient.FRAME_BYTES;
-    private static final int PREFIX_BYTES = 5;
+    private static final int PREFIX_BYTES = StallingClient.PREFIX_BYTES;
     private static final int LIMIT_BUFFER_COUNT = 1024;
     private static final int MESSAGE_BYTES = StallingClient.MESSAGE_BYTES;
     private static final Command LARGE_COMMAND =
@@ -35,7 +39,7 @@ class IncompleteInputTest extends SmallReplicaFixture {
         StallingClient largeClient = connectClient();
 
         assertThatThrownBy(() -> {
-                    for (int index = 0; index < 16; index++) {
+                    for (int index = 0; index < 33; index++) {
                         largeClient.sendIncompleteMessage(128, FRAME_BYTES);
                     }
                 })
@@ -57,36 +61,49 @@ class IncompleteInputTest extends SmallReplicaFixture {
             }
         }
 
-        // Each connection counts as 8 MiB.
-        assertThat(clients.stream().filter(StallingClient::isConnected).count()).isBetween(1L, 8L);
-    }
-
-    @Test
-    void countsASmallFragmentAsAReceiveBuffer() throws IOException {
-        StallingClient client = connectClient();
-
-        assertThatThrownBy(() -> {
-                    for (int index = 0; index < 1025; index++) {
-                        client.sendIncompleteMessage(1, 1);
-                    }
-                })
-                .isInstanceOf(IOException.class);
+        // Each connection holds 2 MiB.
+        assertThat(clients.stream().filter(StallingClient::isConnected).count()).isBetween(1L, 32L);
     }
 
     /** The first byte of a prefix, and a complete request of two bytes without a half-close. */
     @ParameterizedTest
     @ValueSource(strings = {"00", "00000000020a00"})
-    void survivesStalledCallsThatTogetherExceedTheDirectMemory(String hexBytes) throws IOException {
+    void smallFramesOfStalledCallsRetainNoReceiveBuffers(String hexBytes) throws IOException {
         StallingClient client = connectClient();
 
-        assertThatThrownBy(() -> {
-                    for (int index = 0; index < 8192; index++) {
-                        client.startCall(HealthGrpc.getCheckMethod());
-                        client.writeData(ByteBufUtil.decodeHexDump(hexBytes));
-                        client.fillReceiveBuffer();
-                    }
-                })
-                .isInstanceOf(IOException.class);
+        // Their receive buffers would exceed the direct memory.
+        for (int index = 0; index < 8192; index++) {
+            client.startCall(HealthGrpc.getCheckMethod());
+            client.writeData(ByteBufUtil.decodeHexDump(hexBytes));
+            client.fillReceiveBuffer();
+        }
+
+        assertThat(client.isConnected()).isTrue();
+    }
+
+    /** gRPC for Node.js ends a call with a frame of its own. The last case has as many calls as a connection can. */
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 32_768})
+    void answersEveryUnaryCallOfABurst(int callCount) throws IOException {
+        byte[] command = Command.newBuilder()
+                .setRequestId(RequestIds.createRequestId().toString())
+                .setOperation(Operation.RELEASE)
+                .addSeats(1)
+                .setOwner(1)
+                .build()
+                .toByteArray();
+        StallingClient client = connectClient();
+
+        for (int index = 0; index < callCount; index++) {
+            client.startCall(SeatLogGrpc.getSubmitMethod());
+            client.writeMessage(command, false);
+        }
+        client.halfCloseCalls(callCount);
+
+        assertThat(client.readResults(callCount))
+                .extracting(Result::getStatus)
+                .contains(Status.NOT_HELD)
+                .isSubsetOf(Status.NOT_HELD, Status.OVERLOADED);
     }
 
     @Test
@@ -107,18 +124,18 @@ class IncompleteInputTest extends SmallReplicaFixture {
     /** The first frame also holds an empty message, which is a valid batch. */
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
-    void countsEachFragmentOfAPrefixAfterAMessage(int fragmentCount) throws IOException {
+    void fragmentsOfAPrefixAfterAMessageRetainNoReceiveBuffers(int fragmentCount) throws IOException {
         StallingClient client = connectClient();
 
-        for (int callIndex = 0; callIndex <= LIMIT_BUFFER_COUNT / fragmentCount; callIndex++) {
+        for (int callIndex = 0; callIndex < 8192 / fragmentCount; callIndex++) {
             client.startCall(SeatLogGrpc.getSubmitStreamMethod());
-            client.writeData(new byte[PREFIX_BYTES + 1]);
-            for (int index = 1; index < fragmentCount; index++) {
-                client.writeData(new byte[1]);
+            for (int index = 0; index < fragmentCount; index++) {
+                client.writeData(new byte[index == 0 ? PREFIX_BYTES + 1 : 1]);
+                client.fillReceiveBuffer();
             }
         }
 
-        assertThat(client.isConnected()).isFalse();
+        assertThat(client.isConnected()).isTrue();
     }
 
     @Test
@@ -163,8 +180,15 @@ class IncompleteInputTest extends SmallReplicaFixture {
         }
 
         client.setStreamWindow(Http2CodecUtil.MAX_INITIAL_WINDOW_SIZE);
+        client.awaitPingResponse();
 
-        assertThat(client.awaitDisconnection()).isTrue();
+        // The streams hold 48 MiB.
+        assertThatThrownBy(() -> {
+                    for (int index = 0; index < 9; index++) {
+                        client.sendIncompleteMessage(128, FRAME_BYTES);
+                    }
+                })
+                .isInstanceOf(IOException.class);
     }
 
     @Test
@@ -217,7 +241,7 @@ class IncompleteInputTest extends SmallReplicaFixture {
     void cancelledMessagesNoLongerCount() throws IOException {
         StallingClient client = connectClient();
 
-        for (int index = 0; index < 16; index++) {
+        for (int index = 0; index < 64; index++) {
             client.sendIncompleteMessage(128, FRAME_BYTES);
             client.cancelCall();
         }

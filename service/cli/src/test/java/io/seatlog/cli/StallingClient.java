@@ -2,6 +2,7 @@ package io.seatlog.cli;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import io.grpc.health.v1.HealthGrpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -17,18 +18,21 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.Operation;
+import io.seatlog.api.Result;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.config.ReplicaConfig;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.GZIPOutputStream;
 
 /** Writes HTTP/2 frames, since a gRPC client cannot send a part of a message. */
 final class StallingClient implements AutoCloseable {
+    static final int PREFIX_BYTES = 5;
     static final int FRAME_BYTES = 16 << 10;
     static final int MESSAGE_BYTES = 3 << 20;
 
@@ -52,7 +56,8 @@ final class StallingClient implements AutoCloseable {
 
     /** Starts a call, and returns once the replica has read the fragments. They must fit the flow control window. */
     void sendIncompleteMessage(int fragmentCount, int fragmentBytes) throws IOException {
-        startCall(SeatLogGrpc.getSubmitMethod());
+        // A unary call would be refused before the limit is reached.
+        startCall(SeatLogGrpc.getSubmitStreamMethod());
         writePrefix(MESSAGE_BYTES, false);
         for (int index = 0; index < fragmentCount; index++) {
             writeData(new byte[fragmentBytes]);
@@ -61,7 +66,7 @@ final class StallingClient implements AutoCloseable {
     }
 
     void sendCompleteMessage(byte[] message) throws IOException {
-        startCall(SeatLogGrpc.getSubmitMethod());
+        startCall(HealthGrpc.getCheckMethod());
         writeMessage(message, false);
         awaitPingResponse();
     }
@@ -147,19 +152,31 @@ final class StallingClient implements AutoCloseable {
                 Unpooled.buffer().writeBoolean(isCompressed).writeInt(messageBytes)));
     }
 
-    /** Sends nothing. Returns false if the connection stays open and silent for 20 s. */
-    boolean awaitDisconnection() {
-        try {
-            socket.setSoTimeout(20_000);
-            socket.getInputStream().transferTo(OutputStream.nullOutputStream());
-            return true;
-        } catch (IOException exception) {
-            return !(exception instanceof SocketTimeoutException);
+    void halfCloseCall() {
+        halfCloseCalls(1);
+    }
+
+    /** Half-closes the last {@code callCount} calls. */
+    void halfCloseCalls(int callCount) {
+        for (int id = streamId - 2 * (callCount - 1); id <= streamId; id += 2) {
+            var _ = writer.writeData(context, id, Unpooled.EMPTY_BUFFER, 0, true, context.newPromise());
         }
     }
 
-    void halfCloseCall() {
-        var _ = writer.writeData(context, streamId, Unpooled.EMPTY_BUFFER, 0, true, context.newPromise());
+    /** Sends the pending frames, and reads responses of Submit, each of which has one DATA frame. */
+    List<Result> readResults(int resultCount) throws IOException {
+        sendFrames();
+        var input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+        List<Result> results = new ArrayList<>();
+        while (results.size() < resultCount) {
+            int lengthAndType = input.readInt();
+            input.skipNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH - Integer.BYTES);
+            var payload = ByteString.copyFrom(input.readNBytes(lengthAndType >>> 8));
+            if ((byte) lengthAndType == Http2FrameTypes.DATA) {
+                results.add(Result.parseFrom(payload.substring(PREFIX_BYTES)));
+            }
+        }
+        return results;
     }
 
     void cancelCall() {

@@ -13,10 +13,13 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCalls;
 import io.seatlog.api.ChangeFeedGrpc;
+import io.seatlog.api.Command;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.GetStatusRequest;
+import io.seatlog.api.Operation;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.SeatMapsGrpc;
+import io.seatlog.api.Status;
 import io.seatlog.api.WatchRequest;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
@@ -26,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +118,46 @@ class ClientIsolationTest {
 
         waitUntil(() -> isServed(BackupsGrpc.getDownloadMethod(), download));
         waitUntil(() -> isServed(ChangeFeedGrpc.getWatchMethod(), watch));
+    }
+
+    @Test
+    void endsOnlyTheStalledBackupOfASharedConnection() throws Exception {
+        var seats = SeatLogGrpc.newBlockingStub(healthyChannel);
+        // Seats on many pages make the backup larger than the window of its stream.
+        for (int index = 0; index < 8; index++) {
+            var hold = Command.newBuilder()
+                    .setRequestId(FrontEndFixture.createRequestId())
+                    .setOperation(Operation.HOLD)
+                    .setOwner(1)
+                    .setTtlMs(600_000);
+            for (int page = 0; page < 64; page++) {
+                hold.addSeats((64 * index + page) << 13);
+            }
+            waitUntil(() -> seats.submit(hold.build()).getStatus() == Status.OK);
+        }
+        var feed = ChangeFeedGrpc.newBlockingStub(healthyChannel).watch(WatchRequest.getDefaultInstance());
+        assertThat(feed.hasNext()).isTrue();
+        var feedEnd = CompletableFuture.runAsync(() -> feed.forEachRemaining(_ -> {}), Thread::startVirtualThread);
+        var download = DownloadRequest.getDefaultInstance();
+        var stalledEnd = new CompletableFuture<io.grpc.Status.Code>();
+        var stalled = healthyChannel.newCall(BackupsGrpc.getDownloadMethod(), CallOptions.DEFAULT);
+        stalled.start(
+                new ClientCall.Listener<>() {
+                    @Override
+                    public void onClose(io.grpc.Status status, Metadata trailers) {
+                        stalledEnd.complete(status.getCode());
+                    }
+                },
+                new Metadata());
+        stalled.sendMessage(download);
+        stalled.halfClose();
+        assertThat(isServed(BackupsGrpc.getDownloadMethod(), download)).isFalse();
+
+        waitUntil(() -> isServed(BackupsGrpc.getDownloadMethod(), download));
+
+        stalled.request(Integer.MAX_VALUE);
+        assertThat(stalledEnd.join()).isEqualTo(io.grpc.Status.Code.CANCELLED);
+        assertThat(feedEnd).isNotDone();
     }
 
     @Test

@@ -25,6 +25,7 @@ import io.seatlog.server.submission.RequestIds;
 import io.seatlog.server.submission.StreamCodec;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -255,7 +256,7 @@ class GrpcStreamTest extends FrontEndFixture {
     }
 
     @Test
-    void disconnectsSlowReadersBeyondLimit() throws Exception {
+    void endsSlowReadersBeyondLimit() throws Exception {
         log.forcedOutcome = Outcome.OVERLOADED;
         int excessCount = 3;
         List<ManagedChannel> channels = new ArrayList<>();
@@ -266,10 +267,10 @@ class GrpcStreamTest extends FrontEndFixture {
                 readers.add(new SlowReader(channels.getLast(), 10));
             }
             waitForStableSubmittedCount();
-            waitUntil(() -> channels.stream()
-                            .filter(client -> client.getState(false) == ConnectivityState.IDLE)
-                            .count()
-                    >= excessCount);
+            String expectedLine = "seatlog_command_streams " + ClientConnections.MAX_SLOW_READERS + ".0";
+            waitUntil(() -> new String(frontEnd.getMetrics().scrapeMetrics().join(), StandardCharsets.UTF_8)
+                    .contains(expectedLine));
+            assertThat(channels).allMatch(client -> client.getState(false) == ConnectivityState.READY);
             readers.forEach(reader -> reader.call.request(Integer.MAX_VALUE));
             assertThat(readers)
                     .filteredOn(reader -> reader.finalStatus.join().isOk())

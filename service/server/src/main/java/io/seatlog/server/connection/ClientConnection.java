@@ -26,7 +26,7 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
     public final Channel channel;
     public final MemoryBudget.Account requestMemory;
     public final MemoryBudget.Account responseMemory;
-    public final ResponseStream socketOutput = new ResponseStream(this, this::getSocketProgress);
+    public final ResponseStream socketOutput = new ResponseStream(this, this::getSocketProgress, this::evictConnection);
     public final AtomicInteger callsWithoutTokenCount = new AtomicInteger();
 
     final boolean requiresToken;
@@ -149,7 +149,9 @@ public final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     /** It also holds what the libraries answer by themselves, such as HTTP/2 pings. */
     private void countOutboundBuffer() {
-        long byteCount = channel.isActive() ? channel.bytesBeforeWritable() : 0;
+        // Once the output is shut down there is no buffer, and the channel itself would report Long.MAX_VALUE.
+        ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+        long byteCount = buffer != null && channel.isActive() ? buffer.bytesBeforeWritable() : 0;
         responseMemory.addBytes(byteCount - outboundBufferBytes);
         outboundBufferBytes = byteCount;
     }

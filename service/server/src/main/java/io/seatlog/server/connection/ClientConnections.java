@@ -109,23 +109,23 @@ public final class ClientConnections {
         }
     }
 
-    /** Closes the connections of the longest-stalled readers until at most {@link #MAX_SLOW_READERS} remain. */
+    /** Ends the streams of the longest-stalled readers until at most {@link #MAX_SLOW_READERS} remain. */
     public void evictSlowReaders() {
         slowReaders.values().stream()
-                .map(detector -> Map.entry(detector.stream.connection(), detector.getStallMillis()))
+                .map(detector -> Map.entry(detector.stream, detector.getStallMillis()))
                 .filter(stall -> stall.getValue() >= SLOW_READER_GRACE_MILLIS)
                 .sorted(Map.Entry.comparingByValue())
                 .skip(MAX_SLOW_READERS)
                 .forEach(stall -> evictSlowReader(stall.getKey()));
     }
 
-    private void evictSlowReader(ClientConnection connection) {
+    private void evictSlowReader(ResponseStream reader) {
         if (warningLimiter.tryAcquire()) {
             LOGGER.warn(
-                    "More than {} command streams read no results; closing the connection from {}",
+                    "More than {} command streams read no results; ending one from {}",
                     MAX_SLOW_READERS,
-                    connection.channel.remoteAddress());
+                    reader.connection().channel.remoteAddress());
         }
-        connection.evictConnection();
+        reader.abortStream();
     }
 }

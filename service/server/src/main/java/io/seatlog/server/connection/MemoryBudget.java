@@ -19,7 +19,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class MemoryBudget {
     private static final Logger LOGGER = LoggerFactory.getLogger(MemoryBudget.class);
-    // It admits four messages of 4 MiB, in frames of 16 KiB.
     private static final long MIN_REQUEST_LIMIT_BYTES = 64 << 20;
     private static final long REQUEST_LIMIT_BYTES =
             Math.max(MIN_REQUEST_LIMIT_BYTES, PlatformDependent.maxDirectMemory() / 4);
@@ -164,6 +163,16 @@ public final class MemoryBudget {
             if (totalBytes.addAndGet(changeBytes) > limitBytes && changeBytes > 0 && !connection.isEvicted()) {
                 evictConnections();
             }
+        }
+
+        /**
+         * Whether the connection should take no further requests for now, so that the limit is not reached. Beyond half of
+         * the limit, the connections share another quarter equally.
+         */
+        public boolean isAboveShare() {
+            return publishedBytes > 0
+                    && getUsedBytes() > limitBytes / 2
+                    && publishedBytes * accounts.size() > limitBytes / 4;
         }
 
         void closeAccount() {

@@ -12,12 +12,10 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 
 /**
- * Estimates the memory that the input of one gRPC call retains, for {@link GrpcConnectionUsage}. Confined to the
+ * Counts the memory that the input of one gRPC call retains, for {@link GrpcConnectionUsage}. Confined to the
  * connection's event loop.
  */
 final class CallUsage extends ServerStreamTracer {
-    // A fragment of any size is a slice that retains its whole receive buffer.
-    private static final long MIN_FRAGMENT_BYTES = 64 << 10;
     // Every valid command is smaller.
     private static final long MAX_UNCOUNTED_REQUEST_BYTES = 1 << 10;
     private static final int PREFIX_BYTES = 5;
@@ -28,16 +26,12 @@ final class CallUsage extends ServerStreamTracer {
     private final ResponseStream responses;
     private final LongConsumer onResponseBytes;
     private boolean clientSendsOneMessage = true;
-    private boolean hasReadMessage;
     private boolean isClosed;
     // The input after the last complete message.
     private long pendingWireBytes;
-    // The input that gRPC has not yet assigned to a message.
-    private long unreadBytes;
+    // A complete request that gRPC parses only when the client half-closes.
+    private long unparsedRequestBytes;
     private long copiedBytes;
-    // The next two fields describe the input that gRPC has not parsed.
-    private long pendingFrameCount;
-    private long bodyFragmentBytes;
     private long parsedRequestBytes;
     private long reportedBytes;
     // The part of the current message that gRPC has buffered.
@@ -75,19 +69,12 @@ final class CallUsage extends ServerStreamTracer {
     }
 
     /**
-     * Returns the buffer to pass to gRPC, which reports to a tracer neither a part of a prefix nor input that the call
-     * has not requested. The latter can wait for long, so it is copied out of its receive buffer.
+     * Returns the buffer to pass to gRPC, which keeps it for as long as the client delays the rest of the call. A slice
+     * would retain a whole receive buffer, however small it is.
      */
-    ByteBuf retainFrame(ByteBuf frame) {
-        boolean isBlocked = unreadBytes >= PREFIX_BYTES;
+    ByteBuf copyFrame(ByteBuf frame) {
         int frameBytes = frame.readableBytes();
         pendingWireBytes += frameBytes;
-        unreadBytes += frameBytes;
-        if (!isBlocked) {
-            pendingFrameCount++;
-            reportUsage();
-            return frame.retain();
-        }
         copiedBytes += COPY_OVERHEAD_BYTES + frameBytes;
         reportUsage();
         var copy = new UnpooledHeapByteBuf(frame.alloc(), frameBytes, frameBytes) {
@@ -115,40 +102,23 @@ final class CallUsage extends ServerStreamTracer {
     }
 
     @Override
-    public void inboundMessage(int sequence) {
-        unreadBytes -= PREFIX_BYTES;
-    }
-
-    @Override
     public void inboundWireSize(long fragmentBytes) {
-        unreadBytes -= fragmentBytes;
         messageWireBytes += fragmentBytes;
-        bodyFragmentBytes += Math.max(fragmentBytes, MIN_FRAGMENT_BYTES);
-        reportUsage();
     }
 
     @Override
     public void inboundMessageRead(int sequence, long wireBytes, long uncompressedBytes) {
-        hasReadMessage = true;
         messageWireBytes = 0;
         pendingWireBytes -= PREFIX_BYTES + wireBytes;
-        // gRPC parses the request of a method without a request stream only when the client half-closes.
-        if (!clientSendsOneMessage) {
-            releaseParsedFrames();
+        if (clientSendsOneMessage) {
+            unparsedRequestBytes += wireBytes;
         }
+        reportUsage();
     }
 
     /** Call it after gRPC has received the client's last frame. */
     void recordHalfClose() {
-        if (hasReadMessage && pendingWireBytes == 0) {
-            releaseParsedFrames();
-        }
-    }
-
-    private void releaseParsedFrames() {
-        // The message's last frame can also hold the start of the next one.
-        pendingFrameCount = pendingWireBytes > 0 ? 1 : 0;
-        bodyFragmentBytes = 0;
+        unparsedRequestBytes = 0;
         reportUsage();
     }
 
@@ -168,9 +138,10 @@ final class CallUsage extends ServerStreamTracer {
     }
 
     private void reportUsage() {
-        long directBytes = Math.max(bodyFragmentBytes, pendingFrameCount * MIN_FRAGMENT_BYTES);
-        long heapBytes = parsedRequestBytes > MAX_UNCOUNTED_REQUEST_BYTES ? parsedRequestBytes : 0;
-        long usedBytes = isClosed ? 0 : copiedBytes + Math.max(directBytes, heapBytes);
+        // gRPC merges a long run of small frames, and then releases their copies.
+        long inputBytes = Math.max(copiedBytes, pendingWireBytes + unparsedRequestBytes);
+        long requestBytes = parsedRequestBytes > MAX_UNCOUNTED_REQUEST_BYTES ? parsedRequestBytes : 0;
+        long usedBytes = isClosed ? 0 : Math.max(inputBytes, requestBytes);
         long deltaBytes = usedBytes - reportedBytes;
         if (deltaBytes != 0) {
             reportedBytes = usedBytes;

@@ -53,6 +53,10 @@ public final class CommandStreams {
                 .addMethod(rawMethod, (call, _) -> openStream(call, getFormat));
     }
 
+    public long getStreamCount() {
+        return openStreams.size();
+    }
+
     public void drainStreams() {
         openStreams.forEach(CommandStream::drainStream);
     }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,9 @@ import org.jspecify.annotations.Nullable;
  * control bounds none of them in total. See journal/incomplete-input.md. Confined to the connection's event loop.
  */
 public final class GrpcConnectionUsage extends ChannelDuplexHandler {
-    // The heap objects of a stream with its call, and of a queued write.
-    private static final long STREAM_BYTES = 2 << 10;
+    // The heap objects of an HTTP/2 stream, of its gRPC call, and of a queued write.
+    private static final long STREAM_BYTES = 512;
+    private static final long CALL_BYTES = 1536;
     private static final long WRITE_BYTES = 256;
     // gRPC repeats these headers in its errors, and HPACK lets a client repeat a long value in one byte.
     private static final List<AsciiString> ECHOED_HEADERS = Stream.of(
@@ -54,28 +56,27 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
 
     private final ClientConnection connection;
     private final Channel channel;
-    private final @Nullable ClientSecurity security;
-    private final Runnable onRefusal;
+    private final UnaryShedder.Options shedderOptions;
     private final Queue<Object> pendingReads = new ArrayDeque<>(1);
     private @Nullable DataFrameListener frameListener;
     // Responses that gRPC passes to the pipeline only after the pending reads.
     private long queuedResponseBytes;
 
-    private GrpcConnectionUsage(ClientConnection connection, @Nullable ClientSecurity security, Runnable onRefusal) {
-        this.security = security;
-        this.onRefusal = onRefusal;
+    private GrpcConnectionUsage(ClientConnection connection, UnaryShedder.Options shedderOptions) {
+        this.shedderOptions = shedderOptions;
         this.connection = connection;
         channel = connection.channel;
     }
 
     /**
-     * Call it before gRPC adds its handlers.
+     * Returns an initializer that must run before gRPC adds its handlers to a connection.
      *
      * @param onRefusal runs for each call that is refused before it reaches gRPC
      */
-    public static void installHandler(
-            ClientConnection connection, @Nullable ClientSecurity security, Runnable onRefusal) {
-        connection.channel.pipeline().addLast(new GrpcConnectionUsage(connection, security, onRefusal));
+    public static Consumer<ClientConnection> createInitializer(
+            List<GrpcService> services, @Nullable ClientSecurity security, Runnable onRefusal) {
+        var options = new UnaryShedder.Options(UnaryShedder.listUnaryPaths(services), security, onRefusal);
+        return connection -> connection.channel.pipeline().addLast(new GrpcConnectionUsage(connection, options));
     }
 
     public static ServerStreamTracer.Factory createTracerFactory(@Nullable ClientSecurity security) {
@@ -154,9 +155,10 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
         if (handler == null) {
             return;
         }
-        frameListener = new DataFrameListener(handler);
+        var listener = new DataFrameListener(handler);
+        frameListener = listener;
         handler.decoder().frameListener(frameListener);
-        handler.decoder().frameListener(new UnaryShedder(handler, connection, security, onRefusal));
+        handler.decoder().frameListener(new UnaryShedder(handler, connection, shedderOptions));
         channel.pipeline().addLast(new WriteCounter());
         // A stream with invalid headers has no call, and stays open until the client reads the error.
         handler.connection().addListener(new Http2ConnectionAdapter() {
@@ -167,7 +169,7 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
 
             @Override
             public void onStreamClosed(Http2Stream stream) {
-                connection.requestMemory.addBytes(-STREAM_BYTES);
+                connection.requestMemory.addBytes(-STREAM_BYTES - (listener.hasCall(stream) ? CALL_BYTES : 0));
             }
         });
     }
@@ -198,12 +200,14 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
 
     /** Passes each DATA frame through the usage of its call, before gRPC receives it. */
     private final class DataFrameListener extends Http2FrameListenerDecorator {
+        private final Http2ConnectionHandler handler;
         private final Http2Connection streams;
         private final Http2Connection.PropertyKey usageKey;
         private final Http2Connection.PropertyKey windowUpdateCountKey;
 
         DataFrameListener(Http2ConnectionHandler handler) {
             super(handler.decoder().frameListener());
+            this.handler = handler;
             streams = handler.connection();
             usageKey = streams.newKey();
             windowUpdateCountKey = streams.newKey();
@@ -211,14 +215,37 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
 
         CallUsage createUsageOfNewestStream(String methodName) {
             Http2Stream stream = streams.stream(streams.remote().lastStreamCreated());
-            var responses = new ResponseStream(
-                    connection, () -> stream == null ? connection.getSocketProgress() : getProgress(stream));
+            ResponseStream responses = stream == null
+                    ? connection.socketOutput
+                    : new ResponseStream(connection, () -> getProgress(stream), () -> resetStream(stream));
             var call = new CallUsage(methodName, responses, GrpcConnectionUsage.this::addQueuedResponse);
             // Repeated headers of an older stream must not replace the usage of the newest one.
-            if (stream != null && stream.getProperty(usageKey) == null) {
+            if (stream != null && !hasCall(stream)) {
                 stream.setProperty(usageKey, call);
+                connection.requestMemory.addBytes(CALL_BYTES);
             }
             return call;
+        }
+
+        boolean hasCall(Http2Stream stream) {
+            return stream.getProperty(usageKey) != null;
+        }
+
+        /** Cancels the call and discards its unsent output. A status would wait behind that output. */
+        private void resetStream(Http2Stream stream) {
+            ChannelHandlerContext context = channel.pipeline().context(handler);
+            if (context == null || stream.state() == Http2Stream.State.CLOSED) {
+                return;
+            }
+            try {
+                // gRPC notices only the client's resets.
+                super.onRstStreamRead(context, stream.id(), Http2Error.CANCEL.code());
+            } catch (Http2Exception exception) {
+                handler.onError(context, false, exception);
+            }
+            var _ = handler.resetStream(context, stream.id(), Http2Error.CANCEL.code(), context.newPromise());
+            stream.close();
+            channel.flush();
         }
 
         /** Observes what the output of {@code stream} waits for: its window, the connection's window or the socket. */
@@ -284,7 +311,7 @@ public final class GrpcConnectionUsage extends ChannelDuplexHandler {
             if (call.rejectOversizedMessage()) {
                 return data.readableBytes() + padding;
             }
-            ByteBuf frame = call.retainFrame(data);
+            ByteBuf frame = call.copyFrame(data);
             try {
                 return super.onDataRead(context, streamId, frame, padding, endOfStream);
             } finally {

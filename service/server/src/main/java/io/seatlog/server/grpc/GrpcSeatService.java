@@ -2,6 +2,7 @@ package io.seatlog.server.grpc;
 
 import io.grpc.Metadata;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.StatusException;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.Command;
@@ -14,6 +15,7 @@ import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Caller;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.metrics.BuildInfo;
@@ -69,6 +71,7 @@ public final class GrpcSeatService {
 
     private void submitCommand(Command command, StreamObserver<Result> observer) {
         try {
+            Caller.getCurrent().requireScope(Scope.getRequiredScope(command.getOperation()));
             currentDispatcher
                     .get()
                     .submitCommand(
@@ -77,6 +80,8 @@ public final class GrpcSeatService {
                             error -> observer.onError(error.createGrpcError()));
         } catch (InvalidInputException exception) {
             observer.onError(exception.createGrpcError());
+        } catch (StatusException exception) {
+            observer.onError(exception);
         }
     }
 

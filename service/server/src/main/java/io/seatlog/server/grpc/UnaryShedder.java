@@ -3,6 +3,7 @@ package io.seatlog.server.grpc;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status.Code;
+import io.grpc.health.v1.HealthGrpc;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,13 +27,18 @@ import io.seatlog.server.connection.ClientSecurity;
 import io.seatlog.server.connection.ReadTurn;
 import io.seatlog.server.submission.ResultDecoder;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses unary commands and linearizable reads while the {@link ReadTurn} is overdue. It answers their HTTP/2 frames itself, because a
- * refusal through gRPC costs as much as an admission. See journal/late-answers-in-overload.md.
+ * Refuses unary commands and linearizable reads while the {@link ReadTurn} is overdue, and all unary calls of a connection that exceeds
+ * its share of the request memory. It answers their HTTP/2 frames itself, because a refusal through gRPC costs as much as
+ * an admission. See journal/late-answers-in-overload.md.
  */
 final class UnaryShedder extends Http2FrameListenerDecorator {
+    record Options(Set<String> unaryPaths, @Nullable ClientSecurity security, Runnable onRefusal) {}
+
     private enum State {
         AWAITING_COMMAND,
         ANSWERED
@@ -45,7 +51,7 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
             List.of(createPath(SeatLogGrpc.getGetSeatMethod()), createPath(CatalogGrpc.getGetCartMethod()));
     private static final Http2Headers HEADERS = createHeaders();
     private static final Http2Headers TRAILERS = addStatus(new DefaultHttp2Headers(), Code.OK);
-    private static final Http2Headers READ_REFUSAL = addStatus(createHeaders(), Code.RESOURCE_EXHAUSTED)
+    private static final Http2Headers CALL_REFUSAL = addStatus(createHeaders(), Code.RESOURCE_EXHAUSTED)
             .add("grpc-message", Status.OVERLOADED.name())
             .add(ResponseMarker.NAME, ResponseMarker.VALUE)
             .addInt(GrpcSeatService.RETRY_DELAY_KEY.name(), ResultDecoder.OVERLOADED_RETRY_MILLIS);
@@ -57,24 +63,28 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
     private static final int MAX_ECHOED_COMMAND_BYTES = 1 << 10;
 
     private final ClientConnection connection;
-    private final @Nullable ClientSecurity security;
+    private final Options options;
     private final Http2Connection streams;
     private final Http2ConnectionEncoder encoder;
     private final Http2Connection.PropertyKey stateKey;
-    private final Runnable onRefusal;
 
-    UnaryShedder(
-            Http2ConnectionHandler handler,
-            ClientConnection connection,
-            @Nullable ClientSecurity security,
-            Runnable onRefusal) {
+    UnaryShedder(Http2ConnectionHandler handler, ClientConnection connection, Options options) {
         super(handler.decoder().frameListener());
         this.connection = connection;
-        this.security = security;
-        this.onRefusal = onRefusal;
+        this.options = options;
         streams = handler.connection();
         encoder = handler.encoder();
         stateKey = streams.newKey();
+    }
+
+    /** Omits the health check, which must stay answerable. */
+    static Set<String> listUnaryPaths(List<GrpcService> services) {
+        return services.stream()
+                .flatMap(service -> service.definition().getServiceDescriptor().getMethods().stream())
+                .filter(method -> method.getType() == MethodDescriptor.MethodType.UNARY
+                        && !HealthGrpc.SERVICE_NAME.equals(method.getServiceName()))
+                .map(method -> "/" + method.getFullMethodName())
+                .collect(Collectors.toSet());
     }
 
     @Override
@@ -96,22 +106,21 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
         if (state != null) {
             return;
         }
-        boolean isRead = hasPath(headers, READ_PATHS);
+        boolean isCommand = hasPath(headers, COMMAND_PATHS);
         // After a stream's first headers, gRPC may have a call that executes. It also rejects a wrong token.
         if (stream == null
                 || stream.isTrailersReceived()
                 || endOfStream
                 || !connection.isAuthenticated()
-                || !(isRead || hasPath(headers, COMMAND_PATHS))
-                || ReadTurn.getCurrentTurn().admitCall()
+                || admitCall(headers, isCommand)
                 || !isAuthorized(headers)) {
             super.onHeadersRead(context, streamId, headers, streamDependency, weight, exclusive, padding, endOfStream);
             return;
         }
-        onRefusal.run();
-        stream.setProperty(stateKey, isRead ? State.ANSWERED : State.AWAITING_COMMAND);
-        if (isRead) {
-            var _ = encoder.writeHeaders(context, streamId, READ_REFUSAL, 0, true, context.newPromise());
+        options.onRefusal().run();
+        stream.setProperty(stateKey, isCommand ? State.AWAITING_COMMAND : State.ANSWERED);
+        if (!isCommand) {
+            var _ = encoder.writeHeaders(context, streamId, CALL_REFUSAL, 0, true, context.newPromise());
         }
     }
 
@@ -129,8 +138,17 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
         return data.readableBytes() + padding;
     }
 
+    private boolean admitCall(Http2Headers headers, boolean isCommand) {
+        if (connection.requestMemory.isAboveShare() && options.unaryPaths().contains(String.valueOf(headers.path()))) {
+            return false;
+        }
+        return !(isCommand || hasPath(headers, READ_PATHS))
+                || ReadTurn.getCurrentTurn().admitCall();
+    }
+
     /** Like gRPC, it uses the last of several values. */
     private boolean isAuthorized(Http2Headers headers) {
+        ClientSecurity security = options.security();
         if (security == null) {
             return true;
         }

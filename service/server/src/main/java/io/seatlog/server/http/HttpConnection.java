@@ -272,7 +272,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     private void updateReading() {
-        boolean shouldRead = channel.isWritable() && pendingWeight < MAX_PIPELINED_COMMANDS;
+        boolean shouldRead = channel.isWritable()
+                && pendingWeight < MAX_PIPELINED_COMMANDS
+                && (pendingResponses.isEmpty() || !connection.requestMemory.isAboveShare());
         if (channel.config().isAutoRead() != shouldRead) {
             channel.config().setAutoRead(shouldRead);
         }
