@@ -256,6 +256,30 @@ tests:
               summary: A consumer of the change feed asked for changes that the replica no longer retains.
               runbook: docs/operations.md#expired-feed-cursor
 
+  - interval: 1m
+    input_series:
+      - {series: 'seatlog_feed_disk_bytes{job="seatlog", instance="a"}', values: 81x10}
+      - {series: 'seatlog_feed_disk_bytes{job="seatlog", instance="b"}', values: 79x10}
+      - {series: 'seatlog_feed_max_disk_bytes{job="seatlog", instance="a"}', values: 100x10}
+      - {series: 'seatlog_feed_max_disk_bytes{job="seatlog", instance="b"}', values: 100x10}
+      - {series: 'seatlog_feed_gaps{job="seatlog", instance="a"}', values: 1x3 0x7}
+      - {series: 'seatlog_feed_write_failing{job="seatlog", instance="b"}', values: 1x10}
+    alert_rule_test:
+      - alertname: SeatlogFeedNearSizeLimit
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: The change feed nears its size limit, where history is deleted before its retention has passed.
+              runbook: docs/feed.md#disks
+      - alertname: SeatlogFeedIncomplete
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: b, severity: warning}
+            exp_annotations:
+              summary: The replica cannot write its change feed, or lacks a part of it.
+              runbook: docs/feed.md#disks
+
   - interval: 5s
     input_series:
       - {series: 'seatlog_relayed_peers{job="seatlog", instance="a"}', values: 1x60}

@@ -148,6 +148,23 @@ groups:
           summary: A consumer of the change feed asked for changes that the replica no longer retains.
           runbook: docs/operations.md#expired-feed-cursor
 
+      - alert: SeatlogFeedNearSizeLimit
+        expr: seatlog_feed_disk_bytes{job="seatlog"} > 0.8 * seatlog_feed_max_disk_bytes
+        labels:
+          severity: warning
+        annotations:
+          summary: The change feed nears its size limit, where history is deleted before its retention has passed.
+          runbook: docs/feed.md#disks
+
+      - alert: SeatlogFeedIncomplete
+        expr: seatlog_feed_write_failing{job="seatlog"} > 0 or seatlog_feed_undurable_seconds{job="seatlog"} > 30 or seatlog_feed_gaps{job="seatlog"} > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: The replica cannot write its change feed, or lacks a part of it.
+          runbook: docs/feed.md#disks
+
       - alert: SeatlogRestarting
         # A start that fails before the port opens, as on a full disk, is never scraped.
         expr: >-

@@ -29,6 +29,10 @@
     </dependency>
     <dependency>
       <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-feed</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seatlog</groupId>
       <artifactId>seatlog-replica</artifactId>
     </dependency>
     <dependency>

@@ -3,7 +3,7 @@ import { once } from 'node:events';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parentPort, Worker, workerData } from 'node:worker_threads';
 import { allocateStatuses, COMMAND_INDEX_OFFSET, FIRST_BACKGROUND_SEAT } from './background-load.js';
-import { decodeColumn, encodeBytes, encodeFrame, findBytes, openCall, readMessages } from './grpc.js';
+import { decodeColumn, encodeBytes, encodeFrame, encodeInteger, findBytes, openCall, readMessages } from './grpc.js';
 import { getTimeMs } from './history.js';
 import { readSeatMap } from './seat-map.js';
 import { RECORDED_SEAT_LIMIT } from './workload.js';
@@ -16,6 +16,8 @@ import { RECORDED_SEAT_LIMIT } from './workload.js';
 export const DUPLICATE = 254;
 /** The longest time that each subscriber stays on one replica. */
 const STREAM_DURATIONS_MS = { 'switching-often': 300, 'switching-rarely': 3000, 'switching-on-failure': Infinity };
+/** The field of `WatchRequest` with which a replica ends the stream rather than omit a failed command. */
+const ALL_FAILED_COMMANDS = encodeInteger(5, 2);
 const SILENCE_TIMEOUT_MS = 1000;
 const DRAIN_TIMEOUT_MS = 20_000;
 const OUT_OF_RANGE = '11';
@@ -101,7 +103,7 @@ async function watchFeed(replica, cursor, durationMs, isStopped, handleBatches) 
     if (nextCursor !== cursor) lastCursorMs = getTimeMs();
     firstCursorMs = Math.min(firstCursorMs, lastCursorMs);
     handleBatches(batches.splice(0), (cursor = nextCursor));
-  }).end(encodeFrame([encodeBytes(1, Buffer.from(cursor))]));
+  }).end(encodeFrame([encodeBytes(1, Buffer.from(cursor)), ALL_FAILED_COMMANDS]));
   do await sleep(20);
   while (
     !stream.destroyed &&

@@ -107,6 +107,11 @@ public final class ByteReader {
         return Arrays.copyOfRange(data, start, position);
     }
 
+    public void copyRemainingTo(ByteWriter target) {
+        target.writeBytes(data, position, limit - position);
+        position = limit;
+    }
+
     /** Advances by {@code byteCount} and returns the previous position. */
     public int skipBytes(int byteCount) {
         int start = position;

@@ -52,6 +52,12 @@ public final class CommandCodec {
         return payload.getRemaining() > 0 && payload.readByte() >= CATALOG_FLAG;
     }
 
+    /** Requires a catalog command, of which it decodes only the first byte. */
+    public static boolean isRead(Command command) {
+        int ordinal = command.readPayload().readByte() - CATALOG_FLAG;
+        return ordinal < OPERATIONS.length && OPERATIONS[ordinal].isRead();
+    }
+
     /** Replaces the content of {@code payload}. The keys come from {@link CatalogKeys}. */
     public static void writePayload(ByteWriter payload, CatalogCommand command) {
         payload.truncate(0);

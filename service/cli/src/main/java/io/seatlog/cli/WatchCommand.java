@@ -2,16 +2,27 @@ package io.seatlog.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.protobuf.TextFormat;
+import io.seatlog.api.CatalogChange;
+import io.seatlog.api.ChangeFilter;
 import io.seatlog.client.Change;
 import io.seatlog.client.Changes;
 import io.seatlog.client.CursorExpiredException;
+import io.seatlog.client.FeedQuery;
 import io.seatlog.client.FeedSubscription;
 import io.seatlog.client.SeatCommand;
 import io.seatlog.client.SeatResult;
+import io.seatlog.server.feed.ChangeJson;
+import io.seatlog.server.feed.QueryParameters;
+import io.seatlog.server.submission.InvalidInputException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +34,9 @@ import tools.jackson.core.json.JsonFactory;
 
 @Command(name = "watch", description = "Print executed commands with their results, in per-seat order.")
 final class WatchCommand extends ClientCommand {
-    /** An idle cursor also expires: reads fill the retention, and a restarted replica begins at its last snapshot. */
     private static final Duration IDLE_CURSOR_INTERVAL = Duration.ofSeconds(1);
 
+    private static final TextFormat.Printer TEXT_PRINTER = TextFormat.printer().emittingSingleLine(true);
     private static final JsonFactory JSON_FACTORY =
             JsonFactory.builder().rootValueSeparator("").build();
 
@@ -37,6 +48,24 @@ final class WatchCommand extends ClientCommand {
     private @Nullable String cursor;
 
     @Option(
+            names = "--from",
+            paramLabel = "oldest|TIME",
+            description = "Start at the oldest retained change, or at a time in ISO 8601 or Unix milliseconds.")
+    private @Nullable String from;
+
+    @Option(names = "--event", paramLabel = "ID", split = ",", description = "Only commands on these events.")
+    private List<Long> events = new ArrayList<>();
+
+    @Option(names = "--section", paramLabel = "N", description = "The section of --seat in the one --event.")
+    private @Nullable Integer section;
+
+    @Option(names = "--seat", paramLabel = "N", split = ",", description = "Only commands on these seats.")
+    private List<Integer> seats = new ArrayList<>();
+
+    @Option(names = "--successful", description = "Omit the failed commands.")
+    private boolean isSuccessfulOnly;
+
+    @Option(
             names = "--duration",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
@@ -45,13 +74,39 @@ final class WatchCommand extends ClientCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        // A script whose saved cursor is missing must not skip changes silently.
-        checkArgument(cursor == null || !cursor.isBlank(), "--cursor is empty; omit it to start now");
-        try (var subscription = new FeedSubscription(connection.loadClientOptions(), cursor == null ? "" : cursor)) {
+        try (var subscription = new FeedSubscription(connection.loadClientOptions(), createQuery())) {
             return printFeed(subscription);
         } catch (CursorExpiredException e) {
             output.printError(e.getMessage() + "; to rebuild a copy of the seats, see docs/feed.md#copying-the-seats");
             return ExitCode.CURSOR_EXPIRED;
+        }
+    }
+
+    private FeedQuery createQuery() {
+        var filter = ChangeFilter.newBuilder().addAllEvents(events).addAllSeats(seats);
+        if (section != null) {
+            filter.setSection(section);
+        }
+        FeedQuery query = selectStart().withFilter(filter.build());
+        return isSuccessfulOnly ? query.withoutFailedCommands() : query;
+    }
+
+    private FeedQuery selectStart() {
+        if (cursor != null) {
+            // A script whose saved cursor is missing must not skip changes silently.
+            checkArgument(!cursor.isBlank(), "--cursor is empty; omit it to start now");
+            checkArgument(from == null, "--from is %s, but --cursor is also given", from);
+            return FeedQuery.startAfter(cursor);
+        }
+        if (from == null) {
+            return FeedQuery.startNow();
+        }
+        try {
+            return from.equalsIgnoreCase("oldest")
+                    ? FeedQuery.startAtOldest()
+                    : FeedQuery.startAt(Instant.ofEpochMilli(QueryParameters.parseTimeMillis("--from", from)));
+        } catch (InvalidInputException exception) {
+            throw new IllegalArgumentException(exception.getMessage(), exception);
         }
     }
 
@@ -107,38 +162,28 @@ final class WatchCommand extends ClientCommand {
             result.failedSeat().ifPresent(seat -> text.append(", seat ").append(seat));
             text.append('\n');
         }
+        for (CatalogChange change : changes.listCatalogChanges()) {
+            text.append(Instant.EPOCH.plus(change.getTimestampMicros(), ChronoUnit.MICROS))
+                    .append(' ')
+                    .append(TEXT_PRINTER
+                            .printToString(change.getRequest().toBuilder().clearRequestId())
+                            .strip())
+                    .append(": ")
+                    .append(TEXT_PRINTER
+                            .printToString(change.getResponse())
+                            .strip()
+                            .replaceFirst("^status: ", ""))
+                    .append('\n');
+        }
         return text.toString();
     }
 
     private static String formatJson(Changes changes) {
         var text = new StringWriter();
         try (JsonGenerator json = JSON_FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
-            for (Change change : changes.listChanges()) {
-                writeChange(json, change);
-            }
+            changes.batches().forEach(batch -> ChangeJson.writeChanges(json, batch, () -> json.writeRaw('\n')));
         }
         return text.toString();
-    }
-
-    private static void writeChange(JsonGenerator json, Change change) {
-        SeatCommand command = change.command();
-        SeatResult.Executed result = change.result();
-        json.writeStartObject()
-                .writeNumberProperty("timestampMs", change.timestamp().toEpochMilli())
-                .writeStringProperty("requestId", result.requestId().toString())
-                .writeStringProperty("operation", formatOperation(command))
-                .writeArrayPropertyStart("seats");
-        for (int seat : command.seats()) {
-            json.writeNumber(seat);
-        }
-        json.writeEndArray().writeNumberProperty("owner", command.owner());
-        if (!command.ttl().isZero()) {
-            json.writeNumberProperty("ttlMs", command.ttl().toMillis());
-        }
-        json.writeStringProperty("status", result.status().name());
-        result.expiresAt().ifPresent(expiry -> json.writeNumberProperty("expiresAtMs", expiry.toEpochMilli()));
-        result.failedSeat().ifPresent(seat -> json.writeNumberProperty("failedSeat", seat));
-        json.writeEndObject().writeRaw('\n');
     }
 
     private static String formatOperation(SeatCommand command) {

@@ -4,8 +4,10 @@ import static io.seatlog.cli.InProcessCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import io.seatlog.api.SeatState;
 import io.seatlog.client.Change;
+import io.seatlog.client.Changes;
 import io.seatlog.client.CursorExpiredException;
 import io.seatlog.client.FeedSubscription;
 import io.seatlog.client.SeatCommand;
@@ -85,6 +87,7 @@ class ReadSideTest {
                             .asInt())
                     .isEqualTo(2);
             checkWatchCommand(cursor);
+            checkChangesOverHttp(cluster);
         }
     }
 
@@ -144,52 +147,135 @@ class ReadSideTest {
     }
 
     @Test
-    void subscriberThatStopsReadingDelaysNoCommandAndIsToldOfItsExpiry() throws Exception {
+    void subscriberThatStopsReadingDelaysNoCommandAndMissesOnlyFailedOnes() throws Exception {
         try (var cluster = new InProcessCluster(directory, 3_000_000, 1, "sydney");
                 var subscription = new FeedSubscription(cluster.createClientOptions())) {
             String cursor = subscription.pollChanges(TIMEOUT).orElseThrow().cursor();
             // 30 MB of feed exceed the flow control window, the send buffer and the retention together.
             int[] seats = IntStream.range(2_999_000, 2_999_064).toArray();
+            List<SeatResult> expectedResults = new ArrayList<>();
             for (int round = 0; round < 100; round++) {
                 assertThat(IntStream.range(0, 1000)
                                 .mapToObj(_ -> cluster.client.release(1, seats))
                                 .toList())
                         .allMatch(result -> result.join() instanceof SeatResult.Executed);
+                expectedResults.add(cluster.client.hold(1, TTL, round).join());
             }
-            assertThatThrownBy(() -> {
-                        while (true) {
-                            assertThat(subscription.pollChanges(TIMEOUT)).isPresent();
-                        }
-                    })
-                    .isInstanceOf(CursorExpiredException.class)
-                    .hasMessageContaining("has expired");
-            CliResult result = CliResult.runCommand("watch", "--config", directory, "--cursor", cursor);
-            assertThat(result.exitCode()).isEqualTo(ExitCode.CURSOR_EXPIRED);
-            assertThat(result.errors()).contains(cursor + " has expired");
-            assertThat(sendGet(cluster, "/metrics").body())
-                    .asString(StandardCharsets.UTF_8)
-                    .containsPattern("\nseatlog_feed_expired_cursors_total [1-9]")
-                    .containsPattern("\nseatlog_feed_retained_seconds \\d{1,3}\\.");
+            List<SeatResult> results = new ArrayList<>();
+            boolean omitsFailedCommands = false;
+            while (results.size() < expectedResults.size()) {
+                Changes changes = subscription.pollChanges(TIMEOUT).orElseThrow();
+                omitsFailedCommands |= changes.omitsFailedCommands();
+                changes.listChanges().stream()
+                        .map(Change::result)
+                        .filter(SeatResult.Executed::isSuccessful)
+                        .forEach(results::add);
+            }
+            assertThat(results).containsExactlyElementsOf(expectedResults);
+            assertThat(omitsFailedCommands).isTrue();
+            assertThat(sendGet(cluster, "/v1/changes?failed=all&cursor=" + cursor)
+                            .statusCode())
+                    .isEqualTo(410);
         }
     }
 
     @Test
-    void refusesTheSeventeenthSubscriberUntilOneLeaves() throws Exception {
+    void consumerIsToldOfChangesThatNoReplicaHas() throws Exception {
+        try (var cluster = new InProcessCluster(directory, 10, 1, "sydney")) {
+            String cursor = cluster.waitForCurrentSeatMap(0).getCursor();
+            cluster.client.hold(1, TTL, 0).join();
+            while (!new String(sendGet(cluster, "/metrics").body(), StandardCharsets.UTF_8)
+                    .contains("\nseatlog_snapshots_saved_total 1")) {
+                Thread.sleep(100);
+            }
+            // An earlier release leaves the same files.
+            cluster.stopReplica(0);
+            MoreFiles.deleteRecursively(directory.resolve("sydney/feed"));
+            cluster.startReplica(0);
+            SeatResult laterResult = cluster.client.hold(2, TTL, 1).join();
+
+            try (var subscription = new FeedSubscription(cluster.createClientOptions(), cursor)) {
+                assertThatThrownBy(() -> subscription.pollChanges(TIMEOUT))
+                        .isInstanceOf(CursorExpiredException.class)
+                        .hasMessageContaining("has expired");
+            }
+            CliResult result = CliResult.runCommand("watch", "--config", directory, "--cursor", cursor);
+            assertThat(result.exitCode()).isEqualTo(ExitCode.CURSOR_EXPIRED);
+            assertThat(result.errors()).contains(cursor + " has expired");
+            assertThat(sendGet(cluster, "/v1/changes?cursor=" + cursor).statusCode())
+                    .isEqualTo(410);
+            assertThat(sendGet(cluster, "/metrics").body())
+                    .asString(StandardCharsets.UTF_8)
+                    .containsPattern("\nseatlog_feed_expired_cursors_total [1-9]")
+                    .containsPattern("\nseatlog_feed_retained_seconds \\d{1,3}\\.");
+            assertThat(CliResult.runCommand(
+                                    "watch", "--config", directory, "--from", "oldest", "--duration", "2s", "--json")
+                            .output())
+                    .containsOnlyOnce("requestId")
+                    .contains(laterResult.requestId().toString());
+        }
+    }
+
+    private static JsonNode readJson(InProcessCluster cluster, String path) throws Exception {
+        return JsonMapper.shared().readTree(sendGet(cluster, path).body());
+    }
+
+    private static List<Integer> listOwners(JsonNode page) {
+        return page.path("changes")
+                .valueStream()
+                .map(change -> change.path("owner").asInt())
+                .toList();
+    }
+
+    private static void checkChangesOverHttp(InProcessCluster cluster) throws Exception {
+        assertThat(listOwners(readJson(cluster, "/v1/changes?from=oldest"))).containsExactly(42, 42, 8);
+        assertThat(listOwners(readJson(cluster, "/v1/changes?from=2020-01-01T00:00:00+01:00&failed=recent&seat=3,4")))
+                .containsExactly(7, 8);
+        JsonNode firstPage = readJson(cluster, "/v1/changes?from=0&limit=1");
+        assertThat(firstPage.path("changes").path(0).path("operation").asString())
+                .isEqualTo("hold");
+        assertThat(firstPage.path("hasMore").asBoolean()).isTrue();
+        JsonNode lastPage = readJson(
+                cluster, "/v1/changes?cursor=" + firstPage.path("cursor").asString());
+        assertThat(listOwners(lastPage)).containsExactly(42, 8);
+        assertThat(lastPage.path("hasMore").asBoolean()).isFalse();
+
+        var _ = cluster.client.hold(9, TTL, 9);
+        assertThat(listOwners(readJson(
+                        cluster,
+                        "/v1/changes?waitMs=20000&cursor="
+                                + lastPage.path("cursor").asString())))
+                .containsExactly(9);
+        for (var invalid : Map.of(
+                        "from=yesterday", "from is \"yesterday\"",
+                        "cursor=", "cursor is empty",
+                        "seat=-1", "seat is \"-1\"",
+                        "event=7&seat=1", "section is missing")
+                .entrySet()) {
+            assertThat(readJson(cluster, "/v1/changes?" + invalid.getKey())
+                            .path("error")
+                            .asString())
+                    .contains(invalid.getValue());
+        }
+    }
+
+    @Test
+    void refusesTheSubscriberBeyondTheLimitUntilOneLeaves() throws Exception {
         List<FeedSubscription> subscriptions = new ArrayList<>();
         try (var cluster = new InProcessCluster(directory, 10, 1, "sydney")) {
-            for (int index = 0; index < 16; index++) {
+            for (int index = 0; index < 64; index++) {
                 subscriptions.add(
                         new FeedSubscription(cluster.createClientOptions().withAttemptTimeout(TIMEOUT)));
                 assertThat(subscriptions.getLast().pollChanges(TIMEOUT)).isPresent();
             }
             subscriptions.add(new FeedSubscription(cluster.createClientOptions()));
-            while (!subscriptions.getLast().getLastFailure().contains("limit of 16 subscribers")) {
+            while (!subscriptions.getLast().getLastFailure().contains("limit of 64 subscribers")) {
                 assertThat(subscriptions.getLast().pollChanges(Duration.ofMillis(50)))
                         .isEmpty();
             }
             assertThat(sendGet(cluster, "/metrics").body())
                     .asString(StandardCharsets.UTF_8)
-                    .contains("\nseatlog_feed_subscribers 16.0");
+                    .contains("\nseatlog_feed_subscribers 64.0");
             subscriptions.removeFirst().close();
             assertThat(subscriptions.getLast().pollChanges(TIMEOUT)).isPresent();
         } finally {

@@ -1,5 +1,6 @@
 package io.seatlog.client;
 
+import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeBatch;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -20,10 +21,26 @@ public record Changes(List<ChangeBatch> batches, String cursor) {
         batches = List.copyOf(batches);
     }
 
+    /** Counts the commands on numbered seats, events and carts. */
     public int getCommandCount() {
-        return batches.stream().mapToInt(ChangeBatch::getOperationsCount).sum();
+        return batches.stream()
+                .mapToInt(batch -> batch.getOperationsCount() + batch.getCatalogChangesCount())
+                .sum();
     }
 
+    /** Whether failed commands may be missing, because they are no longer retained. Successful ones never are. */
+    public boolean omitsFailedCommands() {
+        return batches.stream().anyMatch(ChangeBatch::getOmitsFailedCommands);
+    }
+
+    /** Returns the commands on events and carts. Those that share an event, a cart or an owner are in execution order. */
+    public List<CatalogChange> listCatalogChanges() {
+        return batches.stream()
+                .flatMap(batch -> batch.getCatalogChangesList().stream())
+                .toList();
+    }
+
+    /** Returns the commands on numbered seats. */
     public List<Change> listChanges() {
         List<Change> changes = new ArrayList<>(getCommandCount());
         for (ChangeBatch batch : batches) {

@@ -40,7 +40,7 @@ final class FeedCall implements AutoCloseable {
     private @Nullable Status finalStatus;
 
     /** Takes ownership of {@code channel}. */
-    FeedCall(int endpointIndex, ManagedChannel channel, String cursor, Runnable onFirstByteOrEnd) {
+    FeedCall(int endpointIndex, ManagedChannel channel, WatchRequest request, Runnable onFirstByteOrEnd) {
         this.endpointIndex = endpointIndex;
         this.onFirstByteOrEnd = onFirstByteOrEnd;
         this.channel = channel;
@@ -48,7 +48,7 @@ final class FeedCall implements AutoCloseable {
                 ChangeFeedGrpc.getWatchMethod(),
                 CallOptions.DEFAULT.withStreamTracerFactory(new ByteObserver(fraction -> recordBytes())));
         call.start(new Listener(), new Metadata());
-        call.sendMessage(WatchRequest.newBuilder().setCursor(cursor).build());
+        call.sendMessage(request);
         call.halfClose();
         call.request(1);
     }

@@ -1,6 +1,7 @@
 package io.seatlog.client;
 
 import io.netty.channel.EventLoopGroup;
+import io.seatlog.api.WatchRequest;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -36,7 +37,7 @@ final class FeedCallSelector {
                 .allMatch(startNanos -> System.nanoTime() - startNanos >= HEDGE_DELAY_NANOS);
     }
 
-    void startAttempt(int endpointIndex, String cursor) {
+    void startAttempt(int endpointIndex, WatchRequest request) {
         FeedCall call = callsByEndpoint.get(endpointIndex);
         if (call != null
                 && (call.hasEnded()
@@ -48,7 +49,7 @@ final class FeedCallSelector {
         if (call == null) {
             var channel = ChannelFactory.createChannel(
                     options.endpoints().get(endpointIndex), options.credentials(), loopGroup.next());
-            call = new FeedCall(endpointIndex, channel, cursor, callEvents::release);
+            call = new FeedCall(endpointIndex, channel, request, callEvents::release);
             callsByEndpoint.put(endpointIndex, call);
         }
         attemptStartNanos.put(call, System.nanoTime());

@@ -4,6 +4,8 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.netty.channel.EventLoopGroup;
 import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.WatchRequest;
+import io.seatlog.api.WatchRequest.FailedCommands;
 import io.seatlog.client.internal.Backoff;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -17,7 +19,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the change feed: every executed command once, with no gaps, even across failovers. Not thread-safe.
+ * Reads the change feed: every successful command once, with no gaps, even across failovers. The failed ones are
+ * included as long as any replica that answers retains them. Not thread-safe.
  *
  * <p>It starts at the first endpoint. When a replica fails, sends nothing for {@link ClientOptions#attemptTimeout}, or
  * falls behind by that much, it continues on the next. A call that has delivered nothing is hedged sooner. It has its own
@@ -31,6 +34,7 @@ public final class FeedSubscription implements AutoCloseable {
     private static final String LAG_DESCRIPTION = "the feed falls behind";
 
     private final ClientOptions options;
+    private final FeedQuery query;
     private final EventLoopGroup loopGroup = ChannelFactory.createEventLoopGroup();
     private final FeedLagDetector lag;
     private final FeedCallSelector selector;
@@ -42,6 +46,9 @@ public final class FeedSubscription implements AutoCloseable {
 
     private @Nullable FeedCall call;
     private String cursor;
+    /** Whether calls reject a replica that lacks failed commands, since another may have them. */
+    private boolean needsFailedCommands;
+
     private int nextEndpointIndex;
     /** The failed calls since the cursor last advanced. A round is one call per endpoint. */
     private int failureCount;
@@ -58,15 +65,22 @@ public final class FeedSubscription implements AutoCloseable {
 
     /** Starts after {@code cursor}, from {@link Changes#cursor} or {@link SeatMap#getCursor} of any replica. */
     public FeedSubscription(ClientOptions options, String cursor) {
-        this(options, cursor, System::nanoTime);
+        this(options, FeedQuery.startAfter(cursor));
+    }
+
+    /** Unless {@code query} has a cursor, the first result has a cursor and no commands. */
+    public FeedSubscription(ClientOptions options, FeedQuery query) {
+        this(options, query, System::nanoTime);
     }
 
     /** @param pollClock measures the timeout of {@link #pollChanges}, in nanoseconds */
-    FeedSubscription(ClientOptions options, String cursor, LongSupplier pollClock) {
+    FeedSubscription(ClientOptions options, FeedQuery query, LongSupplier pollClock) {
+        this.query = query;
         this.options = options;
         this.pollClock = pollClock;
         selector = new FeedCallSelector(options, loopGroup);
-        this.cursor = cursor;
+        cursor = query.request.getCursor();
+        needsFailedCommands = selectsFailedCommands();
         lag = new FeedLagDetector(options.attemptTimeout().toNanos());
     }
 
@@ -156,9 +170,24 @@ public final class FeedSubscription implements AutoCloseable {
         int endpointCount = options.endpoints().size();
         boolean hasUntriedEndpoint = failureCount % endpointCount + selector.getAttemptCount() < endpointCount;
         if (hasUntriedEndpoint && selector.isAttemptDue()) {
-            selector.startAttempt(nextEndpointIndex, cursor);
+            selector.startAttempt(nextEndpointIndex, createRequest());
             nextEndpointIndex = (nextEndpointIndex + 1) % endpointCount;
         }
+    }
+
+    private boolean selectsFailedCommands() {
+        return query.request.getFailedCommands() != FailedCommands.FAILED_COMMANDS_NONE;
+    }
+
+    private WatchRequest createRequest() {
+        WatchRequest.Builder request = query.request.toBuilder();
+        if (!cursor.isEmpty()) {
+            request.clearFrom().setCursor(cursor);
+        }
+        if (needsFailedCommands) {
+            request.setFailedCommands(FailedCommands.FAILED_COMMANDS_ALL);
+        }
+        return request.build();
     }
 
     /** Returns null if no batch with a cursor has arrived. It may do so before {@code timeoutNanos}. */
@@ -207,6 +236,7 @@ public final class FeedSubscription implements AutoCloseable {
 
     private Changes advanceCursor(String newCursor) {
         Changes changes = new Changes(continuedBatches, newCursor);
+        needsFailedCommands = selectsFailedCommands() && !changes.omitsFailedCommands();
         continuedBatches.clear();
         expiredEndpoints.clear();
         accessDenial = null;
@@ -228,11 +258,18 @@ public final class FeedSubscription implements AutoCloseable {
         int endpointCount = options.endpoints().size();
         failureCount++;
         boolean isRoundComplete = failureCount % endpointCount == 0;
+        if (needsFailedCommands && !expiredEndpoints.isEmpty() && isRoundComplete) {
+            needsFailedCommands = false;
+            expiredEndpoints.clear();
+            failureCount = 0;
+            startAttemptIfDue();
+            return;
+        }
         if (isRoundComplete) {
             retryAtNanos = System.nanoTime()
                     + Backoff.computeDelayNanos(failureCount / endpointCount, 0, ThreadLocalRandom.current());
         }
-        if (expiredEndpoints.cardinality() == endpointCount) {
+        if (!needsFailedCommands && expiredEndpoints.cardinality() == endpointCount) {
             expiredEndpoints.clear();
             throw new CursorExpiredException(String.valueOf(status.getDescription()));
         }

@@ -227,8 +227,8 @@ class FeedSubscriptionTest {
     void excludesAPauseOfItsProcessFromThePollTimeout() throws Exception {
         var pauseNanos = new AtomicLong();
         startDelayedReplica(500, () -> pauseNanos.set(2 * TIMEOUT.toNanos()));
-        try (var subscription =
-                new FeedSubscription(createOptions(), "start", () -> System.nanoTime() + pauseNanos.get())) {
+        try (var subscription = new FeedSubscription(
+                createOptions(), FeedQuery.startAfter("start"), () -> System.nanoTime() + pauseNanos.get())) {
             assertThat(subscription.pollChanges(TIMEOUT)).isPresent();
         }
     }

@@ -11,7 +11,9 @@ public enum Setting {
     SEAT_COUNT(3_000_000, 1, 100_000_000, true, "Seats are numbered from 0 to seat_count - 1."),
     RETRY_WINDOW_MS(60_000, 1_000, 3_600_000, true, "How long a request ID is deduplicated."),
     MAX_BATCH_COMMANDS(8192, 1, 65_536, false, "The most commands that a replica proposes as one batch."),
-    FEED_RETENTION_MIB(256, 1, 16_384, false, "The memory in which a replica retains the change feed."),
+    FEED_RETENTION_MIB(256, 1, 16_384, false, "The memory for the latest changes, with the failed commands."),
+    FEED_RETENTION_DAYS(397, 1, 36_500, false, "How long a replica keeps the successful changes on disk."),
+    FEED_MAX_DISK_MIB(65_536, 64, 1L << 30, false, "Beyond this size, a replica deletes its oldest changes early."),
     WARMUP_MS(
             30_000,
             0,

@@ -6,14 +6,17 @@ import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
-import io.seatlog.config.Setting;
+import io.seatlog.feed.ChangeFeed;
 import io.seatlog.replica.Replica;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
-import io.seatlog.server.feed.ChangeFeedService;
 import io.seatlog.server.feed.CursorCodec;
-import io.seatlog.server.feed.ExecutionLog;
+import io.seatlog.server.feed.ExecutionProgress;
+import io.seatlog.server.feed.FeedGate;
+import io.seatlog.server.feed.FeedPeers;
+import io.seatlog.server.feed.FeedServices;
+import io.seatlog.server.feed.ReplicaFeedHost;
 import io.seatlog.server.grpc.GrpcService;
 import io.seatlog.server.http.Route;
 import io.seatlog.server.map.SeatMapReader;
@@ -22,6 +25,7 @@ import io.seatlog.server.map.SeatMapService;
 import io.seatlog.server.metrics.MetricsExporter;
 import io.seatlog.server.page.Overview;
 import io.seatlog.server.page.PageFiles;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -34,11 +38,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What a replica serves from its own state, without the log: the seat map, the change feed and the live page. */
 final class ReadSide implements AutoCloseable {
-    private static final int MIN_HEAP_BYTES_PER_RETAINED_BYTE = 8;
-
+    private final ClusterConfig config;
+    private final String name;
     private final int replicaCount;
-    private final ExecutionLog executionLog;
-    private final ChangeFeedService feedService;
+    private final ExecutionProgress progress;
+    private final ChangeFeed feed;
+    private final FeedServices feedServices;
+    private final FeedPeers feedPeers;
     private final SeatMapReader mapReader;
     private final Overview overview;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
@@ -51,18 +57,22 @@ final class ReadSide implements AutoCloseable {
 
     private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
-    ReadSide(ClusterConfig config, String name, SeatInventory inventory) {
+    ReadSide(ClusterConfig config, String name, Path dataDirectory, SeatInventory inventory) {
+        this.config = config;
+        this.name = name;
         replicaCount = config.replicas().size();
-        long retentionBytes = Math.min(
-                config.getSetting(Setting.FEED_RETENTION_MIB) << 20,
-                Runtime.getRuntime().maxMemory() / MIN_HEAP_BYTES_PER_RETAINED_BYTE);
-        executionLog = new ExecutionLog(replicaCount, retentionBytes);
+        progress = new ExecutionProgress(replicaCount);
+        feed = FeedServices.createFeed(config, dataDirectory);
+        feedServices = new FeedServices(
+                config.clusterId(),
+                feed,
+                new ReplicaFeedHost(
+                        () -> getStatus.get(), progress::getWatermarkMicros, () -> readClusterMicros.getAsLong()));
+        feedPeers = new FeedPeers(config, feed);
         var cursors = new CursorCodec(config.clusterId());
-        feedService = new ChangeFeedService(
-                executionLog, cursors, () -> getStatus.get(), () -> readClusterMicros.getAsLong());
         mapReader = new SeatMapReader(
                 inventory,
-                executionLog::getWatermarkMicros,
+                progress::getWatermarkMicros,
                 () -> readClusterMicros.getAsLong(),
                 cursors,
                 () -> getUngatedStatus.get());
@@ -70,51 +80,59 @@ final class ReadSide implements AutoCloseable {
     }
 
     ExecutionListener getListener() {
-        return executionLog;
+        return ExecutionListener.combineListeners(progress, feed);
+    }
+
+    /** Returns the log through which the front end must submit. */
+    CommandLog guardLog(CommandLog log) {
+        return new FeedGate(log, feed);
     }
 
     List<GrpcService> listServices() {
-        return List.of(
-                GrpcService.create(feedService, Access.allowScopes(Scope.FEED)),
-                GrpcService.create(
-                        () -> ServerInterceptors.intercept(new SeatMapService(mapReader), new ResponseSizeHeader()),
-                        Access.allowScopes(Scope.READ)));
+        List<GrpcService> services = new ArrayList<>(feedServices.listServices());
+        services.add(GrpcService.create(
+                () -> ServerInterceptors.intercept(new SeatMapService(mapReader), new ResponseSizeHeader()),
+                Access.allowScopes(Scope.READ)));
+        return services;
     }
 
     List<Route> listRoutes() {
         List<Route> routes = new ArrayList<>(PageFiles.listRoutes());
         routes.add(new SeatMapRoute(mapReader).createRoute());
         routes.add(overview.createRoute());
+        routes.addAll(feedServices.listRoutes());
         return routes;
     }
 
     void registerMetrics(MetricsExporter metrics) {
-        metrics.addMetric("feed_subscribers", "Open streams of the change feed", feedService::getSubscriberCount);
-        metrics.addMetric(
-                "feed_expired_cursors_total",
-                "Feed streams that ended because their cursor had expired",
-                feedService::getExpiredCursorCount);
-        metrics.addMetric(
-                "feed_retained_micros",
-                "How far the oldest cursor that is served lies behind the executed watermark",
-                executionLog::getRetainedMicros);
+        feedServices.registerMetrics(metrics);
     }
 
     void startSampling(CommandLog log, Replica replica, FrontEnd frontEnd) {
         readClusterMicros = replica::readClusterMicros;
         getUngatedStatus = replica::getStatus;
         getStatus = log::getStatus;
+        feed.startFeed();
+        feedPeers.connectPeers(
+                config.replicas().stream()
+                        .filter(peer -> !peer.name().equals(name))
+                        .toList(),
+                config.thresholds().maxFailures());
         var _ = sampler.scheduleWithFixedDelay(
                 () -> takeSample(log, frontEnd), 0, Overview.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void takeSample(CommandLog log, FrontEnd frontEnd) {
+        LogStatus status = log.getStatus();
+        if (status.hasDiverged()) {
+            feed.markDiverged();
+        }
         var reading = new Overview.Reading(
                 System.currentTimeMillis(),
                 System.nanoTime(),
-                log.getStatus(),
+                status,
                 IntStream.range(0, replicaCount)
-                        .mapToObj(executionLog::getCommandCount)
+                        .mapToObj(progress::getCommandCount)
                         .toList(),
                 frontEnd.collectExecutedLatencies());
         overview.addReading(reading);
@@ -123,7 +141,9 @@ final class ReadSide implements AutoCloseable {
     @Override
     public void close() {
         sampler.shutdownNow();
-        feedService.close();
+        feedServices.close();
+        feedPeers.close();
+        feed.close();
         mapReader.close();
     }
 }

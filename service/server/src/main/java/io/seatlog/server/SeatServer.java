@@ -47,7 +47,7 @@ public final class SeatServer implements AutoCloseable {
         this.frontEnd = frontEnd;
         this.readSide = readSide;
         readSide.registerMetrics(frontEnd.getMetrics());
-        readSide.startSampling(warmup.getGatedLog(), replica, frontEnd);
+        readSide.startSampling(readSide.guardLog(warmup.getGatedLog()), replica, frontEnd);
     }
 
     /**
@@ -119,7 +119,7 @@ public final class SeatServer implements AutoCloseable {
                 inventory, config.emulation().isPresent() || config.getSetting(Setting.STARTUP_HISTORY) != 0);
         List<GrpcService> services = new ArrayList<>();
         services.add(GrpcService.create(new HistoryService(history), Access.allowScopes(Scope.ADMIN)));
-        var readSide = new ReadSide(config, name, inventory);
+        var readSide = new ReadSide(config, name, dataDirectory, inventory);
         services.addAll(readSide.listServices());
         Replica replica;
         try {
@@ -128,8 +128,12 @@ public final class SeatServer implements AutoCloseable {
                     inventory,
                     PeerTransports.createTransport(config, name, network),
                     ExecutionListener.combineListeners(history, readSide.getListener()));
-        } catch (WrongOwnerException exception) {
-            throw createWrongOwnerError(config, name, dataDirectory, exception);
+        } catch (IOException | RuntimeException exception) {
+            readSide.close();
+            if (exception instanceof WrongOwnerException wrongOwner) {
+                throw createWrongOwnerError(config, name, dataDirectory, wrongOwner);
+            }
+            throw exception;
         }
         inventory.setCorruptionHandler(replica::stopAfterFailure);
         try {
@@ -154,12 +158,13 @@ public final class SeatServer implements AutoCloseable {
                     security,
                     config.clusterId());
             var warmup = new Warmup(replica, config, dataDirectory, SeatServer::startNewServer);
-            FrontEnd frontEnd = FrontEnd.start(warmup.getGatedLog(), options, readSide.listRoutes());
+            FrontEnd frontEnd = FrontEnd.start(readSide.guardLog(warmup.getGatedLog()), options, readSide.listRoutes());
             warmup.start(replica::announceWarm);
             return new SeatServer(
                     replica, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus, backups));
         } catch (IOException | RuntimeException exception) {
             replica.close();
+            readSide.close();
             throw exception;
         }
     }

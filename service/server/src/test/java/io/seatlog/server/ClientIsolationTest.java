@@ -113,7 +113,7 @@ class ClientIsolationTest {
                 .build();
         startUnreadCalls(BackupsGrpc.getDownloadMethod(), download, 1);
         assertThat(isServed(BackupsGrpc.getDownloadMethod(), download)).isFalse();
-        startUnreadCalls(ChangeFeedGrpc.getWatchMethod(), watch, 16);
+        startUnreadCalls(ChangeFeedGrpc.getWatchMethod(), watch, 64);
         assertThat(isServed(ChangeFeedGrpc.getWatchMethod(), watch)).isFalse();
 
         waitUntil(() -> isServed(BackupsGrpc.getDownloadMethod(), download));

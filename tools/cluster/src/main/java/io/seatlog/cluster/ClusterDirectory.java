@@ -103,12 +103,14 @@ record ClusterDirectory(Path path) {
         }
     }
 
+    /** Omits the change feed, which grows by design. */
     long measureDiskBytes(String name) {
         // java.io.File reports a file that the replica has just deleted as empty, where Files throws.
         long byteCount = 0;
+        Path feedDirectory = getReplicaDirectory(name).resolve("feed");
         for (var file : com.google.common.io.Files.fileTraverser()
                 .breadthFirst(getReplicaDirectory(name).toFile())) {
-            byteCount += file.isFile() ? file.length() : 0;
+            byteCount += file.isFile() && !file.toPath().startsWith(feedDirectory) ? file.length() : 0;
         }
         return byteCount;
     }

@@ -133,13 +133,11 @@ public final class CatalogJson {
         return JsonCodec.formatObject(json -> writeFields(json, message));
     }
 
-    private static void writeFields(JsonGenerator json, MessageOrBuilder message) {
+    public static void writeFields(JsonGenerator json, MessageOrBuilder message) {
         for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
             if (field.isRepeated()) {
                 if (message.getRepeatedFieldCount(field) > 0 || PERMANENT_LISTS.contains(field.getName())) {
-                    json.writeArrayPropertyStart(field.getJsonName());
-                    ((List<?>) message.getField(field)).forEach(element -> writeValue(json, element));
-                    json.writeEndArray();
+                    writeField(json, field, message.getField(field));
                 }
             } else if (!field.hasPresence() || message.hasField(field)) {
                 Object value = message.getField(field);
@@ -153,8 +151,17 @@ public final class CatalogJson {
         }
     }
 
+    public static void writeField(JsonGenerator json, FieldDescriptor field, Object value) {
+        writeValue(json.writeName(field.getJsonName()), value);
+    }
+
     private static void writeValue(JsonGenerator json, Object value) {
         switch (value) {
+            case List<?> elements -> {
+                json.writeStartArray();
+                elements.forEach(element -> writeValue(json, element));
+                json.writeEndArray();
+            }
             case Long number when number > MAX_SAFE_INTEGER -> json.writeString(number.toString());
             case Number number -> json.writeNumber(number.longValue());
             case String text -> json.writeString(text);

@@ -1,49 +1,78 @@
 package io.seatlog.server.feed;
 
 import com.google.protobuf.ByteString;
+import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.Operation;
+import io.seatlog.catalog.CommandCodec;
 import io.seatlog.command.ByteWriter;
-import io.seatlog.command.Command;
+import io.seatlog.feed.Change;
+import io.seatlog.mapping.RequestMapper;
+import io.seatlog.mapping.ResponseMapper;
 import io.seatlog.seats.SeatPayload;
 import io.seatlog.server.submission.ResultDecoder;
+import java.util.UUID;
 
 /** Builds one {@link ChangeBatch}. */
 final class ChangeColumns {
+    private static final int BYTES_PER_COMMAND = 40;
+
     private final ChangeBatch.Builder columns = ChangeBatch.newBuilder();
     private final ByteWriter requestIds = new ByteWriter(256);
+    private final SeatPayload payload = new SeatPayload();
+    private final ResultDecoder result = new ResultDecoder();
+    private int catalogBytes;
+
+    static int countChanges(ChangeBatch batch) {
+        return batch.getOperationsCount() + batch.getCatalogChangesCount();
+    }
 
     int getCommandCount() {
-        return columns.getOperationsCount();
+        return columns.getOperationsCount() + columns.getCatalogChangesCount();
     }
 
-    int getSeatCount() {
-        return columns.getSeatsCount();
+    int estimateBytes() {
+        return BYTES_PER_COMMAND * columns.getOperationsCount()
+                + Integer.BYTES * columns.getSeatsCount()
+                + catalogBytes;
     }
 
-    void addCommand(Command command, SeatPayload payload, ResultDecoder result, long timestampMicros) {
-        requestIds.writeLong(command.getRequestIdHigh());
-        requestIds.writeLong(command.getRequestIdLow());
-        for (int index = 0; index < command.getKeyCount(); index++) {
-            columns.addSeats((int) command.getKey(index));
+    void addChange(Change change) {
+        if (CommandCodec.isCatalogCommand(change)) {
+            CatalogChange message = convertCatalogChange(change);
+            columns.addCatalogChanges(message);
+            catalogBytes += message.getSerializedSize();
+            return;
+        }
+        payload.decode(change.readPayload());
+        result.decodeExecuted(change.readResult());
+        requestIds.writeLong(change.getRequestIdHigh());
+        requestIds.writeLong(change.getRequestIdLow());
+        for (int index = 0; index < change.getKeyCount(); index++) {
+            columns.addSeats((int) change.getKey(index));
         }
         columns.addOperations(convertOperation(payload))
-                .addSeatCounts(command.getKeyCount())
+                .addSeatCounts(change.getKeyCount())
                 .addOwners(payload.getOwner())
                 .addTtlsMs(payload.getTtlMillis())
                 .addStatuses(result.getStatus())
                 .addDetails(result.getDetail())
-                .addTimestampsMicros(timestampMicros);
+                .addTimestampsMicros(change.getTimestampMicros());
     }
 
-    ChangeBatch buildBatch(CursorCodec cursors, long cursorMicros) {
-        columns.setCursor(cursors.formatCursor(cursorMicros)).setCursorMicros(cursorMicros);
-        return buildContinuedBatch();
-    }
-
-    ChangeBatch buildContinuedBatch() {
-        return columns.setRequestIds(ByteString.copyFrom(requestIds.getArray(), 0, requestIds.getLength()))
+    private static CatalogChange convertCatalogChange(Change change) {
+        CatalogRecord record = CatalogRecord.decodeChange(change);
+        return CatalogChange.newBuilder()
+                .setRequest(RequestMapper.toRequest(record.command()).toBuilder()
+                        .setRequestId(new UUID(change.getRequestIdHigh(), change.getRequestIdLow()).toString()))
+                .setResponse(ResponseMapper.toResponse(record.result()))
+                .setTimestampMicros(change.getTimestampMicros())
                 .build();
+    }
+
+    /** Returns a batch without a cursor. */
+    ChangeBatch.Builder finishColumns() {
+        return columns.setRequestIds(ByteString.copyFrom(requestIds.getArray(), 0, requestIds.getLength()));
     }
 
     private static Operation convertOperation(SeatPayload payload) {

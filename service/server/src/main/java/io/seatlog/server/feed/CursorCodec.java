@@ -20,14 +20,14 @@ public final class CursorCodec {
         clusterHash = Long.hashCode(clusterId.getMostSignificantBits() ^ clusterId.getLeastSignificantBits());
     }
 
-    /** Returns the cursor after all commands whose rank (see {@link ChangeSequencer}) is at most {@code rankMicros}. */
+    /** Returns the cursor after all commands whose rank is at most {@code rankMicros}. */
     public String formatCursor(long rankMicros) {
         var bytes = ByteBuffer.allocate(BYTE_COUNT);
         bytes.put(FORMAT_VERSION).putInt(clusterHash).putLong(rankMicros).putInt(computeChecksum(bytes));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array());
     }
 
-    long parseCursor(String text) throws InvalidInputException {
+    public long parseCursor(String text) throws InvalidInputException {
         ByteBuffer bytes;
         try {
             bytes = ByteBuffer.wrap(Base64.getUrlDecoder().decode(text.strip()));

@@ -3,132 +3,180 @@ package io.seatlog.server.feed;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.WatchRequest;
+import io.seatlog.api.WatchRequest.FailedCommands;
+import io.seatlog.feed.BlockReader;
+import io.seatlog.feed.ChangeBlock;
+import io.seatlog.feed.ChangeFeed;
+import io.seatlog.feed.ForwardScan;
+import io.seatlog.feed.MissingChangesException;
+import io.seatlog.server.submission.InvalidInputException;
 import java.time.Instant;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the change feed of one subscriber from the {@link ExecutionLog}. Never blocks, and is not thread-safe. */
-final class FeedReader implements AutoCloseable {
-    static final int MAX_SUBSCRIBER_COUNT = 16;
+/** Turns the feed after one consumer's cursor into batches. It may read files, and is not thread-safe. */
+final class FeedReader {
+    /** A batch ends at the next cursor after this many bytes, and without a cursor after the maximum. */
+    private static final int TARGET_BATCH_BYTES = 192 << 10;
+
+    private static final int MAX_BATCH_BYTES = 2 * TARGET_BATCH_BYTES;
 
     /** A batch without commands is sent once it advances the cursor this far. */
     private static final long HEARTBEAT_MICROS = 200_000;
 
-    private final ExecutionLog log;
+    /** Bounds one poll under a filter that selects little. */
+    private static final int MAX_BLOCKS_PER_POLL = 64;
+
+    private final ChangeFeed feed;
     private final CursorCodec cursors;
-    private final AtomicLong totalPendingBytes;
-    private long pendingBytes;
-    private ChangeSequencer sequencer;
-    /** Every command through this rank has been returned. */
-    private long cursorMicros;
-    /** Every command through this rank has been added to the sequencer. */
+    private final ChangeSelection selection;
+    private final ForwardScan scan;
+    private final FailedCommands failedCommands;
+    /** The last cursor that was returned. */
+    private long returnedMicros;
+    /** Every selected command through this rank is in a batch. */
     private long completeMicros;
-    /** Whether the last batch had no cursor, because more commands of its last rank follow. */
+
+    private long blockThroughMicros;
+    /** At the first change that is in no batch, or null at the end of a block. */
+    private @Nullable BlockReader changes;
+
+    /** Whether the last batch had no cursor. */
     private boolean isContinuing;
 
-    /**
-     * @param totalPendingBytes what all readers of {@code log} hold above the watermark
-     * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired
-     */
-    FeedReader(ExecutionLog log, CursorCodec cursors, AtomicLong totalPendingBytes, long cursorMicros)
-            throws StatusException {
-        this.log = log;
+    private boolean blockOmitsFailures;
+    private boolean hasOmittedFailures;
+
+    FeedReader(ChangeFeed feed, CursorCodec cursors, WatchRequest request, long cursorMicros)
+            throws InvalidInputException {
+        this.feed = feed;
         this.cursors = cursors;
-        this.totalPendingBytes = totalPendingBytes;
-        this.cursorMicros = cursorMicros;
-        seekToCursor();
+        selection = new ChangeSelection(request.getFilter());
+        scan = new ForwardScan(feed, selection.listTerms());
+        failedCommands = request.getFailedCommands();
+        if (failedCommands == FailedCommands.UNRECOGNIZED) {
+            throw new InvalidInputException("failed_commands", request.getFailedCommandsValue(), "0 to 2");
+        }
+        returnedMicros = cursorMicros;
+        completeMicros = cursorMicros;
+    }
+
+    boolean needsFailedCommands() {
+        return failedCommands == FailedCommands.FAILED_COMMANDS_ALL;
+    }
+
+    /** Returns a batch that has only the cursor. Requires that the last batch had one. */
+    ChangeBatch.Builder createCursorBatch() {
+        return addCursor(ChangeBatch.newBuilder());
     }
 
     /**
-     * Returns null if there is nothing new.
+     * Returns null if there is nothing new. A batch has no cursor if it ends within a rank.
      *
-     * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired, or RESOURCE_EXHAUSTED if the
-     *     readers together hold more references to commands above the watermark than their budget allows
+     * @param maxCommandCount the batch ends at the first possible cursor after this many commands
+     * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired, or UNAVAILABLE at a gap
      */
-    @Nullable
-    ChangeBatch pollBatch() throws StatusException {
+    ChangeBatch.@Nullable Builder pollBatch(int maxCommandCount) throws StatusException {
         var batch = new ChangeColumns();
-        boolean isAtEnd = false;
-        long returnedMicros = cursorMicros;
-        while (batch.getCommandCount() < ChangeSequencer.MAX_GROUP_COMMANDS
-                && batch.getSeatCount() < ChangeSequencer.MAX_GROUP_SEATS) {
-            long rankMicros = sequencer.getFirstRankMicros();
-            if (rankMicros <= completeMicros) {
-                if (!sequencer.pollGroup(batch)) {
-                    cursorMicros = returnedMicros;
-                    throw createExpiryError();
-                }
-                isContinuing = sequencer.getFirstRankMicros() == rankMicros;
-                cursorMicros = isContinuing ? cursorMicros : rankMicros;
-            } else if (batch.getCommandCount() > 0 || completeMicros - cursorMicros >= HEARTBEAT_MICROS) {
-                cursorMicros = Math.max(cursorMicros, completeMicros);
+        int blockCount = 0;
+        while (changes != null || (batch.getCommandCount() == 0 && blockCount < MAX_BLOCKS_PER_POLL && loadBlock())) {
+            blockCount++;
+            if (!copyChanges(batch, maxCommandCount)) {
+                return batch.finishColumns();
+            }
+            if (changes != null) {
                 break;
-            } else if (isAtEnd) {
-                return null;
-            } else {
-                isAtEnd = readEntries();
             }
         }
-        return isContinuing ? batch.buildContinuedBatch() : batch.buildBatch(cursors, cursorMicros);
+        boolean isDue = batch.getCommandCount() > 0
+                || isContinuing
+                || blockCount == MAX_BLOCKS_PER_POLL
+                || completeMicros - returnedMicros >= HEARTBEAT_MICROS;
+        return isDue ? addCursor(batch.finishColumns()) : null;
     }
 
-    /** Passes the next entries to the sequencer. Returns true if they reach the end of the log. */
-    private boolean readEntries() throws StatusException {
-        long watermarkMicros = log.getWatermarkMicros();
-        long endSequence = log.getEndSequence();
-        if (cursorMicros < log.getFloorMicros()) {
-            throw createExpiryError();
-        }
-        checkPendingBytes();
-        if (!sequencer.addCommands(endSequence)) {
-            seekToCursor();
+    private ChangeBatch.Builder addCursor(ChangeBatch.Builder batch) {
+        batch.setCursor(cursors.formatCursor(completeMicros))
+                .setCursorMicros(completeMicros)
+                .setOmitsFailedCommands(hasOmittedFailures);
+        returnedMicros = completeMicros;
+        hasOmittedFailures = changes != null && blockOmitsFailures;
+        isContinuing = false;
+        return batch;
+    }
+
+    /** Returns false at the head of the feed. */
+    private boolean loadBlock() throws StatusException {
+        if (isContinuing) {
+            // The rank that the last batch left open is complete, and its cursor comes before any error.
             return false;
         }
-        completeMicros = Math.max(completeMicros, sequencer.getWatermarkMicros());
-        if (sequencer.getNextSequence() < endSequence) {
+        ChangeFeed.Changes next = readChanges();
+        ChangeBlock block = next.block();
+        if (block.throughMicros() == completeMicros) {
             return false;
         }
-        completeMicros = Math.max(completeMicros, watermarkMicros);
+        blockThroughMicros = block.throughMicros();
+        blockOmitsFailures = !next.hasFailedCommands() && failedCommands != FailedCommands.FAILED_COMMANDS_NONE;
+        hasOmittedFailures |= blockOmitsFailures;
+        var reader = new BlockReader(block);
+        changes = reader.moveToNext() ? reader : null;
         return true;
     }
 
-    /** Each reader keeps references to the commands that execute while the watermark stands still. */
-    private void checkPendingBytes() throws StatusException {
-        long totalBytes = totalPendingBytes.addAndGet(sequencer.getPendingBytes() - pendingBytes);
-        pendingBytes = sequencer.getPendingBytes();
-        long limitBytes = log.getSubscriberBudget().maxPendingBytes();
-        // A resumed reader meets the same stall, so one at a time must be able to pass it.
-        boolean canExceedLimit = totalBytes - pendingBytes <= limitBytes
-                && pendingBytes <= log.getSubscriberBudget().maxSingleReaderBytes();
-        if (totalBytes > limitBytes && pendingBytes > limitBytes / MAX_SUBSCRIBER_COUNT && !canExceedLimit) {
-            throw Status.RESOURCE_EXHAUSTED
-                    .withDescription("the subscribers hold " + totalBytes
-                            + " bytes of references to commands that wait for an earlier one; the limit is "
-                            + limitBytes)
+    private ChangeFeed.Changes readChanges() throws StatusException {
+        try {
+            boolean needsFailures = needsFailedCommands();
+            ChangeFeed.Changes next = needsFailures && completeMicros < feed.getRecentFloorMicros()
+                    ? null
+                    : scan.readChanges(completeMicros);
+            if (next == null || (needsFailures && !next.hasFailedCommands())) {
+                throw new MissingChangesException(
+                        false,
+                        "this replica retains the failed commands after " + formatTime(feed.getRecentFloorMicros()));
+            }
+            return next;
+        } catch (MissingChangesException exception) {
+            if (exception.isTemporary()) {
+                throw FeedErrors.convertException(exception);
+            }
+            throw Status.OUT_OF_RANGE
+                    .withDescription("cursor " + cursors.formatCursor(returnedMicros) + " has expired: it is at "
+                            + formatTime(returnedMicros) + ", and " + exception.getMessage())
                     .asException();
         }
     }
 
-    @Override
-    public void close() {
-        totalPendingBytes.addAndGet(-pendingBytes);
-        pendingBytes = 0;
+    private static Instant formatTime(long micros) {
+        return Instant.ofEpochMilli(micros / 1000);
     }
 
-    private void seekToCursor() throws StatusException {
-        long startSequence = log.findStartSequence(cursorMicros);
-        if (startSequence < 0) {
-            throw createExpiryError();
+    /** Copies from the current block until it ends or the batch is full. Returns false if that is within a rank. */
+    private boolean copyChanges(ChangeColumns batch, int maxCommandCount) {
+        BlockReader reader = changes;
+        while (reader != null) {
+            long rankMicros = reader.getRankMicros();
+            if ((reader.isSuccessful() || failedCommands != FailedCommands.FAILED_COMMANDS_NONE)
+                    && selection.isSelected(reader)) {
+                batch.addChange(reader);
+            }
+            if (!reader.moveToNext()) {
+                break;
+            }
+            if (reader.getRankMicros() > rankMicros) {
+                completeMicros = rankMicros;
+                if (isContinuing
+                        || batch.getCommandCount() >= maxCommandCount
+                        || batch.estimateBytes() >= TARGET_BATCH_BYTES) {
+                    return true;
+                }
+            } else if (batch.estimateBytes() >= MAX_BATCH_BYTES) {
+                isContinuing = true;
+                return false;
+            }
         }
-        sequencer = new ChangeSequencer(log, cursorMicros, startSequence);
-        completeMicros = cursorMicros;
-    }
-
-    private StatusException createExpiryError() {
-        return Status.OUT_OF_RANGE
-                .withDescription("cursor " + cursors.formatCursor(cursorMicros) + " has expired: it is at "
-                        + Instant.ofEpochMilli(cursorMicros / 1000) + ", and this replica retains the changes after "
-                        + Instant.ofEpochMilli(log.getFloorMicros() / 1000))
-                .asException();
+        changes = null;
+        completeMicros = blockThroughMicros;
+        return true;
     }
 }

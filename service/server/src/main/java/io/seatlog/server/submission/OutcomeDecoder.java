@@ -60,6 +60,12 @@ public abstract class OutcomeDecoder {
         return this;
     }
 
+    /** Like {@link #decodeEntry}, for the result of an executed command. */
+    public final void decodeExecuted(ByteReader result) {
+        hasResult = true;
+        status = decodeResult(result);
+    }
+
     public final Status getStatus() {
         return status;
     }

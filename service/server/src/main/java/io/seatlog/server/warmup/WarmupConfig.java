@@ -40,6 +40,7 @@ final class WarmupConfig {
                 .map(_ -> directory.resolve("peer.tls"));
         ClusterConfig config = ClusterConfig.create(createReplicas())
                 .withSetting(Setting.FEED_RETENTION_MIB, 1)
+                .withSetting(Setting.FEED_MAX_DISK_MIB, 64)
                 .withSetting(Setting.SEAT_COUNT, SEAT_COUNT)
                 .withSetting(Setting.RETRY_WINDOW_MS, RETRY_WINDOW_MILLIS)
                 .withSetting(Setting.LOOKAHEAD, realConfig.getSetting(Setting.LOOKAHEAD))

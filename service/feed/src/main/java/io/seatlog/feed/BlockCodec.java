@@ -1,0 +1,69 @@
+package io.seatlog.feed;
+
+import io.airlift.compress.v3.zstd.ZstdCompressor;
+import io.airlift.compress.v3.zstd.ZstdDecompressor;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * The form of a {@link ChangeBlock} in files and between replicas: one {@linkplain Frames frame}. Its content is the
+ * range and the change count and, unless that is 0, each column's length, stored length and bytes. A column is compressed
+ * with Zstandard if the lengths differ.
+ */
+public final class BlockCodec {
+    private static final int COMPRESSION_LEVEL = 1;
+    private static final int MIN_COMPRESSED_BYTES = 64;
+
+    private BlockCodec() {}
+
+    public static byte[] encodeBlock(ChangeBlock block) {
+        var output = new ByteWriter(block.countBytes() + 128);
+        output.writeVarint(block.afterMicros());
+        output.writeVarint(block.throughMicros() - block.afterMicros());
+        output.writeVarint(block.changeCount());
+        for (int column = 0; column < ChangeBlock.COLUMN_COUNT && block.changeCount() > 0; column++) {
+            byte[] bytes = block.columns()[column];
+            byte[] storedBytes = column == ChangeBlock.REQUEST_BITS ? bytes : compressIfSmaller(bytes);
+            output.writeVarint(bytes.length);
+            output.writeVarint(storedBytes.length);
+            output.writeBytes(storedBytes, 0, storedBytes.length);
+        }
+        return Frames.createFrame(output);
+    }
+
+    private static byte[] compressIfSmaller(byte[] bytes) {
+        if (bytes.length < MIN_COMPRESSED_BYTES) {
+            return bytes;
+        }
+        var compressor = ZstdCompressor.create(COMPRESSION_LEVEL);
+        byte[] target = new byte[compressor.maxCompressedLength(bytes.length)];
+        int length = compressor.compress(bytes, 0, bytes.length, target, 0, target.length);
+        return length < bytes.length ? Arrays.copyOf(target, length) : bytes;
+    }
+
+    /** Decodes the block at the position of {@code input}, which must have an array, and advances past it. */
+    public static ChangeBlock decodeBlock(ByteBuffer input) throws DamagedFeedException {
+        ByteReader content = Frames.readFrame(input);
+        long afterMicros = content.readVarint();
+        long throughMicros = afterMicros + content.readVarint();
+        int changeCount = (int) content.readVarint();
+        if (changeCount == 0) {
+            return ChangeBlock.createEmpty(afterMicros, throughMicros);
+        }
+        byte[][] columns = new byte[ChangeBlock.COLUMN_COUNT][];
+        for (int column = 0; column < columns.length; column++) {
+            int length = (int) content.readVarint();
+            int storedLength = content.readCount();
+            if (storedLength == length) {
+                columns[column] = content.readBytes(length);
+            } else {
+                columns[column] = new byte[length];
+                ZstdDecompressor.create()
+                        .decompress(content.readBytes(storedLength), 0, storedLength, columns[column], 0, length);
+            }
+        }
+        return new ChangeBlock(afterMicros, throughMicros, changeCount, columns);
+    }
+}

@@ -1,0 +1,140 @@
+package io.seatlog.feed;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Results;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Sorts executed commands by a rank that all replicas agree on, so that one number is a cursor on any of them.
+ *
+ * <p>A command's rank is the maximum of its timestamp and the ranks of the earlier commands on its keys. It depends
+ * only on the per-key order, which is the same everywhere, and never decreases along that order. A command that has
+ * yet to execute has a rank above the watermark, so the ranks through the watermark are complete. Ranks above a snapshot's
+ * horizon stem from timestamps above it, so the sequencer can start there with no state.
+ *
+ * <p>Only a rank above a command's timestamp can raise its rank. So keys enter {@link KeyRanks} only when a lower
+ * timestamp follows them, and execution in timestamp order needs no lookup. Not thread-safe.
+ */
+final class ChangeSequencer implements ExecutionListener {
+    /** The changes of one instance that have one rank. */
+    private record Group(long rankMicros, long sequence, ChangeBlock changes) {}
+
+    private static final Comparator<Group> FEED_ORDER =
+            Comparator.comparingLong(Group::rankMicros).thenComparingLong(Group::sequence);
+
+    private final ExecutedChange change;
+    private final Consumer<ChangeBlock> output;
+    private final BlockBuilder builder = new BlockBuilder();
+    private final Map<Long, BlockBuilder> raisedBuildersByRank = new HashMap<>();
+    private final NavigableSet<Group> pendingGroups = new TreeSet<>(FEED_ORDER);
+    /** The pending groups whose keys are not in {@link #ranks}. */
+    private final NavigableSet<Group> unindexedGroups = new TreeSet<>(FEED_ORDER);
+
+    private KeyRanks ranks = new KeyRanks();
+    private long nextSequence;
+    private long watermarkMicros;
+    private long emittedMicros;
+
+    /** @param output gets adjacent blocks, except that a snapshot causes a gap, followed by a block with an empty range */
+    ChangeSequencer(ChangeSchema schema, Consumer<ChangeBlock> output) {
+        change = new ExecutedChange(schema);
+        this.output = output;
+    }
+
+    @Override
+    public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
+        checkState(
+                timestampMicros > watermarkMicros,
+                "timestampMicros %s is not above the watermark %s",
+                timestampMicros,
+                watermarkMicros);
+        indexGroupsAbove(timestampMicros);
+        change.loadInstance(timestampMicros, batch, results);
+        while (change.moveToNext()) {
+            long rankMicros = ranks.computeRank(change, timestampMicros);
+            change.setRankMicros(rankMicros);
+            if (rankMicros == timestampMicros) {
+                builder.addChange(change);
+            } else {
+                ranks.addRank(change, rankMicros);
+                raisedBuildersByRank
+                        .computeIfAbsent(rankMicros, _ -> new BlockBuilder())
+                        .addChange(change);
+            }
+        }
+        if (builder.getChangeCount() > 0) {
+            unindexedGroups.add(addGroup(timestampMicros, builder));
+        }
+        raisedBuildersByRank.forEach(this::addGroup);
+        raisedBuildersByRank.clear();
+    }
+
+    private void indexGroupsAbove(long timestampMicros) {
+        while (!unindexedGroups.isEmpty() && unindexedGroups.last().rankMicros() > timestampMicros) {
+            var reader = new BlockReader(unindexedGroups.removeLast().changes());
+            while (reader.moveToNext()) {
+                ranks.addRank(reader, reader.getRankMicros());
+            }
+        }
+    }
+
+    private Group addGroup(long rankMicros, BlockBuilder changes) {
+        var group = new Group(rankMicros, nextSequence++, changes.buildBlock(rankMicros - 1, rankMicros));
+        if (rankMicros > emittedMicros) {
+            pendingGroups.add(group);
+        }
+        return group;
+    }
+
+    @Override
+    public void onWatermarkAdvanced(long newWatermarkMicros) {
+        watermarkMicros = newWatermarkMicros;
+    }
+
+    @Override
+    public void onSnapshotRestored(long newWatermarkMicros, long horizonMicros) {
+        // A peer's snapshot is always ahead, so this one was captured from the state that the sequencer has followed.
+        if (newWatermarkMicros == watermarkMicros) {
+            return;
+        }
+        emitBlocks();
+        pendingGroups.clear();
+        unindexedGroups.clear();
+        ranks = new KeyRanks();
+        watermarkMicros = newWatermarkMicros;
+        emittedMicros = Math.max(emittedMicros, horizonMicros);
+        emitBlock(emittedMicros);
+    }
+
+    /** Passes the changes through the watermark to the output. */
+    void emitBlocks() {
+        while (!pendingGroups.isEmpty() && pendingGroups.first().rankMicros() <= watermarkMicros) {
+            Group group = pendingGroups.removeFirst();
+            builder.addBlock(group.changes());
+            if (builder.isFull()
+                    && (pendingGroups.isEmpty() || pendingGroups.first().rankMicros() > group.rankMicros())) {
+                emitBlock(group.rankMicros());
+            }
+        }
+        if (watermarkMicros > emittedMicros) {
+            emitBlock(watermarkMicros);
+        }
+        while (!unindexedGroups.isEmpty() && unindexedGroups.first().rankMicros() <= watermarkMicros) {
+            unindexedGroups.removeFirst();
+        }
+        ranks.dropRanksThrough(watermarkMicros);
+    }
+
+    private void emitBlock(long throughMicros) {
+        output.accept(builder.buildBlock(emittedMicros, throughMicros));
+        emittedMicros = throughMicros;
+    }
+}

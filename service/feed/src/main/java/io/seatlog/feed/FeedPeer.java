@@ -1,0 +1,26 @@
+package io.seatlog.feed;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** The feed of another replica. */
+public interface FeedPeer {
+    /**
+     * @param durableRanges what its segments have
+     * @param recentFloorMicros it has or may yet provide every later change
+     * @param isRefusing see {@link ChangeFeed#isRefusing}; only by its own backlog
+     */
+    record Report(ImmutableRangeSet<Long> durableRanges, long recentFloorMicros, boolean isRefusing) {}
+
+    interface BlockSink {
+        void addBlock(ChangeBlock block) throws IOException;
+    }
+
+    /** The future fails within seconds if the peer does not answer, or if its results are disputed. */
+    CompletableFuture<Report> requestReport();
+
+    /** Passes the successful changes in {@code range} to {@code sink}, in adjacent blocks. Blocks the caller. */
+    void fetchBlocks(Range<Long> range, BlockSink sink) throws IOException;
+}

@@ -1,0 +1,164 @@
+package io.seatlog.feed;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that opens the {@link FeedStore} and copies the successful {@link RecentChanges} to it. Nothing waits for it:
+ * what is evicted before it was written is a gap.
+ */
+final class FeedWriter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FeedWriter.class);
+    private static final long SYNC_INTERVAL_MILLIS = 250;
+    private static final long RETENTION_INTERVAL_MICROS = 1_000_000;
+    /** A range without commands is written once it is this long. */
+    private static final long IDLE_BLOCK_MICROS = 2_000_000;
+
+    private static final int MAX_BLOCKS_PER_SYNC = 64;
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(3);
+
+    private final FeedOptions options;
+    private final RecentChanges recent;
+    private final ChangeSchema schema;
+    private final BlockBuilder builder = new BlockBuilder();
+    private final CountDownLatch stopRequest = new CountDownLatch(1);
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("feed-writer").unstarted(this::runSteps);
+    private @Nullable SegmentAppender appender;
+    private long writtenMicros;
+    private long retentionDueMicros;
+    private volatile @Nullable FeedStore store;
+    private volatile @Nullable String failure;
+    private volatile boolean hasDiverged;
+
+    FeedWriter(FeedOptions options, RecentChanges recent) {
+        this.options = options;
+        this.recent = recent;
+        schema = options.schemas().get();
+    }
+
+    void startThread() {
+        thread.start();
+    }
+
+    /** Writes the remaining changes first, unless the disk hangs. */
+    void stopThread() {
+        stopRequest.countDown();
+        if (thread.isAlive()) {
+            Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT);
+        }
+    }
+
+    /** Returns null until the directory has been read. */
+    @Nullable
+    FeedStore getStore() {
+        return store;
+    }
+
+    /** Returns why the last attempt to open or write has failed, or null. */
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    void markDiverged() {
+        hasDiverged = true;
+    }
+
+    private void runSteps() {
+        do {
+            runStep(false);
+        } while (!Uninterruptibles.awaitUninterruptibly(stopRequest, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+        runStep(true);
+        try {
+            if (appender != null) {
+                appender.close();
+            }
+        } catch (IOException exception) {
+            recordFailure(exception);
+        }
+    }
+
+    private void runStep(boolean isLast) {
+        try {
+            FeedStore openStore = store != null ? store : new FeedStore(options);
+            store = openStore;
+            if (appender == null) {
+                appender = new SegmentAppender(openStore);
+            }
+            if (hasDiverged) {
+                openStore.markDiverged();
+                return;
+            }
+            if (recent.getHeadMicros() >= retentionDueMicros || failure != null) {
+                retentionDueMicros = recent.getHeadMicros() + RETENTION_INTERVAL_MICROS;
+                // One clock that is years ahead must not delete the history.
+                openStore.applyRetention(Math.min(recent.getHeadMicros(), System.currentTimeMillis() * 1000));
+            }
+            long headMicros = recent.getHeadMicros();
+            while (isWriteDue(headMicros, isLast)) {
+                writeBlocks(appender, headMicros);
+            }
+            if (failure != null && recent.getHeadMicros() - writtenMicros < IDLE_BLOCK_MICROS) {
+                failure = null;
+                LOGGER.info("Writing the change feed to {} again", options.directory());
+            }
+        } catch (IOException | RuntimeException exception) {
+            recordFailure(exception);
+        }
+    }
+
+    private boolean isWriteDue(long headMicros, boolean isLast) {
+        long cursorMicros = Math.max(writtenMicros, recent.getFloorMicros());
+        return cursorMicros < headMicros
+                && (isLast
+                        || recent.countBytesAfter(cursorMicros) > 0
+                        || headMicros - cursorMicros >= IDLE_BLOCK_MICROS);
+    }
+
+    private void writeBlocks(SegmentAppender target, long headMicros) throws IOException {
+        long cursorMicros = Math.max(writtenMicros, recent.getFloorMicros());
+        for (int count = 0; count < MAX_BLOCKS_PER_SYNC && cursorMicros < headMicros; count++) {
+            ChangeBlock block = collectSuccessfulChanges(cursorMicros, headMicros);
+            if (block.throughMicros() == cursorMicros) {
+                break;
+            }
+            target.appendBlock(block);
+            cursorMicros = block.throughMicros();
+        }
+        target.syncBlocks();
+        writtenMicros = cursorMicros;
+        recent.setWrittenMicros(writtenMicros);
+    }
+
+    /** The range is empty if the changes after {@code afterMicros} have been evicted. */
+    private ChangeBlock collectSuccessfulChanges(long afterMicros, long headMicros) {
+        long cursorMicros = afterMicros;
+        while (cursorMicros < headMicros && !builder.isFull()) {
+            ChangeBlock block = recent.readBlock(cursorMicros);
+            if (block == null) {
+                break;
+            }
+            builder.addSuccessfulChanges(block, schema);
+            cursorMicros = block.throughMicros();
+        }
+        return builder.buildBlock(afterMicros, cursorMicros);
+    }
+
+    private void recordFailure(Exception exception) {
+        if (failure == null) {
+            LOGGER.error(
+                    "Cannot write the change feed to {}: {}",
+                    options.directory(),
+                    exception.toString(),
+                    exception instanceof IOException ? null : exception);
+        }
+        failure = exception.getClass() == IOException.class ? exception.getMessage() : exception.toString();
+    }
+}

@@ -1,0 +1,84 @@
+package io.seatlog.feed;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies missing ranges from peers, the latest first: those have the fewest copies and the most readers. */
+final class GapFiller {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GapFiller.class);
+    private static final long MIN_SLICE_MICROS = 10_000_000;
+    private static final int MAX_BLOCKS_PER_SYNC = 32;
+
+    private final FeedStore store;
+    private final BooleanSupplier isStopping;
+
+    GapFiller(FeedStore store, BooleanSupplier isStopping) {
+        this.store = store;
+        this.isStopping = isStopping;
+    }
+
+    /** Copies the latest slice of {@code gaps} that a peer has. Returns false if none has delivered one. */
+    boolean fillSlice(RangeSet<Long> gaps, PeerReports reports, long headMicros) {
+        List<Map.Entry<FeedPeer, FeedPeer.Report>> sources =
+                new ArrayList<>(reports.reportsByPeer().entrySet());
+        Collections.shuffle(sources);
+        for (Range<Long> gap : gaps.asDescendingSetOfRanges()) {
+            for (Map.Entry<FeedPeer, FeedPeer.Report> source : sources) {
+                Range<Long> slice =
+                        selectSlice(source.getValue().durableRanges().subRangeSet(gap), headMicros);
+                if (slice != null && copyRange(source.getKey(), slice)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** A transfer runs forwards, so the slices double in length to go backwards in few steps. */
+    private static @Nullable Range<Long> selectSlice(RangeSet<Long> availableRanges, long headMicros) {
+        if (availableRanges.isEmpty()) {
+            return null;
+        }
+        Range<Long> last = availableRanges.asDescendingSetOfRanges().iterator().next();
+        long lengthMicros = Math.max(MIN_SLICE_MICROS, headMicros - last.upperEndpoint());
+        return Range.openClosed(
+                Math.max(last.lowerEndpoint(), last.upperEndpoint() - lengthMicros), last.upperEndpoint());
+    }
+
+    private boolean copyRange(FeedPeer peer, Range<Long> range) {
+        try (var appender = new SegmentAppender(store)) {
+            store.checkFreeSpace();
+            try {
+                peer.fetchBlocks(range, new FeedPeer.BlockSink() {
+                    private int blockCount;
+
+                    @Override
+                    public void addBlock(ChangeBlock block) throws IOException {
+                        if (isStopping.getAsBoolean() || block.throughMicros() <= store.getFloorMicros()) {
+                            throw new IOException("the range is no longer needed");
+                        }
+                        appender.appendBlock(block);
+                        if (++blockCount % MAX_BLOCKS_PER_SYNC == 0) {
+                            appender.syncBlocks();
+                        }
+                    }
+                });
+            } finally {
+                appender.sealSegment();
+            }
+            return store.getSegmentMap().getCoverage().encloses(range);
+        } catch (IOException exception) {
+            LOGGER.debug("Cannot copy the ranks {} of the change feed from {}: {}", range, peer, exception.toString());
+            return false;
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package io.seatlog.feed;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest output of the sequencer, failed commands included, in memory. It is also the queue of the
+ * {@link FeedWriter}. Thread-safe.
+ */
+final class RecentChanges {
+    /** About one second at peak load, so that a small retention does not turn every slow sync into a gap. */
+    private static final long MIN_CAPACITY_BYTES = 16 << 20;
+
+    private static final int OVERHEAD_BYTES_PER_BLOCK = 320;
+
+    /** @param startByteOffset the size of all earlier blocks */
+    private record Entry(ChangeBlock block, long startByteOffset) {}
+
+    private final long retentionBytes;
+    private final NavigableMap<Long, Entry> entriesByThrough = new TreeMap<>();
+    private long endByteOffset;
+    private long startMicros;
+    private long floorMicros;
+    private long headMicros;
+    private long writtenMicros;
+
+    RecentChanges(long retentionBytes) {
+        this.retentionBytes = retentionBytes;
+    }
+
+    /** Returns the size beyond which even unwritten blocks are evicted. */
+    long getCapacityBytes() {
+        return Math.max(retentionBytes, MIN_CAPACITY_BYTES);
+    }
+
+    synchronized void addBlock(ChangeBlock block) {
+        if (block.afterMicros() != headMicros) {
+            entriesByThrough.clear();
+            startMicros = block.afterMicros();
+            floorMicros = startMicros;
+        }
+        headMicros = block.throughMicros();
+        if (block.changeCount() > 0) {
+            entriesByThrough.put(headMicros, new Entry(block, endByteOffset));
+            endByteOffset += OVERHEAD_BYTES_PER_BLOCK + block.countBytes();
+        }
+        while (!entriesByThrough.isEmpty()
+                && countBytesAfter(floorMicros)
+                        > (entriesByThrough.firstKey() <= writtenMicros ? retentionBytes : getCapacityBytes())) {
+            floorMicros = entriesByThrough.pollFirstEntry().getKey();
+        }
+    }
+
+    synchronized void setWrittenMicros(long newWrittenMicros) {
+        writtenMicros = newWrittenMicros;
+    }
+
+    /**
+     * Returns the changes that follow {@code cursorMicros}, or null if they are not retained. The range is empty at
+     * the head and beyond it.
+     */
+    @Nullable
+    ChangeBlock readBlock(long cursorMicros) {
+        ChangeBlock block;
+        synchronized (this) {
+            if (cursorMicros < floorMicros) {
+                return null;
+            }
+            Map.Entry<Long, Entry> next = entriesByThrough.higherEntry(cursorMicros);
+            if (next == null) {
+                return ChangeBlock.createEmpty(cursorMicros, Math.max(cursorMicros, headMicros));
+            }
+            block = next.getValue().block();
+        }
+        return block.afterMicros() < cursorMicros
+                ? block.selectRange(cursorMicros, Long.MAX_VALUE)
+                : new ChangeBlock(cursorMicros, block.throughMicros(), block.changeCount(), block.columns());
+    }
+
+    synchronized long countBytesAfter(long cursorMicros) {
+        Map.Entry<Long, Entry> next = entriesByThrough.higherEntry(cursorMicros);
+        return next == null ? 0 : endByteOffset - next.getValue().startByteOffset();
+    }
+
+    /** Returns the horizon of the last restored snapshot, or 0. The log can regenerate only what follows it. */
+    synchronized long getStartMicros() {
+        return startMicros;
+    }
+
+    synchronized long getFloorMicros() {
+        return floorMicros;
+    }
+
+    synchronized long getHeadMicros() {
+        return headMicros;
+    }
+}

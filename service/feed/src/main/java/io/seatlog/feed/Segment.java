@@ -1,0 +1,210 @@
+package io.seatlog.feed;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.feed.SegmentIndex.PageTable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of adjacent {@linkplain BlockCodec blocks} of successful changes. They follow a {@linkplain Frames frame} with
+ * the format version and the cluster ID. Thread-safe.
+ */
+final class Segment {
+    static final Pattern FILE_NAME = Pattern.compile("([0-9]{12})\\.segment");
+    private static final int FORMAT_VERSION = 1;
+
+    final Path file;
+    private volatile SegmentIndex index;
+    private volatile Range<Long> range;
+    private volatile long byteCount;
+
+    Segment(Path file, SegmentIndex index) throws IOException {
+        this.file = file;
+        this.index = index;
+        PageTable table = index.readPageTable();
+        range = Range.openClosed(table.ranks()[0], table.getThroughMicros());
+        byteCount = table.getEndOffset() + (index instanceof IndexFile(Path indexFile) ? Files.size(indexFile) : 0);
+    }
+
+    static String formatFileName(long number) {
+        return String.format(Locale.ROOT, "%012d.segment", number);
+    }
+
+    static Path getIndexPath(Path file) {
+        return file.resolveSibling(file.getFileName() + ".index");
+    }
+
+    static byte[] encodeHeader(UUID clusterId) {
+        var header = new ByteWriter(32);
+        header.writeVarint(FORMAT_VERSION);
+        header.writeLong(clusterId.getMostSignificantBits());
+        header.writeLong(clusterId.getLeastSignificantBits());
+        return Frames.createFrame(header);
+    }
+
+    /**
+     * Changes no file. Without a valid index file, the segment ends before its first damaged or incomplete block.
+     *
+     * @return null if the file has no valid block
+     * @throws IOException also if the file belongs to another cluster or release
+     */
+    static @Nullable Segment loadSegment(Path file, UUID clusterId, ChangeSchema schema) throws IOException {
+        try (var channel = FileChannel.open(file)) {
+            ByteReader header = Frames.readFrame(FeedFiles.readFrameBytes(channel, 0));
+            long version = header.readVarint();
+            if (version != FORMAT_VERSION) {
+                throw new IOException(file + " has the format " + version + "; expected " + FORMAT_VERSION);
+            }
+            var owner = new UUID(header.readLong(), header.readLong());
+            if (!owner.equals(clusterId)) {
+                throw new IOException(file + " belongs to the cluster " + owner + "; expected " + clusterId);
+            }
+            var indexFile = new IndexFile(getIndexPath(file));
+            if (isIndexValid(indexFile, channel.size())) {
+                return new Segment(file, indexFile);
+            }
+            return new Segment(file, scanBlocks(channel, schema));
+        } catch (DamagedFeedException _) {
+            return null;
+        }
+    }
+
+    private static boolean isIndexValid(IndexFile indexFile, long segmentBytes) throws IOException {
+        try {
+            return indexFile.readPageTable().getEndOffset() <= segmentBytes;
+        } catch (DamagedFeedException | NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    /** @throws DamagedFeedException if not even the first block is valid */
+    private static IndexBuilder scanBlocks(FileChannel channel, ChangeSchema schema) throws IOException {
+        long firstOffset = FeedFiles.readFrameBytes(channel, 0).capacity();
+        long afterMicros = BlockCodec.decodeBlock(FeedFiles.readFrameBytes(channel, firstOffset))
+                .afterMicros();
+        var builder = new IndexBuilder(schema, afterMicros, firstOffset);
+        try {
+            while (builder.getEndOffset() < channel.size()) {
+                ByteBuffer bytes = FeedFiles.readFrameBytes(channel, builder.getEndOffset());
+                ChangeBlock block = BlockCodec.decodeBlock(bytes);
+                // The remains of a failed write can follow the last block.
+                if (block.afterMicros() != builder.getThroughMicros()) {
+                    break;
+                }
+                builder.addBlock(block, bytes.capacity());
+            }
+        } catch (DamagedFeedException _) {
+            // A crash leaves an incomplete block. Any other missing range is a gap, which peers fill.
+        }
+        builder.commitBlocks();
+        return builder;
+    }
+
+    Range<Long> getRange() {
+        return range;
+    }
+
+    /** Includes the index file. */
+    long getByteCount() {
+        return byteCount;
+    }
+
+    boolean isSealed() {
+        return index instanceof IndexFile;
+    }
+
+    void extendRange(PageTable table) {
+        range = Range.openClosed(table.ranks()[0], table.getThroughMicros());
+        byteCount = table.getEndOffset();
+    }
+
+    /** Moves the index from memory to its file. No block may follow. */
+    synchronized void sealSegment() throws IOException {
+        if (index instanceof IndexBuilder builder) {
+            // After a crash of the process, the blocks may be in the page cache only.
+            try (var channel = FileChannel.open(file)) {
+                channel.force(false);
+            }
+            byte[] bytes = builder.encodeIndex();
+            FeedFiles.replaceFile(getIndexPath(file), bytes);
+            byteCount = builder.getEndOffset() + bytes.length;
+            index = new IndexFile(getIndexPath(file));
+        }
+    }
+
+    /** Returns the range of the page that has {@code rankMicros}. */
+    Range<Long> findPageRange(long rankMicros) throws IOException {
+        PageTable table = index.readPageTable();
+        return getPageRange(table, findPage(table, rankMicros));
+    }
+
+    /** Returns all changes of the page that has {@code rankMicros}. */
+    ChangeBlock readPage(long rankMicros) throws IOException {
+        PageTable table = index.readPageTable();
+        int page = findPage(table, rankMicros);
+        ByteBuffer bytes;
+        try (var channel = FileChannel.open(file)) {
+            bytes = FeedFiles.readBytes(
+                    channel, table.offsets()[page], Math.toIntExact(table.offsets()[page + 1] - table.offsets()[page]));
+        }
+        ChangeBlock block = BlockCodec.decodeBlock(bytes);
+        long afterMicros = block.afterMicros();
+        if (bytes.hasRemaining()) {
+            var builder = new BlockBuilder();
+            builder.addBlock(block);
+            while (bytes.hasRemaining()) {
+                block = BlockCodec.decodeBlock(bytes);
+                builder.addBlock(block);
+            }
+            block = builder.buildBlock(afterMicros, block.throughMicros());
+        }
+        if (afterMicros != table.ranks()[page] || block.throughMicros() != table.ranks()[page + 1]) {
+            throw new DamagedFeedException("page " + page + " does not have the range that the index states");
+        }
+        return block;
+    }
+
+    /** Returns ranges that include every change with one of {@code terms}. */
+    RangeSet<Long> findCandidateRanges(long[] terms) throws IOException {
+        SegmentIndex currentIndex = index;
+        BitSet pages = currentIndex.findPages(terms);
+        RangeSet<Long> ranges = TreeRangeSet.create();
+        if (!pages.isEmpty()) {
+            PageTable table = currentIndex.readPageTable();
+            pages.stream().forEach(page -> ranges.add(getPageRange(table, page)));
+        }
+        return ranges;
+    }
+
+    private static int findPage(PageTable table, long rankMicros) throws DamagedFeedException {
+        int position = Arrays.binarySearch(table.ranks(), rankMicros);
+        int page = (position >= 0 ? position : -position - 1) - 1;
+        if (page < 0 || page >= table.getPageCount()) {
+            throw new DamagedFeedException("the index has no page for the rank " + rankMicros);
+        }
+        return page;
+    }
+
+    private static Range<Long> getPageRange(PageTable table, int page) {
+        return Range.openClosed(table.ranks()[page], table.ranks()[page + 1]);
+    }
+
+    void deleteFiles() throws IOException {
+        Files.deleteIfExists(getIndexPath(file));
+        Files.deleteIfExists(file);
+    }
+}

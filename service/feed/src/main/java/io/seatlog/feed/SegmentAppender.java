@@ -1,0 +1,112 @@
+package io.seatlog.feed;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds blocks to a {@link FeedStore}, and starts a segment when one is full or a block is not adjacent. After an
+ * exception, the blocks since the last sync are discarded, and the appender remains usable. Not thread-safe.
+ */
+final class SegmentAppender implements AutoCloseable {
+    /** Retention deletes whole segments. */
+    private static final long MAX_SEGMENT_MICROS = TimeUnit.DAYS.toMicros(1);
+
+    private record OpenSegment(Segment segment, FileChannel channel, IndexBuilder index, long firstThroughMicros) {}
+
+    private final FeedStore store;
+    private @Nullable OpenSegment current;
+
+    SegmentAppender(FeedStore store) {
+        this.store = store;
+    }
+
+    void appendBlock(ChangeBlock block) throws IOException {
+        checkArgument(
+                block.afterMicros() < block.throughMicros(), "the block after %s has no range", block.afterMicros());
+        if (current != null
+                && (current.index.isFull()
+                        || current.index.getThroughMicros() != block.afterMicros()
+                        || block.throughMicros() - current.firstThroughMicros > MAX_SEGMENT_MICROS)) {
+            sealSegment();
+        }
+        OpenSegment open = current != null ? current : createSegment(block);
+        current = open;
+        try {
+            store.checkFreeSpace();
+            byte[] bytes = BlockCodec.encodeBlock(block);
+            FeedFiles.writeBytes(open.channel, open.index.getEndOffset(), bytes);
+            open.index.addBlock(block, bytes.length);
+        } catch (IOException | RuntimeException exception) {
+            open.index.discardUncommittedBlocks();
+            throw exception;
+        }
+    }
+
+    private OpenSegment createSegment(ChangeBlock firstBlock) throws IOException {
+        store.checkFreeSpace();
+        Path file = store.allocateSegmentPath();
+        var channel = FileChannel.open(file, CREATE_NEW, WRITE);
+        try {
+            byte[] header = Segment.encodeHeader(store.getOptions().clusterId());
+            FeedFiles.writeBytes(channel, 0, header);
+            FeedFiles.syncParentDirectory(file);
+            var index = new IndexBuilder(store.getOptions().schemas().get(), firstBlock.afterMicros(), header.length);
+            return new OpenSegment(new Segment(file, index), channel, index, firstBlock.throughMicros());
+        } catch (IOException exception) {
+            channel.close();
+            Files.deleteIfExists(file);
+            throw exception;
+        }
+    }
+
+    /** Makes the appended blocks durable, and then visible in the store. */
+    void syncBlocks() throws IOException {
+        OpenSegment open = current;
+        if (open == null || open.segment.getRange().upperEndpoint() == open.index.getThroughMicros()) {
+            return;
+        }
+        try {
+            open.channel.force(false);
+        } catch (IOException exception) {
+            // The kernel may have marked the pages as clean, so only writing them again makes them durable.
+            open.index.discardUncommittedBlocks();
+            throw exception;
+        }
+        long previousMicros = open.segment.getRange().upperEndpoint();
+        open.index.commitBlocks();
+        open.segment.extendRange(open.index.readPageTable());
+        store.addRange(open.segment, previousMicros);
+    }
+
+    void sealSegment() throws IOException {
+        syncBlocks();
+        OpenSegment open = current;
+        if (open == null) {
+            return;
+        }
+        if (open.segment.getRange().isEmpty()) {
+            open.segment.deleteFiles();
+        } else {
+            open.segment.sealSegment();
+        }
+        close();
+    }
+
+    /** The next start seals the segment. */
+    @Override
+    public void close() throws IOException {
+        OpenSegment open = current;
+        current = null;
+        if (open != null) {
+            open.channel.close();
+        }
+    }
+}

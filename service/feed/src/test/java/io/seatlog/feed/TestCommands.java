@@ -1,0 +1,68 @@
+package io.seatlog.feed;
+
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/** Commands that are identified by the low half of their request ID. The only byte of the payload is their kind. */
+final class TestCommands implements ChangeSchema {
+    static final long SECOND = 1_000_000;
+
+    record TestCommand(long id, Kind kind, long... keys) {
+        static TestCommand createSuccessful(long id, long... keys) {
+            return new TestCommand(id, Kind.SUCCESSFUL, keys);
+        }
+    }
+
+    static void executeCommands(ExecutionListener listener, long timestampMicros, List<TestCommand> commands) {
+        var builder = new BatchBuilder();
+        for (TestCommand command : commands) {
+            var payload = new ByteWriter(1);
+            payload.writeByte(command.kind().ordinal());
+            builder.addCommand(
+                    (timestampMicros / 1000) << 16, command.id(), command.keys(), command.keys().length, payload);
+        }
+        listener.onExecuted(
+                0,
+                timestampMicros,
+                builder.build(),
+                Results.createUniform(IntStream.range(0, commands.size()), Outcome.EXECUTED));
+    }
+
+    static List<Long> listIds(ChangeBlock block) {
+        List<Long> ids = new ArrayList<>();
+        for (var reader = new BlockReader(block); reader.moveToNext(); ) {
+            ids.add(reader.getRequestIdLow());
+        }
+        return ids;
+    }
+
+    static boolean sharesKey(TestCommand first, TestCommand second) {
+        return Arrays.stream(first.keys())
+                .anyMatch(key -> Arrays.stream(second.keys()).anyMatch(other -> other == key));
+    }
+
+    @Override
+    public Kind classifyCommand(Command command, ByteReader result) {
+        return Kind.values()[command.readPayload().readByte()];
+    }
+
+    @Override
+    public boolean areKeysNeeded(Command command) {
+        return true;
+    }
+
+    @Override
+    public void listIndexTerms(Change change, LongConsumer terms) {
+        IntStream.range(0, change.getKeyCount()).mapToLong(change::getKey).forEach(terms);
+    }
+}

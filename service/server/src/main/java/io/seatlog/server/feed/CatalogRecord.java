@@ -1,0 +1,61 @@
+package io.seatlog.server.feed;
+
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.CatalogStatus;
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.ResultCodec;
+import io.seatlog.catalog.SoldCart;
+import io.seatlog.feed.Change;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A decoded change of events or carts. */
+public record CatalogRecord(CatalogCommand command, CatalogResult result) {
+    public static CatalogRecord decodeChange(Change change) {
+        return new CatalogRecord(
+                CommandCodec.readPayload(change.readPayload()), ResultCodec.readResult(change.readResult()));
+    }
+
+    /** Returns the events that the command names. */
+    List<Long> listEvents() {
+        return switch (command) {
+            case CatalogCommand.Exchange exchange ->
+                Stream.concat(exchange.events().stream(), Item.listEvents(exchange.items()).stream())
+                        .distinct()
+                        .toList();
+            case CatalogCommand.CartCommand cartCommand -> cartCommand.events();
+            case CatalogCommand.EventCommand eventCommand -> List.of(eventCommand.eventId());
+            case CatalogCommand.ImportCarts(List<SoldCart> carts) ->
+                Item.listEvents(
+                        carts.stream().flatMap(cart -> cart.items().stream()).toList());
+            case CatalogCommand.RetireLimitGroup _ -> List.of();
+        };
+    }
+
+    /** Returns the items that a successful command allocated, freed or otherwise changed in a cart. */
+    List<Item> listCartItems() {
+        if (result instanceof CatalogResult.CartResult cart) {
+            return cart.freedItems().isEmpty()
+                    ? cart.items()
+                    : Stream.concat(cart.items().stream(), cart.freedItems().stream())
+                            .toList();
+        }
+        return listImportedCarts().stream()
+                .flatMap(cart -> cart.items().stream())
+                .toList();
+    }
+
+    List<SoldCart> listImportedCarts() {
+        if (command instanceof CatalogCommand.ImportCarts(List<SoldCart> carts)
+                && result instanceof CatalogResult.ImportResult imported) {
+            return IntStream.range(0, carts.size())
+                    .filter(index -> imported.statuses().get(index) == CatalogStatus.OK)
+                    .mapToObj(carts::get)
+                    .toList();
+        }
+        return List.of();
+    }
+}

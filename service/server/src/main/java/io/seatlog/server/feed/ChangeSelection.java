@@ -1,0 +1,103 @@
+package io.seatlog.server.feed;
+
+import io.seatlog.api.ChangeFilter;
+import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.Item;
+import io.seatlog.feed.Change;
+import io.seatlog.server.submission.InvalidInputException;
+import java.util.Arrays;
+import java.util.List;
+
+/** A valid {@link ChangeFilter}. */
+final class ChangeSelection {
+    private static final int MAX_ELEMENT_COUNT = 256;
+
+    private final long[] sortedEvents;
+    private final int section;
+    private final long[] sortedSeats;
+
+    ChangeSelection(ChangeFilter filter) throws InvalidInputException {
+        sortedEvents = sortValues("event", filter.getEventsList(), 1, Long.MAX_VALUE);
+        sortedSeats = sortValues(
+                "seat",
+                filter.getSeatsList(),
+                0,
+                sortedEvents.length == 0 ? Integer.MAX_VALUE : CatalogLimits.MAX_SECTION_CAPACITY - 1);
+        section = filter.getSection();
+        boolean hasEventSeats = sortedEvents.length > 0 && sortedSeats.length > 0;
+        if (filter.hasSection() != hasEventSeats) {
+            throw new InvalidInputException(
+                    "section",
+                    filter.hasSection() ? section : "missing",
+                    "one exactly if there are an event and a seat");
+        }
+        if (section < 0 || section >= CatalogLimits.MAX_SECTIONS) {
+            throw new InvalidInputException("section", section, "0 to " + (CatalogLimits.MAX_SECTIONS - 1));
+        }
+        if (hasEventSeats && sortedEvents.length > 1) {
+            throw new InvalidInputException("event", filter.getEventsList(), "one event together with a seat");
+        }
+    }
+
+    private static long[] sortValues(String field, List<? extends Number> values, long minimum, long maximum)
+            throws InvalidInputException {
+        if (values.size() > MAX_ELEMENT_COUNT) {
+            throw new InvalidInputException(field, "a list of " + values.size(), "at most " + MAX_ELEMENT_COUNT);
+        }
+        for (Number value : values) {
+            if (value.longValue() < minimum || value.longValue() > maximum) {
+                throw new InvalidInputException(field, value, minimum + " to " + maximum);
+            }
+        }
+        return values.stream().mapToLong(Number::longValue).sorted().toArray();
+    }
+
+    /** Every selected successful change has one of these terms. Empty if all changes are selected. */
+    long[] listTerms() {
+        if (sortedEvents.length == 0) {
+            return sortedSeats.clone();
+        }
+        return sortedSeats.length == 0
+                ? Arrays.stream(sortedEvents).map(InventorySchema::getEventTerm).toArray()
+                : Arrays.stream(sortedSeats)
+                        .map(seat -> InventorySchema.getSeatTerm(sortedEvents[0], section, (int) seat))
+                        .toArray();
+    }
+
+    boolean isSelected(Change change) {
+        if (sortedEvents.length == 0) {
+            return sortedSeats.length == 0 || (!CommandCodec.isCatalogCommand(change) && hasSelectedKey(change));
+        }
+        if (!CommandCodec.isCatalogCommand(change)) {
+            return false;
+        }
+        CatalogRecord record = CatalogRecord.decodeChange(change);
+        return sortedSeats.length == 0
+                ? record.listEvents().stream().anyMatch(event -> Arrays.binarySearch(sortedEvents, event) >= 0)
+                : hasSelectedSeat(record.listCartItems());
+    }
+
+    private boolean hasSelectedKey(Change change) {
+        for (int index = 0; index < change.getKeyCount(); index++) {
+            if (Arrays.binarySearch(sortedSeats, change.getKey(index)) >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Requires a selection of seats in an event. */
+    boolean hasSelectedSeat(List<Item> items) {
+        for (Item item : items) {
+            if (item.event() == sortedEvents[0] && item.section() == section && item.hasSeats()) {
+                int position = Arrays.binarySearch(sortedSeats, item.firstSeat());
+                int index = position >= 0 ? position : -position - 1;
+                if (index < sortedSeats.length && sortedSeats[index] < item.firstSeat() + item.count()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,21 @@
+package io.seatlog.server.feed;
+
+import io.grpc.StatusException;
+
+/** The process that serves a feed. Thread-safe. */
+public interface FeedHost {
+    /** @throws StatusException with the code UNAVAILABLE if the process must not serve any change */
+    void checkAvailable() throws StatusException;
+
+    /** Whether the process keeps up with the cluster, as far as it knows. */
+    boolean isServing();
+
+    /** Returns the timestamp through which its state reflects every command. */
+    long getWatermarkMicros();
+
+    long readClusterMicros();
+
+    default long computeStalenessMillis() {
+        return Math.max(0, readClusterMicros() - getWatermarkMicros()) / 1000;
+    }
+}

@@ -1,0 +1,116 @@
+package io.seatlog.server.feed;
+
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.Setting;
+import io.seatlog.feed.ChangeFeed;
+import io.seatlog.feed.FeedOptions;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
+import io.seatlog.server.grpc.GrpcService;
+import io.seatlog.server.http.Route;
+import io.seatlog.server.metrics.MetricsExporter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Serves a {@link ChangeFeed} to consumers and to other replicas. */
+public final class FeedServices implements AutoCloseable {
+    public static final String DIRECTORY_NAME = "feed";
+
+    private static final int MIN_HEAP_BYTES_PER_RETAINED_BYTE = 8;
+    private static final int THREAD_COUNT = 4;
+    /** A stream must also end when its host becomes unavailable, which does not advance the feed. */
+    private static final long WAKE_INTERVAL_MILLIS = 200;
+
+    private final UUID clusterId;
+    private final ChangeFeed feed;
+    private final FeedQueries queries;
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+            THREAD_COUNT,
+            Thread.ofPlatform().daemon().name("feed-reader-", 0).factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    private final QueryRunner runner = new QueryRunner(executor);
+    private final FeedStreams consumerStreams = new FeedStreams(executor);
+    private final FeedStreams replicaStreams = new FeedStreams(executor);
+
+    public FeedServices(UUID clusterId, ChangeFeed feed, FeedHost host) {
+        this.clusterId = clusterId;
+        this.feed = feed;
+        queries = new FeedQueries(feed, new CursorCodec(clusterId), host);
+        feed.setHeadListener(this::wakeStreams);
+        var _ = executor.scheduleWithFixedDelay(
+                this::wakeStreams, WAKE_INTERVAL_MILLIS, WAKE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    public static ChangeFeed createFeed(ClusterConfig config, Path dataDirectory) {
+        return new ChangeFeed(new FeedOptions(
+                dataDirectory.resolve(DIRECTORY_NAME),
+                config.clusterId(),
+                InventorySchema::new,
+                Math.min(
+                        config.getSetting(Setting.FEED_RETENTION_MIB) << 20,
+                        Runtime.getRuntime().maxMemory() / MIN_HEAP_BYTES_PER_RETAINED_BYTE),
+                config.getSetting(Setting.FEED_MAX_DISK_MIB) << 20,
+                Duration.ofDays(config.getSetting(Setting.FEED_RETENTION_DAYS))));
+    }
+
+    private void wakeStreams() {
+        consumerStreams.wakeStreams();
+        replicaStreams.wakeStreams();
+    }
+
+    public List<GrpcService> listServices() {
+        Access access = Access.allowScopes(Scope.FEED);
+        return List.of(
+                GrpcService.create(new ChangeFeedService(queries, consumerStreams), access),
+                GrpcService.create(new FeedReplicationService(clusterId, queries, replicaStreams), access));
+    }
+
+    public List<Route> listRoutes() {
+        return List.of(new ChangesRoute(queries, runner).createRoute());
+    }
+
+    public void registerMetrics(MetricsExporter metrics) {
+        metrics.addMetric("feed_subscribers", "Open streams of the change feed", consumerStreams::getStreamCount);
+        metrics.addMetric(
+                "feed_expired_cursors_total",
+                "Requests for changes that this replica no longer retains",
+                queries::getExpiredCursorCount);
+        metrics.addMetric(
+                "feed_retained_micros",
+                "How far back this replica has every successful change",
+                () -> feed.collectStatistics().retainedMicros());
+        metrics.addMetric(
+                "feed_undurable_micros",
+                "How far back changes are neither on this replica's feed disk nor on enough others",
+                () -> feed.collectStatistics().undurableMicros());
+        metrics.addMetric(
+                "feed_disk_bytes",
+                "The size of the feed's segments and indexes",
+                () -> feed.collectStatistics().diskBytes());
+        metrics.addMetric(
+                "feed_max_disk_bytes",
+                "The size at which the feed deletes its oldest changes",
+                () -> feed.collectStatistics().maxDiskBytes());
+        metrics.addMetric(
+                "feed_gaps",
+                "Ranges of changes that this replica should have, and lacks",
+                () -> feed.collectStatistics().gapCount());
+        metrics.addMetric(
+                "feed_write_failing",
+                "1 while the feed cannot be written",
+                () -> feed.getWriteFailure() == null ? 0 : 1);
+    }
+
+    /** Ends the streams with UNAVAILABLE. */
+    @Override
+    public void close() {
+        queries.stopServing();
+        wakeStreams();
+        executor.shutdown();
+    }
+}

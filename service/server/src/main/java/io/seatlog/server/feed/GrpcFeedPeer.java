@@ -1,0 +1,176 @@
+package io.seatlog.server.feed;
+
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.StatusException;
+import io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.seatlog.api.FeedBlock;
+import io.seatlog.api.FeedReplicationGrpc;
+import io.seatlog.api.FeedReport;
+import io.seatlog.api.GetFeedReportRequest;
+import io.seatlog.api.ReadFeedBlocksRequest;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.SecurityConfig;
+import io.seatlog.feed.BlockCodec;
+import io.seatlog.feed.FeedPeer;
+import io.seatlog.server.connection.ClientSecurity;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Reaches another replica's feed at its gRPC port, with the cluster's first token. Thread-safe. */
+public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
+    private static final long REPORT_TIMEOUT_SECONDS = 2;
+    private static final long BLOCK_TIMEOUT_SECONDS = 10;
+    private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
+
+    private final ClusterConfig config;
+    private final ReplicaConfig replica;
+    private final EventLoopGroup eventLoops;
+    private @Nullable ManagedChannel channel;
+    private boolean isClosed;
+
+    /** @param eventLoops for NIO channels */
+    public GrpcFeedPeer(ClusterConfig config, ReplicaConfig replica, EventLoopGroup eventLoops) {
+        this.config = config;
+        this.replica = replica;
+        this.eventLoops = eventLoops;
+    }
+
+    private synchronized ManagedChannel getChannel() throws IOException {
+        if (isClosed) {
+            throw new IOException("the connection to " + replica.name() + " is closed");
+        }
+        if (channel == null) {
+            channel = createChannel();
+        }
+        return channel;
+    }
+
+    private ManagedChannel createChannel() throws IOException {
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(replica.host(), replica.grpcPort())
+                .eventLoopGroup(eventLoops)
+                .channelType(NioSocketChannel.class)
+                .directExecutor()
+                .proxyDetector(_ -> null)
+                .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
+                // A block has all changes of a rank.
+                .maxInboundMessageSize(Integer.MAX_VALUE);
+        if (config.security().isEmpty()) {
+            return builder.usePlaintext().build();
+        }
+        SecurityConfig security = config.security().get();
+        var headers = new Metadata();
+        headers.put(
+                ClientSecurity.AUTHORIZATION,
+                ClientSecurity.BEARER_PREFIX + security.readTokens().getFirst());
+        return builder.sslContext(GrpcSslContexts.forClient()
+                        .trustManager(security.getAuthorityFile().toFile())
+                        .build())
+                .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                .build();
+    }
+
+    /** A new channel reads the rotated credentials, and has no backoff. A transfer on the old one continues. */
+    private synchronized void retireChannel(ManagedChannel failedChannel) {
+        failedChannel.shutdown();
+        if (channel == failedChannel) {
+            channel = null;
+        }
+    }
+
+    @Override
+    public CompletableFuture<Report> requestReport() {
+        ManagedChannel usedChannel;
+        try {
+            usedChannel = getChannel();
+        } catch (IOException | IllegalArgumentException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+        var response = new CompletableFuture<FeedReport>();
+        FeedReplicationGrpc.newStub(usedChannel)
+                .withDeadlineAfter(REPORT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .getFeedReport(
+                        GetFeedReportRequest.newBuilder()
+                                .setClusterId(config.clusterId().toString())
+                                .build(),
+                        new StreamObserver<>() {
+                            @Override
+                            public void onNext(FeedReport report) {
+                                response.complete(report);
+                            }
+
+                            @Override
+                            public void onError(Throwable failure) {
+                                retireChannel(usedChannel);
+                                response.completeExceptionally(failure);
+                            }
+
+                            @Override
+                            public void onCompleted() {}
+                        });
+        return response.thenApply(GrpcFeedPeer::convertReport);
+    }
+
+    private static Report convertReport(FeedReport report) {
+        ImmutableRangeSet.Builder<Long> ranges = ImmutableRangeSet.builder();
+        for (int index = 0; index < report.getDurableBoundsMicrosCount(); index += 2) {
+            ranges.add(
+                    Range.openClosed(report.getDurableBoundsMicros(index), report.getDurableBoundsMicros(index + 1)));
+        }
+        return new Report(ranges.build(), report.getRecentFloorMicros(), report.getIsRefusing());
+    }
+
+    @Override
+    public void fetchBlocks(Range<Long> range, BlockSink sink) throws IOException {
+        var request = ReadFeedBlocksRequest.newBuilder()
+                .setClusterId(config.clusterId().toString())
+                .setAfterMicros(range.lowerEndpoint())
+                .setThroughMicros(range.upperEndpoint())
+                .build();
+        BlockingClientCall<?, FeedBlock> call =
+                FeedReplicationGrpc.newBlockingV2Stub(getChannel()).readFeedBlocks(request);
+        try {
+            for (FeedBlock message = readMessage(call); message != null; message = readMessage(call)) {
+                sink.addBlock(BlockCodec.decodeBlock(
+                        ByteBuffer.wrap(message.getBlock().toByteArray())));
+            }
+        } finally {
+            call.cancel("the transfer has ended", null);
+        }
+    }
+
+    /** Returns null at the end of the stream. */
+    private static @Nullable FeedBlock readMessage(BlockingClientCall<?, FeedBlock> call) throws IOException {
+        try {
+            return call.read(BLOCK_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (StatusException | TimeoutException | InterruptedException exception) {
+            throw new IOException(exception);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return replica.name();
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        if (channel != null) {
+            channel.shutdownNow();
+        }
+    }
+}

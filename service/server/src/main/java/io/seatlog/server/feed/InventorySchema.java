@@ -1,0 +1,67 @@
+package io.seatlog.server.feed;
+
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.ResultCodec;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.Command;
+import io.seatlog.feed.Change;
+import io.seatlog.feed.ChangeSchema;
+import io.seatlog.seats.SeatOperation;
+import io.seatlog.seats.SeatPayload;
+import io.seatlog.seats.SeatResult;
+import io.seatlog.seats.SeatStatus;
+import java.util.function.LongConsumer;
+
+/** Describes the commands on numbered seats, events and carts to the feed. The terms are part of the index's format. */
+public final class InventorySchema implements ChangeSchema {
+    private final SeatPayload seatPayload = new SeatPayload();
+    private final SeatResult seatResult = new SeatResult();
+
+    /** A numbered seat is its own term. Terms may collide, since every match is verified. */
+    static long getEventTerm(long event) {
+        return event * 0xD6E8FEB86659FD93L;
+    }
+
+    static long getSeatTerm(long event, int section, int seat) {
+        return getEventTerm(event) + ((section + 1L) << 20) + seat;
+    }
+
+    @Override
+    public Kind classifyCommand(Command command, ByteReader result) {
+        if (CommandCodec.isCatalogCommand(command)) {
+            if (CommandCodec.isRead(command)) {
+                return Kind.IGNORED;
+            }
+            return ResultCodec.isSuccess(result.readByte()) ? Kind.SUCCESSFUL : Kind.FAILED;
+        }
+        if (!seatPayload.decode(command.readPayload()) || seatPayload.getOperation() == SeatOperation.READ) {
+            return Kind.IGNORED;
+        }
+        return seatResult.decode(result).getStatus() == SeatStatus.OK ? Kind.SUCCESSFUL : Kind.FAILED;
+    }
+
+    @Override
+    public boolean areKeysNeeded(Command command) {
+        return !CommandCodec.isCatalogCommand(command);
+    }
+
+    @Override
+    public void listIndexTerms(Change change, LongConsumer terms) {
+        if (!CommandCodec.isCatalogCommand(change)) {
+            for (int index = 0; index < change.getKeyCount(); index++) {
+                terms.accept(change.getKey(index));
+            }
+            return;
+        }
+        CatalogRecord record = CatalogRecord.decodeChange(change);
+        for (long event : record.listEvents()) {
+            terms.accept(getEventTerm(event));
+        }
+        for (Item item : record.listCartItems()) {
+            for (int index = 0; item.hasSeats() && index < item.count(); index++) {
+                terms.accept(getSeatTerm(item.event(), item.section(), item.firstSeat() + index));
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.seatlog.server.feed;
+
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.seatlog.command.LogStatus;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A voting replica as the host of a feed.
+ *
+ * @param status returns null while the replica's status is unknown
+ */
+public record ReplicaFeedHost(
+        Supplier<@Nullable LogStatus> status, LongSupplier watermarkMicros, LongSupplier clusterMicros)
+        implements FeedHost {
+    @Override
+    public void checkAvailable() throws StatusException {
+        LogStatus current = status.get();
+        if (current == null || current.hasDisputedResults()) {
+            throw Status.UNAVAILABLE
+                    .withDescription(
+                            current == null
+                                    ? "the replica is starting"
+                                    : "the replica has diverged or its results are disputed")
+                    .asException();
+        }
+    }
+
+    @Override
+    public boolean isServing() {
+        LogStatus current = status.get();
+        return current != null && current.state().isServing();
+    }
+
+    @Override
+    public long getWatermarkMicros() {
+        return watermarkMicros.getAsLong();
+    }
+
+    @Override
+    public long readClusterMicros() {
+        return clusterMicros.getAsLong();
+    }
+}
