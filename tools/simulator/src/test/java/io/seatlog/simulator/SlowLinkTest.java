@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,11 +38,10 @@ class SlowLinkTest {
     }
 
     /** The backlog of retries saturates the links. What that leads to depends on the schedule, so this tries many. */
-    @Test
-    void commandsExecuteWithinFiveSecondsOfEveryLongOutage() {
-        for (int outageSeconds = 12; outageSeconds <= 24; outageSeconds++) {
-            commandsExecuteWithinFiveSecondsOfAnOutage(outageSeconds);
-        }
+    @ParameterizedTest
+    @ValueSource(ints = {12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24})
+    void commandsExecuteWithinFiveSecondsOfEveryLongOutage(int outageSeconds) {
+        commandsExecuteWithinFiveSecondsOfAnOutage(outageSeconds);
     }
 
     @ParameterizedTest
