@@ -15,5 +15,9 @@
       <groupId>io.seatlog</groupId>
       <artifactId>seatlog-command</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-seats</artifactId>
+    </dependency>
   </dependencies>
 </project>

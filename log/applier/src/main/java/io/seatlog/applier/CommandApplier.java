@@ -155,6 +155,11 @@ public final class CommandApplier {
         }
     }
 
+    /** See {@link StateMachine#onWatermarkAdvanced}. */
+    public void reportWatermark(long watermarkMicros) {
+        stateMachine.onWatermarkAdvanced(watermarkMicros);
+    }
+
     /** Drops the results that no command can need, given that all later timestamps exceed {@code watermarkMicros}. */
     public void expireResults(long watermarkMicros) {
         if (watermarkMicros > retryWindowMicros) {

@@ -30,6 +30,12 @@ public interface StateMachine {
      */
     default void startEpoch(Epoch epoch) {}
 
+    /**
+     * Reports that every later command has a timestamp above {@code watermarkMicros}. The moment differs between replicas, so
+     * use it only to drop records that no such command could tell from absent ones, and in short steps.
+     */
+    default void onWatermarkAdvanced(long watermarkMicros) {}
+
     /** Announces the keys of the next commands, so that their cache misses can overlap. Must change no state. */
     default void prefetchKeys(long[] keys, int keyCount) {}
 

@@ -11,7 +11,7 @@ public final class CatalogLimits {
     /** The elements of all {@code rowLengths} of one event. */
     public static final int MAX_LISTED_ROWS = 16_384;
 
-    public static final int MAX_TICKET_LIMIT = 1_000_000;
+    public static final int MAX_TICKET_LIMIT = 100_000;
     public static final int MAX_CARTS_PER_EVENT = 20_000_000;
     public static final int MAX_BLOCK_ITEMS = 1_024;
     public static final int MAX_CHANNELS_PER_EVENT = 63;

@@ -121,6 +121,10 @@ public record ClusterConfig(
         return Duration.ofMillis(getSetting(Setting.RETRY_WINDOW_MS));
     }
 
+    public long getCatalogSeats() {
+        return getSetting(Setting.CATALOG_SEATS);
+    }
+
     public int getMaxBatchCommands() {
         return (int) getSetting(Setting.MAX_BATCH_COMMANDS);
     }
@@ -155,7 +159,9 @@ public record ClusterConfig(
         var text = new StringBuilder(
                 getReplicaNames() + " f=" + thresholds.maxFailures() + " e=" + thresholds.maxFastPathFailures());
         settings.forEach((setting, value) -> {
-            if (setting.isAgreementRequired()) {
+            // The data directories of earlier releases have a fingerprint without catalog_seats.
+            if (setting.isAgreementRequired()
+                    && !(setting == Setting.CATALOG_SEATS && value == setting.getDefaultValue())) {
                 text.append(' ').append(setting.getKey()).append('=').append(value);
             }
         });

@@ -1,5 +1,6 @@
 package io.seatlog.server;
 
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
@@ -8,7 +9,6 @@ import io.seatlog.core.model.Lookahead;
 import io.seatlog.replica.MarkerFile;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
-import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.backup.BackupFile;
@@ -114,12 +114,13 @@ public final class SeatServer implements AutoCloseable {
                 ? new ClientSecurity(config.security().get(), name)
                 : null;
         Optional<NetworkEmulation> network = config.emulation().map(PeerTransports::createNetworkEmulation);
-        var inventory = new SeatInventory(config.getSeatCount());
+        var inventory = new Inventory(config.getSeatCount(), config.getCatalogSeats());
         var history = new HistoryRecorder(
-                inventory, config.emulation().isPresent() || config.getSetting(Setting.STARTUP_HISTORY) != 0);
+                inventory.getSeats(),
+                config.emulation().isPresent() || config.getSetting(Setting.STARTUP_HISTORY) != 0);
         List<GrpcService> services = new ArrayList<>();
         services.add(GrpcService.create(new HistoryService(history), Access.allowScopes(Scope.ADMIN)));
-        var readSide = new ReadSide(config, name, dataDirectory, inventory);
+        var readSide = new ReadSide(config, name, dataDirectory, inventory.getSeats());
         services.addAll(readSide.listServices());
         Replica replica;
         try {

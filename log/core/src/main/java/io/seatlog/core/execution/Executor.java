@@ -186,6 +186,7 @@ public final class Executor {
             measureTable();
         }
         if (newWatermark > watermark) {
+            applier.reportWatermark(newWatermark);
             if (newWatermark / EXPIRY_INTERVAL_MICROS != watermark / EXPIRY_INTERVAL_MICROS) {
                 applier.expireResults(newWatermark);
                 measureTable();

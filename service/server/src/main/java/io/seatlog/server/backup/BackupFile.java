@@ -48,6 +48,7 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
         var header = BackupHeader.newBuilder()
                 .setClusterId(config.clusterId().toString())
                 .setSeatCount(config.getSeatCount())
+                .setCatalogSeats(config.getCatalogSeats())
                 .setRetryWindowMs(config.getRetryWindow().toMillis())
                 .build();
         return createChunks(header, backup);
@@ -109,9 +110,14 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
         return new CursorCodec(UUID.fromString(header.getClusterId())).formatCursor(header.getWatermarkMicros());
     }
 
+    static long getCatalogSeats(BackupHeader header) {
+        return header.getCatalogSeats() != 0 ? header.getCatalogSeats() : Setting.CATALOG_SEATS.getDefaultValue();
+    }
+
     /** Returns {@code config} as the configuration of a cluster that starts from this backup. */
     public ClusterConfig applyTo(ClusterConfig config) {
         return config.withSetting(Setting.SEAT_COUNT, header.getSeatCount())
+                .withSetting(Setting.CATALOG_SEATS, Math.max(config.getCatalogSeats(), getCatalogSeats(header)))
                 .withSetting(Setting.RETRY_WINDOW_MS, header.getRetryWindowMs())
                 .withBackupChecksum(checksum);
     }

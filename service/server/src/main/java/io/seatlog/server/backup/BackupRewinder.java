@@ -5,9 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Range;
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.FutureRequestId;
 import io.seatlog.replica.Backup;
-import io.seatlog.seats.SeatInventory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +44,7 @@ public final class BackupRewinder {
                 source,
                 backupTime,
                 now);
-        var inventory = new SeatInventory(header.getSeatCount());
+        var inventory = new Inventory(header.getSeatCount(), BackupFile.getCatalogSeats(header));
         var applier = new CommandApplier(inventory, header.getRetryWindowMs() * 1000);
         applier.restoreSnapshot(parts);
         long nowMillis = now.toEpochMilli();

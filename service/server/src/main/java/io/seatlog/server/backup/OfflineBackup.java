@@ -1,10 +1,10 @@
 package io.seatlog.server.backup;
 
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.UndeterminedCommand;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.SavedState;
 import io.seatlog.replica.SavedState.ReplayedState;
-import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ public record OfflineBackup(BackupFile file, List<UndeterminedCommand> undetermi
                 SeatServer.createReplicaOptions(
                         config, config.getReplicaNames().getFirst(), dataDirectories.getFirst()),
                 dataDirectories,
-                new SeatInventory(config.getSeatCount()),
+                new Inventory(config.getSeatCount(), config.getCatalogSeats()),
                 assumesIdlePeers);
     }
 

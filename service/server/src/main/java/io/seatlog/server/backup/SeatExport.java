@@ -1,6 +1,7 @@
 package io.seatlog.server.backup;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.Backup;
 import io.seatlog.replica.SavedState;
@@ -29,6 +30,7 @@ public final class SeatExport {
         writeCsv(
                 new Backup(header.getWatermarkMicros(), parts),
                 header.getSeatCount(),
+                BackupFile.getCatalogSeats(header),
                 header.getRetryWindowMs(),
                 output);
     }
@@ -60,15 +62,21 @@ public final class SeatExport {
     }
 
     private static Instant writeStateCsv(ClusterConfig config, Backup state, Writer output) throws IOException {
-        writeCsv(state, config.getSeatCount(), config.getRetryWindow().toMillis(), output);
+        writeCsv(
+                state,
+                config.getSeatCount(),
+                config.getCatalogSeats(),
+                config.getRetryWindow().toMillis(),
+                output);
         output.flush();
         return Instant.ofEpochMilli(state.watermarkMicros() / 1000);
     }
 
-    private static void writeCsv(Backup state, int seatCount, long retryWindowMillis, Writer output)
+    private static void writeCsv(Backup state, int seatCount, long catalogSeats, long retryWindowMillis, Writer output)
             throws IOException {
-        var inventory = new SeatInventory(seatCount);
-        new CommandApplier(inventory, retryWindowMillis * 1000).restoreSnapshot(state.parts());
+        var restored = new Inventory(seatCount, catalogSeats);
+        new CommandApplier(restored, retryWindowMillis * 1000).restoreSnapshot(state.parts());
+        SeatInventory inventory = restored.getSeats();
         long watermarkMillis = state.watermarkMicros() / 1000;
 
         output.write("seat,state,owner,expires_at_ms\n");

@@ -1,0 +1,92 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CartState;
+import io.seatlog.catalog.CatalogLimits;
+
+/** A reusable, decoded copy of a cart of the {@link CartTable}. */
+final class Cart {
+    /** How long a cart stays visible after its deadline, and a released one after a hold without {@code notAfterMs}. */
+    static final long GRACE_MS = 60_000;
+
+    /** How long after its creation a sold cart is visible to commands that name none of its unarchived events. */
+    static final long ID_RESERVATION_MS = 48 * 3_600_000L;
+
+    static final long MAX_VERSION = 0xFFFFFFFFL;
+
+    /** 0 until the cart is stored. */
+    int slot;
+
+    long cartId;
+
+    /** Constant. With the ID it is the record's key, since an ID can be reused once its cart is invisible. */
+    long createdAtMs;
+
+    /** Constant. Until then, a repetition of the hold must find the cart. */
+    long keepUntilMs;
+
+    long owner;
+    long version;
+
+    /** Never EXPIRED, which follows from the deadline. */
+    CartState state = CartState.HELD;
+
+    /** 0 unless the cart is held. */
+    long deadlineMs;
+
+    /**
+     * Another command of the owner has used the limit that this held cart took, at a time after its deadline. Set under
+     * the owner's key alone.
+     */
+    boolean isCredited;
+
+    /** See {@link PackedItem}. */
+    final long[] items = new long[CatalogLimits.MAX_CART_SEATS];
+
+    int itemCount;
+
+    boolean wasSold() {
+        return state == CartState.SOLD || state == CartState.REFUNDED;
+    }
+
+    /** Returns the time from which the cart is invisible; a sold cart stays visible through its unarchived events. */
+    long getVisibleUntilMs() {
+        return switch (state) {
+            case SOLD, REFUNDED -> createdAtMs + ID_RESERVATION_MS;
+            case RELEASED -> keepUntilMs;
+            case HELD, EXPIRED -> Math.max(keepUntilMs, deadlineMs + GRACE_MS);
+        };
+    }
+
+    CartState getState(long nowMs) {
+        return state == CartState.HELD && deadlineMs <= nowMs ? CartState.EXPIRED : state;
+    }
+
+    /** Returns whether no earlier item is in the same event. */
+    boolean isFirstOfEvent(int index) {
+        return findItem(PackedItem.getEventSlot(items[index])) == index;
+    }
+
+    /** Returns the index of the first item in an event, or -1. */
+    int findItem(int eventSlot) {
+        for (int index = 0; index < itemCount; index++) {
+            if (PackedItem.getEventSlot(items[index]) == eventSlot) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns whether the cart is held, and has expired in one of its events. */
+    boolean hasReclaimedItem() {
+        for (int index = 0; index < itemCount && state == CartState.HELD; index++) {
+            if (PackedItem.hasFlag(items[index], PackedItem.RECLAIMED)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void raiseVersion() {
+        version = version == MAX_VERSION ? 1 : version + 1;
+    }
+}

@@ -1,0 +1,128 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CatalogCommand.Exchange;
+import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.CatalogResult.CartResult;
+import io.seatlog.catalog.CatalogResult.Failure;
+import io.seatlog.catalog.CatalogStatus;
+import io.seatlog.catalog.Item;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the active items of a held or sold cart, all or none. */
+final class CartExchanger {
+    private final CatalogTables tables;
+    private final Occupancy occupancy;
+    private final TicketLimits limits;
+    private final Allocator allocator;
+    private final Cart newCart = new Cart();
+
+    CartExchanger(CatalogTables tables, Occupancy occupancy, TicketLimits limits, Allocator allocator) {
+        this.tables = tables;
+        this.occupancy = occupancy;
+        this.limits = limits;
+        this.allocator = allocator;
+    }
+
+    CatalogResult exchangeItems(Exchange exchange, NamedEvents named, Cart oldCart) {
+        keepInactiveItems(oldCart);
+        int keptCount = newCart.itemCount;
+        Failure failure = keptCount == 0 ? null : checkAgainstKeptItems(exchange.items(), named);
+        failure = failure != null
+                ? failure
+                : allocator.checkItems(named, exchange.items(), oldCart.owner, oldCart, false);
+        if (failure != null) {
+            return failure;
+        }
+        changeActiveSeats(oldCart, false);
+        failure = allocator.allocateItems(named, exchange.items(), exchange.channel(), newCart);
+        if (failure != null) {
+            changeActiveSeats(oldCart, true);
+            return failure;
+        }
+        limits.creditExpiredHolds(oldCart.owner, named.getTimeMs());
+        moveCharges(oldCart, keptCount);
+        moveBetweenEvents(named, oldCart);
+        newCart.raiseVersion();
+        tables.carts.saveCart(newCart);
+        return new CartResult(
+                named.getTimeMs(),
+                newCart.state,
+                newCart.version,
+                newCart.deadlineMs,
+                CartItems.listItems(tables.events, newCart, keptCount, false),
+                CartItems.listItems(tables.events, oldCart, 0, false),
+                List.of());
+    }
+
+    /** Starts the new cart, and the demand with a credit for the other items. */
+    private void keepInactiveItems(Cart oldCart) {
+        tables.carts.store.loadCart(oldCart.slot, newCart);
+        newCart.itemCount = 0;
+        limits.clearDemand();
+        for (int index = 0; index < oldCart.itemCount; index++) {
+            long item = oldCart.items[index];
+            Event event = tables.accessEvent(item);
+            if (!CartItems.isActive(oldCart, item, event)) {
+                newCart.items[newCart.itemCount++] = item;
+            } else if (PackedItem.hasFlag(item, PackedItem.CHARGED)) {
+                limits.addDemand(event, -PackedItem.getCount(item));
+            }
+        }
+    }
+
+    private @Nullable Failure checkAgainstKeptItems(List<Item> items, NamedEvents named) {
+        int seatCount = 0;
+        for (int index = 0; index < items.size(); index++) {
+            Event event = named.getEvent(items.get(index).event());
+            if (!event.isArchived() && newCart.findItem(event.getSlot()) >= 0) {
+                return Failures.blameItem(CatalogStatus.ALREADY_SCANNED, items.get(index), index);
+            }
+            seatCount += items.get(index).count();
+        }
+        int eventCount = Item.listEvents(items).size();
+        for (int index = 0; index < newCart.itemCount; index++) {
+            seatCount += PackedItem.getCount(newCart.items[index]);
+            eventCount += newCart.isFirstOfEvent(index) ? 1 : 0;
+        }
+        return seatCount > CatalogLimits.MAX_CART_SEATS || eventCount > CatalogLimits.MAX_CART_EVENTS
+                ? new Failure(CatalogStatus.CART_TOO_LARGE)
+                : null;
+    }
+
+    private void changeActiveSeats(Cart cart, boolean isTaken) {
+        for (int index = 0; index < cart.itemCount; index++) {
+            long item = cart.items[index];
+            Event event = tables.accessEvent(item);
+            if (CartItems.isActive(cart, item, event)) {
+                event.getSeats().changeItem(item, cart.wasSold(), isTaken);
+            }
+        }
+    }
+
+    private void moveCharges(Cart oldCart, int keptCount) {
+        int heldSign = oldCart.wasSold() ? 0 : 1;
+        for (int index = 0; index < oldCart.itemCount; index++) {
+            long item = oldCart.items[index];
+            if (CartItems.isActive(oldCart, item, tables.accessEvent(item))) {
+                limits.chargeItem(oldCart.owner, item, -heldSign, heldSign - 1);
+            }
+        }
+        for (int index = keptCount; index < newCart.itemCount; index++) {
+            limits.chargeItem(newCart.owner, newCart.items[index], heldSign, 1 - heldSign);
+        }
+    }
+
+    private void moveBetweenEvents(NamedEvents named, Cart oldCart) {
+        for (Event event : named.listEvents()) {
+            boolean wasInEvent = oldCart.findItem(event.getSlot()) >= 0;
+            boolean isInEvent = newCart.findItem(event.getSlot()) >= 0;
+            if (isInEvent && !wasInEvent) {
+                occupancy.addCart(event, newCart);
+            } else if (wasInEvent && !isInEvent) {
+                occupancy.removeCart(event, !oldCart.wasSold());
+            }
+        }
+    }
+}

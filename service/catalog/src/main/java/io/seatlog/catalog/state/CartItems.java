@@ -1,0 +1,38 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.Item;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lists a cart's items for results. Items in archived events are left out. */
+final class CartItems {
+    private CartItems() {}
+
+    /** Returns whether commands still act on an item: it is neither scanned nor archived. */
+    static boolean isActive(Cart cart, long item, Event event) {
+        return !event.isArchived() && !(cart.wasSold() && PackedItem.hasFlag(item, PackedItem.SCANNED));
+    }
+
+    static List<Item> listItems(EventTable events, Cart cart, int startIndex, boolean includesScanned) {
+        List<Item> items = new ArrayList<>(cart.itemCount - startIndex);
+        for (int index = startIndex; index < cart.itemCount; index++) {
+            long item = cart.items[index];
+            Event event = events.getItemEvent(item);
+            if (includesScanned ? !event.isArchived() : isActive(cart, item, event)) {
+                items.add(event.unpackItem(item));
+            }
+        }
+        return items;
+    }
+
+    static List<Long> listScannedEvents(EventTable events, Cart cart) {
+        List<Long> eventIds = new ArrayList<>(0);
+        for (int index = 0; index < cart.itemCount; index++) {
+            Event event = events.getItemEvent(cart.items[index]);
+            if (!event.isArchived() && !isActive(cart, cart.items[index], event) && cart.isFirstOfEvent(index)) {
+                eventIds.add(event.getId());
+            }
+        }
+        return eventIds;
+    }
+}

@@ -1,0 +1,291 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CartState;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogCommand.CartCommand;
+import io.seatlog.catalog.CatalogCommand.EventCommand;
+import io.seatlog.catalog.CatalogCommand.Extend;
+import io.seatlog.catalog.CatalogCommand.Hold;
+import io.seatlog.catalog.CatalogCommand.ImportCarts;
+import io.seatlog.catalog.CatalogCommand.RetireLimitGroup;
+import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.CatalogResult.CartResult;
+import io.seatlog.catalog.CatalogResult.Failure;
+import io.seatlog.catalog.CatalogStatus;
+import io.seatlog.catalog.CatalogView;
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.ResultCodec;
+import io.seatlog.catalog.state.Event.Field;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import io.seatlog.command.CorruptedStateException;
+import io.seatlog.command.IncrementalStateMachine;
+import io.seatlog.command.RecordTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of events and carts. One thread executes commands; any thread may use the {@link CatalogView}, which
+ * takes this object's monitor and so delays execution while it copies.
+ *
+ * <p>A read throws {@link CatalogRestoringException} during a restore.
+ */
+public final class Catalog implements IncrementalStateMachine, CatalogView {
+    /** More cache misses in flight would evict each other before their commands execute. */
+    private static final int PREFETCH_KEY_COUNT = 64;
+
+    private static final long BYTES_PER_SEAT = 24;
+    private static final long UNRESERVED_SEATS = 10_000_000;
+
+    private final CatalogTables tables;
+    private final Occupancy occupancy;
+    private final TicketLimits limits;
+    private final Cleaner cleaner;
+    private final CartExecutor cartExecutor;
+    private final EventExecutor eventExecutor;
+    private final CatalogReader reader;
+    private final CatalogKeys keys = new CatalogKeys();
+    private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
+    private boolean isRestoring;
+    private long restoreCount;
+
+    @SuppressWarnings("UnusedVariable") // Java has no prefetch instruction; this store keeps the loads alive.
+    private long prefetchSink;
+
+    /** Sizes for metrics. Carts include the released and expired ones that are still retained. */
+    public record Totals(long capacitySeats, long reservedSeats, int eventCount, int cartCount) {}
+
+    /** @param capacitySeats the most seats of all unarchived events together; the same on all replicas */
+    public Catalog(long capacitySeats) {
+        tables = new CatalogTables(capacitySeats, this::startRestore);
+        var removalQueue = new RemovalQueue();
+        occupancy = new Occupancy(tables, removalQueue::addCart);
+        limits = new TicketLimits(tables);
+        cleaner = new Cleaner(tables, occupancy, limits, removalQueue);
+        cartExecutor = new CartExecutor(tables, occupancy, limits, cleaner);
+        eventExecutor = new EventExecutor(tables, occupancy, cleaner);
+        eventExecutor.setCapacity(capacitySeats);
+        reader = new CatalogReader(tables, occupancy);
+    }
+
+    /** All replicas must call this between the same commands. The hash tables keep their size until the next start. */
+    public synchronized void setCapacity(long capacitySeats) {
+        eventExecutor.setCapacity(capacitySeats);
+    }
+
+    /** For checkers: {@code listener} receives the key of all state that a command reads or writes. */
+    public void setAccessListener(@Nullable LongConsumer listener) {
+        tables.accessListener = listener;
+    }
+
+    @Override
+    public void execute(Command command, long timestampMicros, ByteWriter result) {
+        CatalogCommand decoded = decodeCommand(command);
+        long timestampMs = clampTime(timestampMicros / 1000);
+        ResultCodec.writeResult(
+                result,
+                decoded == null
+                        ? new Failure(CatalogStatus.INVALID)
+                        : executeCommand(decoded, timestampMs, clampTime(command.getStartMillis(timestampMs))));
+    }
+
+    private static long clampTime(long timeMs) {
+        return Math.clamp(timeMs, 0, CatalogLimits.MAX_TIME_MS);
+    }
+
+    /** Returns null unless the payload is valid, and the command has exactly its keys. */
+    private @Nullable CatalogCommand decodeCommand(Command command) {
+        CatalogCommand decoded;
+        try {
+            decoded = CommandCodec.readPayload(command.readPayload());
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+        boolean hasKeys = keys.load(decoded).getCount() == command.getKeyCount();
+        for (int index = 0; hasKeys && index < keys.getCount(); index++) {
+            hasKeys = keys.getArray()[index] == command.getKey(index);
+        }
+        return hasKeys ? decoded : null;
+    }
+
+    /** @param startMs the time from which a TTL counts; see {@link Command#getStartMillis} */
+    public synchronized CatalogResult executeCommand(CatalogCommand command, long timestampMs, long startMs) {
+        return switch (command) {
+            case CartCommand cartCommand -> cartExecutor.executeCommand(cartCommand, timestampMs, startMs);
+            case EventCommand eventCommand -> eventExecutor.executeCommand(eventCommand, timestampMs);
+            case ImportCarts importCarts -> cartExecutor.importCarts(importCarts, timestampMs);
+            case RetireLimitGroup retire -> eventExecutor.retireGroup(retire.limitGroup(), timestampMs);
+        };
+    }
+
+    /**
+     * Applies a change that a voter has executed. The successful commands alone, in an order that keeps that of each key,
+     * give the voter's state.
+     *
+     * @throws IllegalStateException if the command has another result here
+     */
+    public void replayChange(CatalogCommand command, CatalogResult.Success result) {
+        long ttlMs =
+                command instanceof Hold hold ? hold.ttlMs() : command instanceof Extend extend ? extend.ttlMs() : 0;
+        long startMs = result instanceof CartResult cart ? cart.expiresAtMs() - ttlMs : 0;
+        CatalogResult replayed = executeCommand(command, result.timeMs(), startMs);
+        if (!replayed.equals(result)) {
+            throw new IllegalStateException(command + " has the result " + replayed + "; expected " + result);
+        }
+    }
+
+    /** Forgets which records have changed. A catalog that takes no checkpoints must call this regularly. */
+    public void discardChanges() {
+        getRecordTables().forEach(RecordTable::discardChanges);
+    }
+
+    @Override
+    public synchronized void onWatermarkAdvanced(long watermarkMicros) {
+        LongConsumer listener = tables.accessListener;
+        tables.accessListener = null;
+        cleaner.removeRecords(watermarkMicros / 1000);
+        tables.accessListener = listener;
+    }
+
+    @Override
+    public void prefetchKeys(long[] batchKeys, int keyCount) {
+        if (tables.carts.store.getCartCount() == 0) {
+            return;
+        }
+        long sum = 0;
+        for (int start = 0; start < keyCount; start += PREFETCH_KEY_COUNT) {
+            sum += tables.carts.store.prefetchKeys(batchKeys, start, Math.min(keyCount, start + PREFETCH_KEY_COUNT));
+        }
+        prefetchSink = sum;
+    }
+
+    @Override
+    public List<RecordTable> getRecordTables() {
+        return tables.listTables();
+    }
+
+    private synchronized void startRestore() {
+        isRestoring = true;
+        restoreCount++;
+    }
+
+    @Override
+    public void finishRestore() {
+        tables.events.finishRestore();
+        eventExecutor.restoreReservations();
+        cleaner.restartCleanup();
+        limits.clearOwnerTimes();
+        CartStore store = tables.carts.store;
+        var cart = new Cart();
+        for (int slot = 1; slot <= store.getLastSlot(); slot++) {
+            if (store.loadCart(slot, cart)) {
+                occupancy.restoreCart(cart);
+                if (cart.state == CartState.HELD) {
+                    limits.restoreHold(cart);
+                    store.storeCart(cart);
+                }
+                if (cart.state == CartState.RELEASED || cart.hasReclaimedItem()) {
+                    cleaner.scheduleRemoval(cart);
+                }
+            }
+        }
+        synchronized (this) {
+            isRestoring = false;
+        }
+    }
+
+    /**
+     * Moves the time of all events and holds back, so that each hold keeps its remaining duration. Scheduled openings stay.
+     * Only for a copy that is outside any cluster, and then only to capture a snapshot.
+     */
+    public synchronized void rewindTime(long millis) {
+        for (Event event : tables.events.listEvents()) {
+            if (event.getPendingOpeningMs(event.getTimeMs()) == 0) {
+                event.setField(Field.OPENS_AT_MS, 0);
+            }
+            event.setField(Field.TIME_MS, Math.max(1, event.getTimeMs() - millis));
+        }
+        var cart = new Cart();
+        for (int slot = 1; slot <= tables.carts.store.getLastSlot(); slot++) {
+            if (tables.carts.store.loadCart(slot, cart)) {
+                long shiftMs = Math.min(millis, cart.createdAtMs);
+                cart.createdAtMs -= shiftMs;
+                cart.keepUntilMs -= shiftMs;
+                cart.deadlineMs = cart.state == CartState.HELD ? Math.max(1, cart.deadlineMs - millis) : 0;
+                tables.carts.store.storeCart(cart);
+            }
+        }
+    }
+
+    /** A small catalog needs no reserve of its own, so that a cluster without events needs no more heap. */
+    @Override
+    public OptionalLong getMaxStateBytes() {
+        return OptionalLong.of(BYTES_PER_SEAT * Math.max(0, eventExecutor.getCapacity() - UNRESERVED_SEATS));
+    }
+
+    /** Returns the heap that the carts and the limit counts take, which is most of the catalog's. */
+    public long getCartBytes() {
+        return tables.carts.store.getUsedBytes() + tables.counts.getAllocatedBytes();
+    }
+
+    public synchronized Totals getTotals() {
+        return new Totals(
+                eventExecutor.getCapacity(),
+                eventExecutor.getReservedSeats(),
+                tables.events.listEvents().size(),
+                tables.carts.store.getCartCount());
+    }
+
+    /** See {@link Inventory#setCorruptionHandler}. */
+    public synchronized void setCorruptionHandler(Consumer<? super CorruptedStateException> handler) {
+        corruptionHandler = handler;
+    }
+
+    private synchronized <T> T readState(Supplier<T> read) {
+        if (isRestoring) {
+            throw new CatalogRestoringException();
+        }
+        try {
+            return read.get();
+        } catch (CorruptedStateException exception) {
+            corruptionHandler.accept(exception);
+            throw exception;
+        }
+    }
+
+    private Optional<Event> findStoredEvent(long eventId) {
+        return Optional.ofNullable(tables.events.findEvent(eventId));
+    }
+
+    @Override
+    public Optional<EventSummary> findEvent(long eventId, long nowMs) {
+        return readState(() -> findStoredEvent(eventId).map(event -> reader.summarizeEvent(event, nowMs)));
+    }
+
+    @Override
+    public Optional<SectionMap> findSectionMap(long eventId, int section, long nowMs) {
+        return readState(() -> findStoredEvent(eventId)
+                .filter(event -> !event.isArchived()
+                        && section >= 0
+                        && section < event.getSeats().layout.getSectionCount())
+                .map(event -> reader.mapSection(event, section, nowMs)));
+    }
+
+    @Override
+    public List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs) {
+        return readState(() -> reader.listCarts(owner, afterCartId, limit, nowMs));
+    }
+
+    @Override
+    public long getChangeCount(long eventId) {
+        return readState(
+                () -> findStoredEvent(eventId).map(event -> event.changeCount).orElse(0L) + (restoreCount << 44));
+    }
+}

@@ -1,0 +1,88 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CartState;
+
+/**
+ * Drops the records that no command above the watermark can see, in short steps. The moment differs between replicas, and
+ * changes no result.
+ */
+final class Cleaner {
+    private static final int MIN_STEP_CARTS = 256;
+    private static final int MAX_STEP_CARTS = 8_192;
+
+    /** The sweep finds the carts of archived and idle events, and verifies all check values on its way. */
+    private static final long MAX_SWEEP_MS = 3_600_000;
+
+    private static final long COUNT_PARTITION_INTERVAL_MS = 100;
+
+    private final CatalogTables tables;
+    private final Occupancy occupancy;
+    private final TicketLimits limits;
+    private final RemovalQueue queue;
+    private final Cart cart = new Cart();
+    private long lastWatermarkMs;
+    private int sweptSlot;
+    private int countPartition;
+    private int remainingCountPartitions;
+
+    Cleaner(CatalogTables tables, Occupancy occupancy, TicketLimits limits, RemovalQueue queue) {
+        this.tables = tables;
+        this.occupancy = occupancy;
+        this.limits = limits;
+        this.queue = queue;
+    }
+
+    void scheduleRemoval(Cart releasedCart) {
+        queue.addCart(releasedCart);
+    }
+
+    /** A limit group may have retired. */
+    void scheduleCountRemoval() {
+        remainingCountPartitions = tables.counts.getPartitionCount();
+    }
+
+    void restartCleanup() {
+        queue.clearSlots();
+        scheduleCountRemoval();
+        sweptSlot = 0;
+    }
+
+    void removeRecords(long watermarkMs) {
+        long elapsedMs = Math.clamp(watermarkMs - lastWatermarkMs, 0, MAX_SWEEP_MS);
+        // Removing twice as many carts as are queued keeps up with any command rate.
+        long removalAllowance = MIN_STEP_CARTS + 2 * queue.takeAddedCount() + Math.min(MAX_STEP_CARTS, 100 * elapsedMs);
+        for (int slot; removalAllowance-- > 0 && (slot = queue.pollSlot(watermarkMs)) != 0; ) {
+            removeIfInvisible(slot, watermarkMs);
+        }
+        int slotCount = tables.carts.store.getLastSlot();
+        long sweptCount = Math.min(Math.min(slotCount, MAX_STEP_CARTS), elapsedMs * (1 + slotCount / MAX_SWEEP_MS));
+        for (; sweptCount > 0; sweptCount--) {
+            sweptSlot = sweptSlot % slotCount + 1;
+            removeIfInvisible(sweptSlot, watermarkMs);
+        }
+        if (remainingCountPartitions > 0
+                && watermarkMs / COUNT_PARTITION_INTERVAL_MS != lastWatermarkMs / COUNT_PARTITION_INTERVAL_MS) {
+            remainingCountPartitions--;
+            countPartition = (countPartition + 1) % tables.counts.getPartitionCount();
+            tables.counts.removeRetiredCounts(countPartition);
+        }
+        lastWatermarkMs = watermarkMs;
+    }
+
+    private void removeIfInvisible(int slot, long watermarkMs) {
+        if (!tables.carts.store.loadCart(slot, cart) || cart.getVisibleUntilMs() > watermarkMs) {
+            return;
+        }
+        for (int index = 0; index < cart.itemCount && cart.wasSold(); index++) {
+            Event event = tables.events.getItemEvent(cart.items[index]);
+            if (!event.isArchived() || event.getTimeMs() > watermarkMs) {
+                return;
+            }
+        }
+        tables.carts.deleteCart(cart);
+        if (cart.state == CartState.HELD) {
+            limits.dropHold(cart);
+            occupancy.reclaimCart(cart);
+        }
+    }
+}

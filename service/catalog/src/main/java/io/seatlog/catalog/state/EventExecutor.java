@@ -1,0 +1,247 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
+import io.seatlog.catalog.CatalogCommand.Block;
+import io.seatlog.catalog.CatalogCommand.CancelEvent;
+import io.seatlog.catalog.CatalogCommand.ChannelCommand;
+import io.seatlog.catalog.CatalogCommand.CloseEvent;
+import io.seatlog.catalog.CatalogCommand.CreateEvent;
+import io.seatlog.catalog.CatalogCommand.EventCommand;
+import io.seatlog.catalog.CatalogCommand.OpenEvent;
+import io.seatlog.catalog.CatalogCommand.ReadEvent;
+import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.CatalogResult.EventResult;
+import io.seatlog.catalog.CatalogResult.Failure;
+import io.seatlog.catalog.CatalogResult.RetirementResult;
+import io.seatlog.catalog.CatalogStatus;
+import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.state.Event.Field;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Executes the commands on events and limit groups, and keeps the capacity that the events reserve. */
+final class EventExecutor {
+    private static final int CAPACITY = 0;
+    private static final int RESERVED = 1;
+
+    private final CatalogTables tables;
+    private final Occupancy occupancy;
+    private final Cleaner cleaner;
+
+    /** In seats, with parity bits. */
+    private final long[] totals = new long[2];
+
+    EventExecutor(CatalogTables tables, Occupancy occupancy, Cleaner cleaner) {
+        this.tables = tables;
+        this.occupancy = occupancy;
+        this.cleaner = cleaner;
+    }
+
+    long getCapacity() {
+        return Parity.getLong(totals, CAPACITY);
+    }
+
+    void setCapacity(long seatCount) {
+        Parity.setLong(totals, CAPACITY, seatCount);
+    }
+
+    long getReservedSeats() {
+        return Parity.getLong(totals, RESERVED);
+    }
+
+    void restoreReservations() {
+        Parity.setLong(totals, RESERVED, 0);
+        for (Event event : tables.events.listEvents()) {
+            Parity.addLong(totals, RESERVED, event.isArchived() ? 0 : computeReservation(event));
+        }
+    }
+
+    private static long getDefaultMaxCarts(int capacity) {
+        return 2L * capacity + 1_000;
+    }
+
+    /** Each two carts beyond the default take as much capacity as a seat. */
+    private static long computeReservation(int capacity, long maxCarts) {
+        return capacity + Math.max(0, maxCarts - getDefaultMaxCarts(capacity)) / 2;
+    }
+
+    private static long computeReservation(Event event) {
+        return computeReservation(event.getSeats().layout.getCapacity(), event.getField(Field.MAX_CARTS));
+    }
+
+    CatalogResult executeCommand(EventCommand command, long timestampMs) {
+        Event event = tables.events.findEvent(command.eventId());
+        if (event == null) {
+            return command instanceof CreateEvent create
+                    ? createEvent(create, timestampMs)
+                    : Failures.blameEventId(CatalogStatus.EVENT_NOT_FOUND, command.eventId());
+        }
+        long nowMs = Math.max(timestampMs, event.getTimeMs());
+        occupancy.advanceTime(event, nowMs);
+        CatalogStatus status = checkEvent(command, event, nowMs);
+        if (status != CatalogStatus.OK) {
+            return new Failure(status, event.getId(), -1, event.getField(Field.VERSION), null, event.getState(nowMs));
+        }
+        switch (command) {
+            case CreateEvent _, ReadEvent _ -> {
+                return createResult(event, nowMs);
+            }
+            case ChannelCommand change -> {
+                Failure failure = checkBlock(change, event.getSeats());
+                if (failure != null) {
+                    return failure;
+                }
+                changeBlock(change, event);
+            }
+            case OpenEvent open -> event.setState(EventState.OPEN, open.opensAtMs());
+            case CloseEvent _ -> event.setState(EventState.CLOSED, 0);
+            case CancelEvent _ -> event.setState(EventState.CANCELLED, 0);
+            case ArchiveEvent _ -> archiveEvent(event);
+        }
+        event.addToField(Field.VERSION, 1);
+        tables.events.markStatus(event);
+        return createResult(event, nowMs);
+    }
+
+    private static CatalogStatus checkEvent(EventCommand command, Event event, long nowMs) {
+        if (command instanceof ReadEvent) {
+            return CatalogStatus.OK;
+        }
+        if (command instanceof CreateEvent) {
+            return CatalogStatus.EVENT_EXISTS;
+        }
+        if (event.isArchived()) {
+            return CatalogStatus.EVENT_ARCHIVED;
+        }
+        if (event.getState(nowMs) == EventState.CANCELLED && !(command instanceof ArchiveEvent)) {
+            return CatalogStatus.EVENT_CANCELLED;
+        }
+        return command.version() == 0 || command.version() == event.getField(Field.VERSION)
+                ? CatalogStatus.OK
+                : CatalogStatus.VERSION_MISMATCH;
+    }
+
+    private static EventResult createResult(Event event, long nowMs) {
+        return new EventResult(
+                nowMs, event.getState(nowMs), event.getField(Field.VERSION), event.getPendingOpeningMs(nowMs));
+    }
+
+    private CatalogResult createEvent(CreateEvent create, long nowMs) {
+        tables.reportCatalogAccess();
+        long maxCarts = create.maxCarts() != 0 ? create.maxCarts() : getDefaultMaxCarts(create.getCapacity());
+        long reservation = computeReservation(create.getCapacity(), maxCarts);
+        LimitGroups groups = tables.groups;
+        int groupSlot = create.limitGroup() == 0 ? 0 : groups.findSlot(create.limitGroup());
+        if (groupSlot != 0 && groups.isRetired(groupSlot)) {
+            return new Failure(CatalogStatus.LIMIT_GROUP_RETIRED);
+        }
+        if (groupSlot != 0 && groups.getTicketLimit(groupSlot) != create.ticketLimit()) {
+            return new Failure(CatalogStatus.LIMIT_MISMATCH);
+        }
+        if (getReservedSeats() + reservation > getCapacity()
+                || tables.events.listEvents().size() == EventTable.MAX_EVENT_COUNT) {
+            return new Failure(CatalogStatus.CATALOG_FULL);
+        }
+        Parity.addLong(totals, RESERVED, reservation);
+        Event event = tables.events.getOrCreateEvent(create.eventId());
+        event.seats = new EventSeats(new EventLayout(create.sections()));
+        event.setState(create.opensAtMs() != 0 ? EventState.OPEN : create.state(), create.opensAtMs());
+        event.setField(Field.MAX_CARTS, maxCarts);
+        event.setField(Field.VERSION, 1);
+        if (create.ticketLimit() != 0) {
+            groupSlot = groups.getOrCreateSlot(create.limitGroup() != 0 ? create.limitGroup() : -create.eventId());
+            groups.setTicketLimit(groupSlot, create.ticketLimit());
+            groups.addUnarchivedEvents(groupSlot, 1);
+            event.setField(Field.GROUP_SLOT, groupSlot);
+        }
+        occupancy.advanceTime(event, nowMs);
+        tables.events.markStatus(event);
+        tables.events.markDefinition(event);
+        return createResult(event, nowMs);
+    }
+
+    /** Takes constant time: the {@link Cleaner} drops the event's carts later. */
+    private void archiveEvent(Event event) {
+        tables.reportCatalogAccess();
+        Parity.addLong(totals, RESERVED, -computeReservation(event));
+        event.setState(EventState.ARCHIVED, 0);
+        event.seats = null;
+        event.holds = null;
+        if (event.getGroupSlot() != 0) {
+            tables.groups.addUnarchivedEvents(event.getGroupSlot(), -1);
+            cleaner.scheduleCountRemoval();
+        }
+    }
+
+    CatalogResult retireGroup(long groupId, long timestampMs) {
+        tables.reportCatalogAccess();
+        int slot = tables.groups.findSlot(groupId);
+        if (slot == 0) {
+            return new Failure(CatalogStatus.LIMIT_GROUP_NOT_FOUND);
+        }
+        if (tables.groups.isRetired(slot)) {
+            return new Failure(CatalogStatus.LIMIT_GROUP_RETIRED);
+        }
+        if (tables.groups.isInUse(slot)) {
+            return new Failure(CatalogStatus.LIMIT_GROUP_IN_USE);
+        }
+        tables.groups.retireGroup(slot);
+        cleaner.scheduleCountRemoval();
+        return new RetirementResult(timestampMs);
+    }
+
+    private static @Nullable Failure checkBlock(ChannelCommand command, EventSeats seats) {
+        boolean isBlock = command instanceof Block;
+        int pool = seats.findPool(command.channel());
+        if (isBlock
+                && pool == EventSeats.NO_POOL
+                && seats.getChannels().size() == CatalogLimits.MAX_CHANNELS_PER_EVENT) {
+            return Failures.blameEventId(CatalogStatus.TOO_MANY_CHANNELS, command.eventId());
+        }
+        Map<Integer, Integer> generalCounts = new HashMap<>();
+        for (int index = 0; index < command.items().size(); index++) {
+            Item item = command.items().get(index);
+            Failure failure = Allocator.checkPosition(seats.layout, item, index, true);
+            if (failure != null) {
+                return failure;
+            }
+            if (!canMoveSeats(seats, isBlock ? 0 : pool, item, generalCounts)) {
+                return Failures.blameItem(
+                        isBlock ? CatalogStatus.SEAT_UNAVAILABLE : CatalogStatus.NOT_BLOCKED, item, index);
+            }
+        }
+        return null;
+    }
+
+    /** @param generalCounts the quantity that earlier items move, per section */
+    private static boolean canMoveSeats(
+            EventSeats seats, int sourcePool, Item item, Map<Integer, Integer> generalCounts) {
+        if (sourcePool == EventSeats.NO_POOL) {
+            return false;
+        }
+        if (!item.hasSeats()) {
+            return generalCounts.merge(item.section(), item.count(), Integer::sum)
+                    <= seats.countFreeGeneral(sourcePool, item.section());
+        }
+        int offset = seats.layout.getStart(item.section()) + item.firstSeat();
+        return sourcePool == 0
+                ? seats.isRangeFree(0, offset, item.count())
+                : seats.getChannels().get(sourcePool - 1).blockedSeats.isRangeSet(offset, item.count());
+    }
+
+    private void changeBlock(ChannelCommand command, Event event) {
+        EventSeats seats = event.getSeats();
+        int pool = seats.findPool(command.channel());
+        if (pool == EventSeats.NO_POOL) {
+            pool = seats.addChannel(new Channel(command.channel(), seats.layout));
+        }
+        for (Item item : command.items()) {
+            int offset = seats.layout.getStart(item.section()) + item.firstSeat();
+            seats.changeBlock(pool, item.section(), offset, item.count(), command instanceof Block);
+        }
+        tables.events.markDefinition(event);
+    }
+}

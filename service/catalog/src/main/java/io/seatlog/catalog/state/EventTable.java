@@ -1,0 +1,269 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CatalogCommand.CreateEvent;
+import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.state.Event.Field;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.RecordTable;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All events that were ever created. Each has a small status record, which most commands change, and definition records,
+ * which only creating, blocking and archiving change: its limit group, its layout, and each channel's quotas and seats.
+ */
+final class EventTable implements RecordTable {
+    /** A {@link PackedItem} has 24 bits for the slot. */
+    static final int MAX_EVENT_COUNT = (1 << 24) - 1;
+
+    private static final int STATUS = 0;
+    private static final int GROUP = 1;
+    private static final int LAYOUT = 2;
+    private static final int CHANNEL = 3;
+    private static final int CHANNEL_PAGE = 4;
+
+    private final LimitGroups groups;
+    private final List<Event> events = new ArrayList<>();
+    private final List<List<Event>> partitions = new ArrayList<>();
+    private final SlotMarks statusMarks = new SlotMarks();
+    private final SlotMarks definitionMarks = new SlotMarks();
+    private final BlockWriter blocks = new BlockWriter();
+    private final ByteWriter payload = new ByteWriter(64);
+
+    /** During a restore: the channels of each event ID, by pool. */
+    private final Map<Long, SortedMap<Integer, Channel>> restoredChannels = new HashMap<>();
+
+    private IdIndex slots = new IdIndex();
+
+    EventTable(LimitGroups groups, int partitionCount) {
+        this.groups = groups;
+        for (int partition = 0; partition < partitionCount; partition++) {
+            partitions.add(new ArrayList<>());
+        }
+    }
+
+    List<Event> listEvents() {
+        return events;
+    }
+
+    @Nullable
+    Event findEvent(long eventId) {
+        int slot = slots.findSlot(eventId);
+        return slot == 0 ? null : getEvent(slot);
+    }
+
+    Event getEvent(int slot) {
+        return events.get(slot - 1);
+    }
+
+    Event getItemEvent(long item) {
+        return getEvent(PackedItem.getEventSlot(item));
+    }
+
+    Event getOrCreateEvent(long eventId) {
+        Event event = findEvent(eventId);
+        if (event == null) {
+            event = new Event(eventId, events.size() + 1);
+            events.add(event);
+            slots.addSlot(eventId, event.getSlot());
+            partitions.get(CatalogKeys.hashId(eventId) % partitions.size()).add(event);
+        }
+        return event;
+    }
+
+    void markStatus(Event event) {
+        statusMarks.markSlot(event.getSlot());
+    }
+
+    void markDefinition(Event event) {
+        definitionMarks.markSlot(event.getSlot());
+    }
+
+    @Override
+    public int getPartitionCount() {
+        return partitions.size();
+    }
+
+    @Override
+    public void writePartition(int partition, BlockSink sink) {
+        for (Event event : partitions.get(partition)) {
+            writeStatus(event, sink);
+            writeDefinition(event, sink);
+        }
+        blocks.flushBlock(sink);
+    }
+
+    @Override
+    public boolean writeChanges(BlockSink sink) {
+        int slot = 0;
+        while (!blocks.isFull() && (slot = definitionMarks.pollSlot()) >= 0) {
+            writeDefinition(getEvent(slot), sink);
+        }
+        while (!blocks.isFull() && (slot = statusMarks.pollSlot()) >= 0) {
+            writeStatus(getEvent(slot), sink);
+        }
+        blocks.flushBlock(sink);
+        return slot < 0;
+    }
+
+    private ByteWriter startRecord(int type, Event event, BlockSink sink) {
+        ByteWriter output = blocks.startRecord(sink);
+        output.writeByte(type);
+        output.writeVarint(event.getId());
+        return output;
+    }
+
+    private void writeStatus(Event event, BlockSink sink) {
+        ByteWriter output = startRecord(STATUS, event, sink);
+        for (Field field : List.of(Field.STATE, Field.VERSION, Field.TIME_MS, Field.OPENS_AT_MS)) {
+            output.writeVarint(event.getField(field));
+        }
+    }
+
+    private void writeDefinition(Event event, BlockSink sink) {
+        if (event.getGroupSlot() != 0) {
+            ByteWriter output = startRecord(GROUP, event, sink);
+            output.writeSignedVarint(groups.getId(event.getGroupSlot()));
+            output.writeVarint(groups.getTicketLimit(event.getGroupSlot()));
+        }
+        EventSeats seats = event.seats;
+        if (seats == null) {
+            // The status of an archived event overrides its remaining records.
+            return;
+        }
+        CommandCodec.writePayload(payload, new CreateEvent(event.getId(), seats.layout.listDefinitions()));
+        ByteWriter output = startRecord(LAYOUT, event, sink);
+        output.writeVarint(event.getField(Field.MAX_CARTS));
+        output.writeVarint(payload.getLength());
+        output.writeBytes(payload.getArray(), 0, payload.getLength());
+        for (int pool = 1; pool <= seats.getChannels().size(); pool++) {
+            writeChannel(event, pool, seats.getChannels().get(pool - 1), sink);
+        }
+    }
+
+    private void writeChannel(Event event, int pool, Channel channel, BlockSink sink) {
+        ByteWriter output = startRecord(CHANNEL, event, sink);
+        output.writeByte(pool);
+        byte[] name = channel.getName().getBytes(StandardCharsets.US_ASCII);
+        output.writeByte(name.length);
+        output.writeBytes(name, 0, name.length);
+        for (int section = 0; section < channel.quotas.length; section++) {
+            output.writeVarint(Parity.getLong(channel.quotas, section));
+        }
+        SeatBitmap bitmap = channel.blockedSeats;
+        for (int start = 0; start < bitmap.getWordCount(); start += SeatBitmap.PAGE_WORDS) {
+            if (bitmap.hasPage(start)) {
+                output = startRecord(CHANNEL_PAGE, event, sink);
+                output.writeByte(pool);
+                output.writeVarint(start);
+                for (int index = start; index < getPageEnd(bitmap, start); index++) {
+                    output.writeVarint(bitmap.getWord(index));
+                }
+            }
+        }
+    }
+
+    private static int getPageEnd(SeatBitmap bitmap, int start) {
+        return Math.min(bitmap.getWordCount(), start + SeatBitmap.PAGE_WORDS);
+    }
+
+    @Override
+    public void discardChanges() {
+        statusMarks.clearMarks();
+        definitionMarks.clearMarks();
+    }
+
+    @Override
+    public void clearRecords() {
+        discardChanges();
+        events.clear();
+        partitions.forEach(List::clear);
+        restoredChannels.clear();
+        slots = new IdIndex();
+    }
+
+    /** An event's definition records are always written together, the layout first, and restored in that order. */
+    @Override
+    public void restoreBlock(ByteReader block) {
+        while (block.getRemaining() > 0) {
+            int type = block.readByte();
+            Event event = getOrCreateEvent(block.readVarint());
+            switch (type) {
+                case STATUS -> {
+                    for (Field field : List.of(Field.STATE, Field.VERSION, Field.TIME_MS, Field.OPENS_AT_MS)) {
+                        event.setField(field, block.readVarint());
+                    }
+                }
+                case GROUP -> {
+                    event.setField(Field.GROUP_SLOT, groups.getOrCreateSlot(block.readSignedVarint()));
+                    groups.setTicketLimit(event.getGroupSlot(), (int) block.readVarint());
+                }
+                case LAYOUT -> {
+                    event.setField(Field.MAX_CARTS, block.readVarint());
+                    var create =
+                            (CreateEvent) CommandCodec.readPayload(ByteReader.wrap(block.readBytes(block.readCount())));
+                    event.seats = new EventSeats(new EventLayout(create.sections()));
+                }
+                case CHANNEL -> restoreChannel(event, block);
+                case CHANNEL_PAGE -> restoreChannelPage(event, block);
+                default ->
+                    throw new IllegalArgumentException("event " + event.getId() + " has the record type " + type);
+            }
+        }
+    }
+
+    private SortedMap<Integer, Channel> getRestoredChannels(Event event) {
+        return restoredChannels.computeIfAbsent(event.getId(), _ -> new TreeMap<>());
+    }
+
+    private void restoreChannel(Event event, ByteReader block) {
+        int pool = block.readByte();
+        var name = new String(block.readBytes(block.readByte()), StandardCharsets.US_ASCII);
+        Channel channel =
+                getRestoredChannels(event).computeIfAbsent(pool, _ -> new Channel(name, event.getSeats().layout));
+        for (int section = 0; section < channel.quotas.length; section++) {
+            Parity.setLong(channel.quotas, section, block.readVarint());
+        }
+    }
+
+    private void restoreChannelPage(Event event, ByteReader block) {
+        Channel channel = getRestoredChannels(event).get(block.readByte());
+        if (channel == null) {
+            throw new IllegalArgumentException("event " + event.getId() + " has blocked seats without their channel");
+        }
+        int start = (int) block.readVarint();
+        for (int index = start; index < getPageEnd(channel.blockedSeats, start); index++) {
+            channel.blockedSeats.setWord(index, block.readVarint());
+        }
+    }
+
+    /** Completes each event, with all its seats free. */
+    void finishRestore() {
+        for (Event event : events) {
+            if (event.getField(Field.VERSION) == 0) {
+                throw new IllegalArgumentException("event " + event.getId() + " has no status record");
+            }
+            if (event.getState(0) == EventState.ARCHIVED) {
+                event.seats = null;
+                continue;
+            }
+            SortedMap<Integer, Channel> channels = restoredChannels.get(event.getId());
+            if (channels != null) {
+                channels.values().forEach(event.getSeats()::addChannel);
+            }
+            if (event.getGroupSlot() != 0) {
+                groups.addUnarchivedEvents(event.getGroupSlot(), 1);
+            }
+        }
+        restoredChannels.clear();
+    }
+}

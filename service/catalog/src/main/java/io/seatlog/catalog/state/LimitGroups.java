@@ -1,0 +1,128 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.RecordTable;
+import java.util.Arrays;
+
+/**
+ * The limit groups, under the catalog's key. An event with a ticket limit and no group has a private group, whose ID is the
+ * event's, negated. The only records are the IDs of the retired groups; the rest follows from the events.
+ */
+final class LimitGroups implements RecordTable {
+    private static final int ABSOLUTE_ID = 0;
+    private static final int IS_PRIVATE = 1;
+    private static final int TICKET_LIMIT = 2;
+    private static final int UNARCHIVED_EVENT_COUNT = 3;
+    private static final int IS_RETIRED = 4;
+    private static final int FIELD_COUNT = 5;
+
+    private final LongStack changedSlots = new LongStack();
+    private final BlockWriter blocks = new BlockWriter();
+    private IdIndex sharedSlots = new IdIndex();
+    private IdIndex privateSlots = new IdIndex();
+    private long[] fields = new long[4 * FIELD_COUNT];
+    private int lastSlot;
+
+    /** Returns a group's slot, or 0. */
+    int findSlot(long groupId) {
+        return (groupId < 0 ? privateSlots : sharedSlots).findSlot(Math.abs(groupId));
+    }
+
+    int getOrCreateSlot(long groupId) {
+        int slot = findSlot(groupId);
+        if (slot == 0) {
+            slot = ++lastSlot;
+            if (fields.length == slot * FIELD_COUNT) {
+                fields = Arrays.copyOf(fields, 2 * fields.length);
+            }
+            setField(slot, ABSOLUTE_ID, Math.abs(groupId));
+            setField(slot, IS_PRIVATE, groupId < 0 ? 1 : 0);
+            (groupId < 0 ? privateSlots : sharedSlots).addSlot(Math.abs(groupId), slot);
+        }
+        return slot;
+    }
+
+    long getId(int slot) {
+        return getField(slot, IS_PRIVATE) == 0 ? getField(slot, ABSOLUTE_ID) : -getField(slot, ABSOLUTE_ID);
+    }
+
+    /** Constant while the group has an event, so readable with the key of that event. */
+    int getTicketLimit(int slot) {
+        return (int) getField(slot, TICKET_LIMIT);
+    }
+
+    void setTicketLimit(int slot, int ticketLimit) {
+        setField(slot, TICKET_LIMIT, ticketLimit);
+    }
+
+    boolean isInUse(int slot) {
+        return getField(slot, UNARCHIVED_EVENT_COUNT) > 0;
+    }
+
+    void addUnarchivedEvents(int slot, int difference) {
+        Parity.addLong(fields, slot * FIELD_COUNT + UNARCHIVED_EVENT_COUNT, difference);
+    }
+
+    /** No result depends on the counts of a retired group. A private group retires when its event is archived. */
+    boolean isRetired(int slot) {
+        return getField(slot, IS_RETIRED) != 0 || (getField(slot, IS_PRIVATE) != 0 && !isInUse(slot));
+    }
+
+    void retireGroup(int slot) {
+        setField(slot, IS_RETIRED, 1);
+        changedSlots.pushValue(slot);
+    }
+
+    private long getField(int slot, int field) {
+        return Parity.getLong(fields, slot * FIELD_COUNT + field);
+    }
+
+    private void setField(int slot, int field, long value) {
+        Parity.setLong(fields, slot * FIELD_COUNT + field, value);
+    }
+
+    @Override
+    public int getPartitionCount() {
+        return 1;
+    }
+
+    @Override
+    public void writePartition(int partition, BlockSink sink) {
+        for (int slot = 1; slot <= lastSlot; slot++) {
+            if (getField(slot, IS_RETIRED) != 0) {
+                blocks.startRecord(sink).writeVarint(getId(slot));
+            }
+        }
+        blocks.flushBlock(sink);
+    }
+
+    @Override
+    public boolean writeChanges(BlockSink sink) {
+        while (!changedSlots.isEmpty() && !blocks.isFull()) {
+            blocks.startRecord(sink).writeVarint(getId((int) changedSlots.popValue()));
+        }
+        blocks.flushBlock(sink);
+        return changedSlots.isEmpty();
+    }
+
+    @Override
+    public void discardChanges() {
+        changedSlots.clearValues();
+    }
+
+    @Override
+    public void clearRecords() {
+        discardChanges();
+        sharedSlots = new IdIndex();
+        privateSlots = new IdIndex();
+        fields = new long[4 * FIELD_COUNT];
+        lastSlot = 0;
+    }
+
+    @Override
+    public void restoreBlock(ByteReader block) {
+        while (block.getRemaining() > 0) {
+            setField(getOrCreateSlot(block.readVarint()), IS_RETIRED, 1);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.seatlog.catalog.state;
+
+import java.util.Arrays;
+
+/** A stack of non-negative numbers with parity bits, which shrinks as it empties. */
+final class LongStack {
+    private static final int MIN_CAPACITY = 16;
+
+    private long[] words = new long[MIN_CAPACITY];
+    private int size;
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    void pushValue(long value) {
+        if (size == words.length) {
+            words = Arrays.copyOf(words, 2 * size);
+        }
+        Parity.setLong(words, size++, value);
+    }
+
+    long popValue() {
+        if (words.length > 1024 * MIN_CAPACITY && size < words.length / 8) {
+            words = Arrays.copyOf(words, words.length / 4);
+        }
+        return Parity.getLong(words, --size);
+    }
+
+    void clearValues() {
+        words = new long[MIN_CAPACITY];
+        size = 0;
+    }
+}

@@ -1,0 +1,44 @@
+package io.seatlog.catalog.state;
+
+/**
+ * A cart's item in one long: its event's slot (24 bits), its offset in the {@link EventLayout} (24), its count (8), its
+ * pool (6) and two flags. General admission has the offset of its section.
+ */
+final class PackedItem {
+    static final int EVENT_SHIFT = 40;
+
+    /** The item counts against the ticket limit of the cart's current owner. */
+    static final long CHARGED = 1;
+
+    /** The item of a sold or refunded cart was scanned. */
+    static final long SCANNED = 2;
+
+    /** The item of a held cart has expired in its event, and its seats are free. Never saved: the event's time implies it. */
+    static final long RECLAIMED = 2;
+
+    private PackedItem() {}
+
+    static long packItem(int eventSlot, int offset, int count, int pool) {
+        return (long) eventSlot << EVENT_SHIFT | (long) offset << 16 | (count - 1) << 8 | pool << 2;
+    }
+
+    static int getEventSlot(long item) {
+        return (int) (item >>> EVENT_SHIFT);
+    }
+
+    static int getOffset(long item) {
+        return (int) (item >>> 16) & 0xFFFFFF;
+    }
+
+    static int getCount(long item) {
+        return ((int) (item >>> 8) & 0xFF) + 1;
+    }
+
+    static int getPool(long item) {
+        return (int) (item >>> 2) & 0x3F;
+    }
+
+    static boolean hasFlag(long item, long flag) {
+        return (item & flag) != 0;
+    }
+}

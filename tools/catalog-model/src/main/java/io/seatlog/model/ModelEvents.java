@@ -1,0 +1,145 @@
+package io.seatlog.model;
+
+import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
+import io.seatlog.catalog.CatalogCommand.Block;
+import io.seatlog.catalog.CatalogCommand.CancelEvent;
+import io.seatlog.catalog.CatalogCommand.ChannelCommand;
+import io.seatlog.catalog.CatalogCommand.CloseEvent;
+import io.seatlog.catalog.CatalogCommand.CreateEvent;
+import io.seatlog.catalog.CatalogCommand.EventCommand;
+import io.seatlog.catalog.CatalogCommand.OpenEvent;
+import io.seatlog.catalog.CatalogCommand.ReadEvent;
+import io.seatlog.catalog.CatalogLimits;
+import io.seatlog.catalog.CatalogResult.EventResult;
+import io.seatlog.catalog.CatalogResult.Failure;
+import io.seatlog.catalog.CatalogStatus;
+import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.Item;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The events and limit groups of the model, and the commands on them. */
+final class ModelEvents {
+    final Map<Long, ModelEvent> eventsById = new HashMap<>();
+    private final Map<Long, Integer> limitsByGroup = new HashMap<>();
+    private final Set<Long> retiredGroups = new HashSet<>();
+    private long unreservedSeats;
+
+    ModelEvents(long capacitySeats) {
+        unreservedSeats = capacitySeats;
+    }
+
+    ModelEvent getEvent(long eventId) {
+        ModelEvent event = eventsById.get(eventId);
+        if (event == null) {
+            throw new Rejection(CatalogStatus.EVENT_NOT_FOUND, eventId);
+        }
+        return event;
+    }
+
+    EventResult executeCommand(EventCommand command, long timestampMs) {
+        boolean isNew = command instanceof CreateEvent && !eventsById.containsKey(command.eventId());
+        ModelEvent event = isNew ? createEvent((CreateEvent) command) : getEvent(command.eventId());
+        long nowMs = Math.max(timestampMs, event.timeMs);
+        event.advanceTime(nowMs);
+        if (!isNew && !(command instanceof ReadEvent)) {
+            changeEvent(command, event, nowMs);
+        }
+        return new EventResult(
+                nowMs, event.getState(nowMs), event.version, event.opensAtMs > nowMs ? event.opensAtMs : 0);
+    }
+
+    private ModelEvent createEvent(CreateEvent create) {
+        var event = new ModelEvent(create);
+        if (retiredGroups.contains(event.group)) {
+            throw new Rejection(CatalogStatus.LIMIT_GROUP_RETIRED);
+        }
+        if (limitsByGroup.getOrDefault(event.group, event.ticketLimit) != event.ticketLimit) {
+            throw new Rejection(CatalogStatus.LIMIT_MISMATCH);
+        }
+        if (event.reservedSeats > unreservedSeats) {
+            throw new Rejection(CatalogStatus.CATALOG_FULL);
+        }
+        unreservedSeats -= event.reservedSeats;
+        limitsByGroup.put(event.group, event.ticketLimit);
+        eventsById.put(event.id, event);
+        return event;
+    }
+
+    private void changeEvent(EventCommand command, ModelEvent event, long nowMs) {
+        CatalogStatus status = CatalogStatus.OK;
+        if (command instanceof CreateEvent) {
+            status = CatalogStatus.EVENT_EXISTS;
+        } else if (event.isArchived()) {
+            status = CatalogStatus.EVENT_ARCHIVED;
+        } else if (event.state == EventState.CANCELLED && !(command instanceof ArchiveEvent)) {
+            status = CatalogStatus.EVENT_CANCELLED;
+        } else if (command.version() != 0 && command.version() != event.version) {
+            status = CatalogStatus.VERSION_MISMATCH;
+        }
+        if (status != CatalogStatus.OK) {
+            throw new Rejection(new Failure(status, event.id, -1, event.version, null, event.getState(nowMs)));
+        }
+        if (command instanceof ChannelCommand change) {
+            changeBlock(change, event);
+        } else {
+            event.opensAtMs = command instanceof OpenEvent open ? open.opensAtMs() : 0;
+            event.state = switch (command) {
+                case OpenEvent _ -> EventState.OPEN;
+                case CloseEvent _ -> EventState.CLOSED;
+                case CancelEvent _ -> EventState.CANCELLED;
+                default -> EventState.ARCHIVED;
+            };
+            unreservedSeats += event.isArchived() ? event.reservedSeats : 0;
+        }
+        event.version++;
+    }
+
+    private static void changeBlock(ChannelCommand command, ModelEvent event) {
+        boolean isBlock = command instanceof Block;
+        if (isBlock
+                && !event.channels.contains(command.channel())
+                && event.channels.size() == CatalogLimits.MAX_CHANNELS_PER_EVENT) {
+            throw new Rejection(CatalogStatus.TOO_MANY_CHANNELS, event.id);
+        }
+        String source = isBlock ? "" : command.channel();
+        String target = isBlock ? command.channel() : "";
+        for (int index = 0; index < command.items().size(); index++) {
+            Item item = command.items().get(index);
+            CatalogStatus status = event.checkPosition(item, true);
+            if (status == CatalogStatus.OK && !canMove(event.sections.get(item.section()), item, source)) {
+                status = isBlock ? CatalogStatus.SEAT_UNAVAILABLE : CatalogStatus.NOT_BLOCKED;
+            }
+            if (status != CatalogStatus.OK) {
+                for (Item moved : command.items().subList(0, index)) {
+                    event.sections.get(moved.section()).moveToChannel(moved, target, source);
+                }
+                throw new Rejection(status, item, index);
+            }
+            event.sections.get(item.section()).moveToChannel(item, source, target);
+        }
+        event.channels.add(command.channel());
+    }
+
+    private static boolean canMove(ModelSection section, Item item, String source) {
+        return (source.isEmpty() || section.isGeneral())
+                ? section.isFree(item, source)
+                : IntStream.range(item.firstSeat(), item.firstSeat() + item.count())
+                        .allMatch(seat -> section.getChannel(seat).equals(source));
+    }
+
+    void retireGroup(long group) {
+        if (!limitsByGroup.containsKey(group)) {
+            throw new Rejection(CatalogStatus.LIMIT_GROUP_NOT_FOUND);
+        }
+        if (eventsById.values().stream().anyMatch(event -> event.group == group && !event.isArchived())) {
+            throw new Rejection(CatalogStatus.LIMIT_GROUP_IN_USE);
+        }
+        if (!retiredGroups.add(group)) {
+            throw new Rejection(CatalogStatus.LIMIT_GROUP_RETIRED);
+        }
+    }
+}
