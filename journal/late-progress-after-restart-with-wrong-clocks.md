@@ -1,11 +1,18 @@
-# Late progress after a restart with wrong clocks (open)
+# Late progress after a restart with wrong clocks
 
-**Found by** the simulator, with seed 20002481.
+**Found by** the simulator, with seed 20002481 on release 0.4.0: a probe had not executed within 5 s. Of eight replicas, three kept failing, so every quorum
+needed the other five. Four of those restarted at once: three with clocks 29 minutes ahead, and one 213 days.
 
-**How it showed.** Of eight replicas, three kept failing, and four of the other five restarted at once with trusted disks. Three of those had clocks 29 minutes ahead, and the fourth
-213 days. One replica refused commands with `NO_QUORUM` for over 3 s. Cluster time had followed the fast clocks, so its first probe ended as `REQUEST_EXPIRED` after 4.5 s,
-and had not executed within 5 s. The replica executed other commands from then on, and no other property was violated.
+| Seconds after the restart | Event |
+|---|---|
+| 0 to 1.9 | The replicas agree on cluster time, which follows the fast majority, and establish contact. Each attempt of the probe is refused at once. |
+| 1.9 | An attempt is admitted. It is proposed 0.3 s later. |
+| 2.2 to 2.6 | One member of the quorum relays through a failing replica, which pauses. Its vote arrives 0.9 s late, after a recovery has begun. |
+| 3.9 | The recovery decides Nop, and the command is proposed again. |
+| 4.5 | It is answered with `REQUEST_EXPIRED`, since its ID is 29 minutes before cluster time. |
+| 5 | The probe's second request, with a new ID, is still open. |
 
-**Cause.** Not traced further, and no fix was tried.
+**Result.** No answer was wrong, and no promise was broken: the slowest attempt of that request took 2.6 s. `PROGRESS` is stricter than the promise, since it counts the refusals
+and both requests against one limit. Neither the protocol nor the check was changed. That a wrong majority sets the time at a start is a documented limit.
 
-**Test.** `SweepTest.quorumExecutesInTimeAfterRestartWithWrongClocks` is expected to fail. It runs the seed, and has no script.
+**Test.** `WrongClockRestartTest` scripts the restart and the lost messages on a bare quorum, and requires the answer within 5 s.

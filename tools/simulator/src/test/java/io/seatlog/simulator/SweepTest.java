@@ -1,6 +1,5 @@
 package io.seatlog.simulator;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
@@ -10,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SweepTest {
     /** The other branches need hundreds to thousands of seeds. */
@@ -44,30 +42,6 @@ class SweepTest {
         assertThat(Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures())
                 .map(Simulation.Result::describeOutcome)
                 .isEmpty();
-    }
-
-    /** See journal/late-progress-after-restart-with-wrong-clocks.md. A change to the core can give the seed another schedule. */
-    @Test
-    @ExpectedToFail(value = "the quorum executes nothing for over 4 s", withExceptions = AssertionError.class)
-    void quorumExecutesInTimeAfterRestartWithWrongClocks() {
-        assertNoViolation(20_002_481, "PROGRESS");
-    }
-
-    /** See journal/store-exceeds-simulated-bound.md. */
-    @Test
-    @ExpectedToFail(value = "one store exceeds its bound by 0.8%", withExceptions = AssertionError.class)
-    void storeStaysWithinItsBound() {
-        assertNoViolation(21_036_305, "BOUNDED_STATE");
-    }
-
-    /** A violation of any other property is not an expected failure. */
-    private static void assertNoViolation(long seed, String property) {
-        List<String> failures = Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures().stream()
-                .map(Simulation.Result::describeOutcome)
-                .toList();
-
-        checkState(failures.stream().allMatch(failure -> failure.contains(property)), "other failure: %s", failures);
-        assertThat(failures).isEmpty();
     }
 
     @Test

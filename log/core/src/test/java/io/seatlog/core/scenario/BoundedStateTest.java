@@ -9,6 +9,8 @@ import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
+import io.seatlog.core.message.Message.Recover;
+import io.seatlog.core.message.Message.RecoverOk;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.model.Lookahead;
@@ -198,6 +200,24 @@ class BoundedStateTest extends LaggardScenario {
         assertThat(Math.max(0, peakBytes[R4] - MAX_PEAK_BYTES))
                 .as("bytes of R4 above MAX_PEAK_BYTES")
                 .isEqualTo(0);
+    }
+
+    /** R4 ignores all peers but R3, so its recovery can reach no quorum. R3 answers with the proposals that R4 lacks. */
+    @Test
+    void fullLaggardTakesNoBacklogFromAnotherLaggardInARecovery() {
+        connectTwoFullLaggards(_ -> false);
+
+        startBallot(
+                R4, R0, listSent(Heartbeat.class, R3).getLast().decidedThrough().get(R0));
+        deliverMessages(Recover.class, R4, R3);
+        deliverReplies(RecoverOk.class, R4, R3);
+        runLoad(SECOND, _ -> false);
+
+        assertThat(listSent(RecoverOk.class, R3))
+                .flatMap(RecoverOk::instances)
+                .anyMatch(report -> report.proposal() != null);
+        assertThat(peakBytes[R4]).isLessThanOrEqualTo(MAX_PEAK_BYTES);
+        settleCluster();
     }
 
     @Test

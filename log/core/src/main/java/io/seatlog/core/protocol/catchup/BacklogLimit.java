@@ -133,7 +133,8 @@ public final class BacklogLimit {
     public boolean canHandle(int sender, Message message) {
         if ((message instanceof Message.Payload(Proposal proposal) && proposal.previousTimestamp() > getPullLimit())
                 || isRetryAboveReserve(sender, message)
-                || isVoteRequestWithoutReserve(sender, message)) {
+                || isVoteRequestWithoutReserve(sender, message)
+                || isRecoveryReplyWithoutQuorum(message)) {
             return false;
         }
         return !(isIgnored(sender) || mayHaveTruncated(sender))
@@ -153,6 +154,13 @@ public final class BacklogLimit {
             default -> false;
         };
         return hasProposal && needsSnapshot() && !canUseReserve(detector.getPeer(sender));
+    }
+
+    /** Another laggard's reply can carry its whole backlog, for a recovery that the ignored peers keep from finishing. */
+    private boolean isRecoveryReplyWithoutQuorum(Message message) {
+        return message instanceof Message.RecoverOk
+                && Integer.bitCount(detector.getPeerMask(peer -> isIgnored(peer.index)))
+                        > config.thresholds().maxFailures();
     }
 
     /** Only heartbeats tell what a peer has truncated, and its other messages may arrive without them. */
