@@ -10,3 +10,9 @@ others had written before a start. Neither was tried with a real power loss.
 | After a copy, only the last segment and the manifests were synced | A start syncs every live file | `MigrationTest.copiedFilesAreDurableOnceTheyAreOpen` |
 
 **Cost.** One sync per ancestor and live file at each start.
+
+## Generated files
+
+An independent tester (a model) then traced `configure`, `renew` and `cluster`: none synced its keys. After emptying those files, as a power loss can,
+a local cluster no longer started. Storage, the local cluster and `--trust-disk` each had their own sync code, and the generators had none. All now use `DurableFiles`.
+`DurableOutputTest` traces the commands, and also requires that nothing is renamed before it is synced.

@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-storage</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport</artifactId>
       <version>${netty.version}</version>

@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seatlog</groupId>
       <artifactId>seatlog-core</artifactId>
     </dependency>
     <dependency>

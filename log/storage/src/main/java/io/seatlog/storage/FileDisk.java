@@ -67,8 +67,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private FileDisk(Path directory, boolean isWritable) {
         try {
             if (isWritable) {
-                createDirectoryDurably(directory.toAbsolutePath());
-                forceAncestors(directory.toRealPath());
+                DurableFiles.createDirectories(directory);
             }
             this.directory = directory.toRealPath();
             if (!LOCKED_DIRECTORIES.add(this.directory)) {
@@ -89,26 +88,6 @@ public final class FileDisk implements Disk, AutoCloseable {
                     .get(null);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("the Java runtime lacks the module jdk.unsupported", e);
-        }
-    }
-
-    private static void createDirectoryDurably(Path directory) throws IOException {
-        Path parent = directory.getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
-            createDirectoryDurably(parent);
-            Files.createDirectories(directory);
-            forceDirectory(parent);
-        }
-    }
-
-    /** Whoever created or renamed an existing directory may not have synced its entry. */
-    private static void forceAncestors(Path directory) {
-        for (Path ancestor = directory.getParent(); ancestor != null; ancestor = ancestor.getParent()) {
-            try {
-                forceDirectory(ancestor);
-            } catch (IOException e) {
-                LOG.debug("Cannot sync {}, which may be unreadable or on a read-only file system", ancestor, e);
-            }
         }
     }
 
@@ -148,12 +127,6 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private static AsynchronousFileChannel openChannel(Path path, OpenOption... options) throws IOException {
         return AsynchronousFileChannel.open(path, Set.of(options), MoreExecutors.newDirectExecutorService());
-    }
-
-    private static void forceDirectory(Path directory) throws IOException {
-        try (var channel = openChannel(directory, READ)) {
-            channel.force(true);
-        }
     }
 
     @Override
@@ -270,7 +243,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void syncDirectory() {
-        runOperation("sync", "", FileDisk::forceDirectory);
+        runOperation("sync", "", DurableFiles::syncPath);
     }
 
     /** Closes all files and releases the lock. It syncs nothing. */

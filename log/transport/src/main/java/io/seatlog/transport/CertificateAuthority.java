@@ -1,13 +1,11 @@
 package io.seatlog.transport;
 
 import io.netty.util.NetUtil;
+import io.seatlog.storage.DurableFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -36,7 +34,7 @@ import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** Generates one cluster's certificate authority and replica certificates (ECDSA P-256). Never overwrites a file. */
+/** Generates one cluster's certificate authority and replica certificates (ECDSA P-256). Syncs each file, and overwrites none. */
 public final class CertificateAuthority {
     private static final Duration VALIDITY = Duration.ofDays(3650);
 
@@ -59,7 +57,7 @@ public final class CertificateAuthority {
                     .startCertificate(authority.authorityName, authority.authorityKeys)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                     .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
-            Files.createDirectories(outputDirectory);
+            DurableFiles.createDirectories(outputDirectory);
             authority.writeFiles("ca", builder, authority.authorityKeys);
             return authority;
         } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -132,10 +130,9 @@ public final class CertificateAuthority {
                 outputDirectory.resolve("ca.pem"),
                 outputDirectory.resolve(name + ".pem"),
                 outputDirectory.resolve(name + "-key.pem"));
-        Files.writeString(files.certificate(), formatPem(certificate), StandardOpenOption.CREATE_NEW);
-        Files.createFile(
-                files.privateKey(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(files.privateKey(), formatPem(new JcaPKCS8Generator(keys.getPrivate(), null)));
+        DurableFiles.createFile(files.certificate(), formatPem(certificate));
+        DurableFiles.createFile(
+                files.privateKey(), formatPem(new JcaPKCS8Generator(keys.getPrivate(), null)), DurableFiles.OWNER_ONLY);
         return files;
     }
 

@@ -1,7 +1,7 @@
 package io.seatlog.cli;
 
+import io.seatlog.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -28,13 +28,11 @@ final class DiskConfirmation {
 
     void recordStart(Path dataDirectory) throws IOException {
         Path record = dataDirectory.resolve(RECORD_FILE);
-        if (!isGiven) {
-            Files.deleteIfExists(record);
-            return;
-        }
-        Files.createFile(record);
-        try (var directory = FileChannel.open(dataDirectory)) {
-            directory.force(true);
+        if (isGiven) {
+            DurableFiles.createFile(record, "");
+        } else {
+            // If it came back after a power loss, it would block the confirmation that is then needed.
+            DurableFiles.deleteIfExists(record);
         }
     }
 }

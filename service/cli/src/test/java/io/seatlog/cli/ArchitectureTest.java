@@ -34,9 +34,9 @@ class ArchitectureTest {
     private static final Map<String, Set<String>> ALLOWED_DEPENDENCIES = Map.ofEntries(
             entry("command", Set.of()),
             entry("api", Set.of()),
-            entry("config", Set.of("core")),
+            entry("config", Set.of("storage", "core")),
             entry("storage", Set.of()),
-            entry("transport", Set.of()),
+            entry("transport", Set.of("storage")),
             entry("seats", Set.of("command")),
             entry("catalog", Set.of("command", "seats")),
             entry("mapping", Set.of("api", "catalog")),
@@ -60,9 +60,11 @@ class ArchitectureTest {
                             "storage",
                             "transport")),
             entry("client", Set.of("api")),
-            entry("cluster", Set.of("api", "config", "client", "replica")),
+            entry("cluster", Set.of("storage", "api", "config", "client", "replica")),
             entry("bench", Set.of("api", "config", "client", "cluster", "command", "seats", "catalog", "mapping")),
-            entry("cli", Set.of("catalog", "mapping", "api", "config", "client", "cluster", "bench", "server")));
+            entry(
+                    "cli",
+                    Set.of("storage", "catalog", "mapping", "api", "config", "client", "cluster", "bench", "server")));
     private static final String[] DETERMINISTIC_PACKAGES = {
         "io.seatlog.command..",
         "io.seatlog.seats..",

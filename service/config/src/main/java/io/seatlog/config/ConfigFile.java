@@ -1,7 +1,7 @@
 package io.seatlog.config;
 
+import io.seatlog.storage.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Reads and writes {@code cluster.toml}. */
@@ -13,7 +13,8 @@ public final class ConfigFile {
         return ConfigParser.parseFile(file);
     }
 
+    /** Creates or replaces {@code file}, atomically and durably. */
     public static void saveConfig(ClusterConfig config, Path file) throws IOException {
-        Files.writeString(file, ConfigFormatter.formatConfig(config, file));
+        DurableFiles.replaceFile(file, ConfigFormatter.formatConfig(config, file));
     }
 }

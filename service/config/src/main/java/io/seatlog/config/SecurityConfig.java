@@ -1,10 +1,10 @@
 package io.seatlog.config;
 
+import io.seatlog.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
@@ -61,9 +61,9 @@ public record SecurityConfig(Path directory) {
     public void generateToken() throws IOException {
         byte[] bytes = new byte[TOKEN_RANDOM_BYTES];
         new SecureRandom().nextBytes(bytes);
-        Files.createFile(
-                getTokenFile(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(
-                getTokenFile(), Base64.getUrlEncoder().withoutPadding().encodeToString(bytes) + "\n");
+        DurableFiles.createFile(
+                getTokenFile(),
+                Base64.getUrlEncoder().withoutPadding().encodeToString(bytes) + "\n",
+                DurableFiles.OWNER_ONLY);
     }
 }

@@ -1,7 +1,6 @@
 package io.seatlog.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,6 +8,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
+import io.seatlog.storage.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -55,7 +55,7 @@ record ClusterDirectory(Path path) {
 
     /** Creates the directory if necessary, and excludes other owners until the result is closed. */
     Closeable acquireLock() throws IOException {
-        Files.createDirectories(path);
+        DurableFiles.createDirectories(path);
         FileChannel channel = FileChannel.open(getLockFile(), CREATE, WRITE);
         try {
             if (channel.tryLock() != null) {
@@ -83,18 +83,11 @@ record ClusterDirectory(Path path) {
                     directory,
                     getConfigFile());
         }
-        saveConfig(config, getProvisionalConfigFile());
+        ConfigFile.saveConfig(config, getProvisionalConfigFile());
     }
 
     void finishCreation() throws IOException {
-        renameDurably(getProvisionalConfigFile(), getConfigFile());
-    }
-
-    void saveConfig(ClusterConfig config, Path file) throws IOException {
-        Path temporaryFile = path.resolve(CONFIG_FILE_NAME + ".tmp");
-        ConfigFile.saveConfig(config, temporaryFile);
-        syncFile(temporaryFile);
-        renameDurably(temporaryFile, file);
+        DurableFiles.renamePath(getProvisionalConfigFile(), getConfigFile());
     }
 
     void emptyReplicaDirectory(String name) throws IOException {
@@ -113,16 +106,5 @@ record ClusterDirectory(Path path) {
             byteCount += file.isFile() && !file.toPath().startsWith(feedDirectory) ? file.length() : 0;
         }
         return byteCount;
-    }
-
-    private void renameDurably(Path source, Path target) throws IOException {
-        Files.move(source, target, ATOMIC_MOVE);
-        syncFile(path);
-    }
-
-    private static void syncFile(Path file) throws IOException {
-        try (FileChannel channel = FileChannel.open(file)) {
-            channel.force(true);
-        }
     }
 }

@@ -46,7 +46,7 @@ record ClusterSetup(ClusterDirectory directory, LocalClusterOptions options) {
         ClusterConfig config = ConfigResolver.updateConfig(stored, options);
         PortLayout.checkPortsFree(config.replicas());
         if (!config.equals(stored)) {
-            directory.saveConfig(config, directory.getConfigFile());
+            ConfigFile.saveConfig(config, directory.getConfigFile());
         }
         return config;
     }

@@ -6,12 +6,13 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.SecurityConfig;
+import io.seatlog.storage.DurableFiles;
 import io.seatlog.transport.CertificateAuthority;
 import io.seatlog.transport.PeerCredentials;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,10 @@ public final class SecurityFiles {
     public static void generateFiles(ClusterConfig config) throws IOException {
         SecurityConfig security = config.security().orElseThrow();
         config.replicas().forEach(ReplicaConfig::requireConnectableHost);
-        MoreFiles.createParentDirectories(security.directory());
-        Files.createDirectory(
+        if (Files.exists(security.directory())) {
+            throw new FileAlreadyExistsException(security.directory().toString());
+        }
+        DurableFiles.createDirectories(
                 security.directory(),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         var authority = CertificateAuthority.create(config.clusterId(), security.directory());
@@ -49,7 +52,8 @@ public final class SecurityFiles {
         // Certificates name the cluster ID, so those of an earlier cluster in the same directory are unusable.
         Path directory = parent.resolve(config.clusterId().toString());
         if (!Files.exists(directory)) {
-            generatePeerFiles(config, Files.createTempDirectory(Files.createDirectories(parent), "new"), directory);
+            DurableFiles.createDirectories(parent);
+            generatePeerFiles(config, Files.createTempDirectory(parent, "new"), directory);
         }
         return getPeerCredentials(new SecurityConfig(directory), getPeerFileName(config.getReplicaIndex(replicaName)));
     }
@@ -62,7 +66,7 @@ public final class SecurityFiles {
             authority.issueCredentials(index, getPeerFileName(index), List.of());
         }
         try {
-            Files.move(stagingDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.renamePath(stagingDirectory, directory);
         } catch (IOException exception) {
             MoreFiles.deleteRecursively(stagingDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
             if (!Files.exists(directory)) {
