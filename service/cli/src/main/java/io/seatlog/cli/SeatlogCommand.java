@@ -1,6 +1,7 @@
 package io.seatlog.cli;
 
 import io.seatlog.server.metrics.BuildInfo;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.bridge.SLF4JBridgeHandler;
@@ -55,6 +56,7 @@ public final class SeatlogCommand {
         List<Class<?>> subcommands = selectSubcommands(arguments.length == 0 ? "" : arguments[0]);
         boolean isServer = subcommands.equals(List.of(ServerCommand.class));
         if (isServer) {
+            HangupSignal.ignoreSignal();
             AsyncErrorStream.installStream();
         }
         StandardOutput output = StandardOutput.installStream();
@@ -81,6 +83,7 @@ public final class SeatlogCommand {
         selectSubcommands(arguments.length == 0 ? "" : arguments[0]).forEach(commandLine::addSubcommand);
         ErrorReporter errorReporter = new ErrorReporter();
         return commandLine
+                .registerConverter(Path.class, new PathConverter())
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(errorReporter)

@@ -24,7 +24,10 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "server",
-        description = {"Run one replica until SIGINT or SIGTERM.", "On an empty directory it rejoins from its peers."})
+        description = {
+            "Run one replica until SIGINT or SIGTERM. It ignores SIGHUP.",
+            "On an empty directory it rejoins from its peers."
+        })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class ServerCommand implements Callable<Integer> {
     /** A hung thread must not outlast SIGTERM. The systemd unit sends SIGKILL after 30 s. */
@@ -105,6 +108,7 @@ final class ServerCommand implements Callable<Integer> {
                 self.grpcPort(),
                 self.peerPort(),
                 config.security().isPresent() ? "with" : "without");
+        log.info("The configuration fingerprint {} stands for {}", config.computeFingerprint(), config.listFixedKeys());
         log.info(
                 "Cluster {} has the replicas {}",
                 config.clusterId(),

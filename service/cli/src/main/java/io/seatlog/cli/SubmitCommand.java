@@ -27,7 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
             "2:Invalid input",
             "3:Executed with another status; nothing changed",
             "4:Refused; this attempt never executes",
-            "5:Outcome unknown; repeat with the same --request-id"
+            "5:Outcome unknown; repeat the first command with the same --request-id"
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 abstract class SubmitCommand extends ClientCommand {
@@ -78,8 +78,8 @@ abstract class SubmitCommand extends ClientCommand {
                 }
                 executed.failedSeat().ifPresent(seat -> json.put("failedSeat", seat));
                 output.printResult(executed.status() + describeDetail(executed, isExpired) + idText, json);
-                // An expired ID says nothing about earlier attempts, so it must not read as "nothing changed".
-                if (executed.status() == Status.REQUEST_EXPIRED) {
+                // An earlier attempt may have executed, so neither may read as "nothing changed".
+                if (executed.status() == Status.REQUEST_EXPIRED || executed.status() == Status.REQUEST_ID_CONFLICT) {
                     yield ExitCode.OUTCOME_UNKNOWN;
                 }
                 yield executed.isSuccessful() ? ExitCode.OK : ExitCode.EXECUTED_WITH_FAILURE;
@@ -109,6 +109,10 @@ abstract class SubmitCommand extends ClientCommand {
     private static String describeDetail(SeatResult.Executed executed, boolean isExpired) {
         if (executed.status() == Status.REQUEST_EXPIRED) {
             return ": the request ID is older than the retry window; read the seats to learn their state";
+        }
+        if (executed.status() == Status.REQUEST_ID_CONFLICT) {
+            return ": this ID has executed with another operation, owner, TTL, or list or order of the seats. If this is a"
+                    + " retry, repeat the first command exactly, or read the seats: a new ID could execute it twice";
         }
         if (executed.failedSeat().isPresent()) {
             return ": seat " + executed.failedSeat().getAsInt();

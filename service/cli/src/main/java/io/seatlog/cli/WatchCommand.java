@@ -37,6 +37,8 @@ final class WatchCommand extends ClientCommand {
     private static final Duration IDLE_CURSOR_INTERVAL = Duration.ofSeconds(1);
 
     private static final TextFormat.Printer TEXT_PRINTER = TextFormat.printer().emittingSingleLine(true);
+    private static final Duration DIAGNOSIS_DELAY = Duration.ofSeconds(3);
+
     private static final JsonFactory JSON_FACTORY =
             JsonFactory.builder().rootValueSeparator("").build();
 
@@ -116,8 +118,9 @@ final class WatchCommand extends ClientCommand {
         long startNanos = System.nanoTime();
         long cursorDueNanos = startNanos;
         boolean isLast = false;
-        while (!OutputOptions.hasWriteError(writer) && !isLast) {
-            Optional<Changes> changes = subscription.pollChanges(connection.getTimeout());
+        for (boolean isFirst = true; !OutputOptions.hasWriteError(writer) && !isLast; isFirst = false) {
+            Optional<Changes> changes =
+                    isFirst ? pollFirstChanges(subscription) : subscription.pollChanges(connection.getTimeout());
             if (changes.isEmpty()) {
                 String lastFailure =
                         subscription.getLastFailure().lines().findFirst().orElse("");
@@ -132,6 +135,21 @@ final class WatchCommand extends ClientCommand {
             }
         }
         return ExitCode.OK;
+    }
+
+    /** Names the unavailable replicas early, since the cause can be a configuration that no retry repairs. */
+    private Optional<Changes> pollFirstChanges(FeedSubscription subscription)
+            throws CursorExpiredException, InterruptedException, IOException {
+        if (connection.getTimeout().compareTo(DIAGNOSIS_DELAY.multipliedBy(2)) < 0) {
+            return subscription.pollChanges(connection.getTimeout());
+        }
+        long startNanos = System.nanoTime();
+        Optional<Changes> changes = subscription.pollChanges(DIAGNOSIS_DELAY);
+        if (changes.isPresent()) {
+            return changes;
+        }
+        printUnavailableReplicas();
+        return subscription.pollChanges(connection.getTimeout().minusNanos(System.nanoTime() - startNanos));
     }
 
     /** A writer continues after a failed write, so the cursor follows only once the changes are known to be written. */

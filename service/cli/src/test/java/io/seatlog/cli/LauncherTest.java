@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -165,6 +166,34 @@ class LauncherTest {
     }
 
     @Test
+    void replicaIgnoresSighupFromItsLaunchOn() throws Exception {
+        // The launcher calls readlink before it starts the JVM.
+        Process server = startScript("readlink() { kill -HUP $$; command readlink \"$@\"; }; export -f readlink; "
+                + SERVER + " 2>/dev/null");
+
+        assertServesAfterSighup(server);
+    }
+
+    /** A local cluster starts its replicas this way. */
+    @Test
+    void replicaIgnoresSighupWithoutTheLauncher() throws Exception {
+        String java =
+                "env --default-signal=HUP $JAVA_HOME/bin/java @bin/jvm/common.options $SEATLOG_JAVA_OPTS -jar lib/seatlog.jar";
+
+        assertServesAfterSighup(startScript(SERVER.replace("bin/seatlog", java) + " 2>/dev/null"));
+    }
+
+    private void assertServesAfterSighup(Process server) throws Exception {
+        waitForText(server, directory.resolve("data/pid"), "\n");
+        waitUntilServing();
+        assertThat(runScript("kill -HUP " + server.pid()).exitCode()).isZero();
+
+        assertThat(server.waitFor(1, TimeUnit.SECONDS)).as("exit after SIGHUP").isFalse();
+        TestDeployment.requireSuccess(CliResult.runCommand("hold", 1, "--owner", 1, "--config", directory));
+        assertThat(terminateProcess(server)).isZero();
+    }
+
+    @Test
     void rejectedStartLeavesThePidFileOfAnotherReplica() throws Exception {
         Process server = startScript(SERVER + " 2>/dev/null");
         waitUntilServing();
@@ -184,8 +213,19 @@ class LauncherTest {
         CliResult result = runScript(SERVER.replace("cluster.toml", "wrong.toml"));
 
         assertThat(result.exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
-        assertThat(result.errors()).contains("seat_count = 101").doesNotContain("identity");
+        assertThat(result.errors())
+                .contains("created with seat_count = 100, but this start has seat_count = 101.")
+                .doesNotContain("identity");
         startServer().close();
+    }
+
+    @Test
+    void dashIsNoFileName() throws Exception {
+        CliResult result = runScript("bin/seatlog backup - --data-dir data");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
+        assertThat(result.errors()).contains("FILE", "'-' is not supported");
+        assertThat(directory.resolve("-")).doesNotExist();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.seatlog.cli;
 import static io.seatlog.cli.TestDeployment.NAMES;
 import static io.seatlog.cli.TestDeployment.requireSuccess;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.seatlog.client.Change;
 import io.seatlog.client.FeedSubscription;
@@ -13,6 +14,8 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
 import io.seatlog.config.SecurityConfig;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -102,9 +105,13 @@ class SecureClusterTest {
     @Test
     void wrongAuthorityGetsNoFeedAndIsNamed() throws Exception {
         Path configFile = copyClientFiles("wrong-authority", "client-token");
-        assertThat(waitForDiagnosis("the TLS handshake failed", ExitCode.ERROR, configFile, "watch")
-                        .output())
-                .isEmpty();
+
+        CliResult watch = assertTimeoutPreemptively(
+                Duration.ofSeconds(30), () -> CliResult.runCommand("watch", "--config", configFile, "--timeout", "1h"));
+
+        assertThat(watch.exitCode()).isEqualTo(ExitCode.ERROR);
+        assertThat(watch.output()).isEmpty();
+        assertThat(watch.errors()).contains("the TLS handshake failed");
     }
 
     @Test
@@ -114,6 +121,27 @@ class SecureClusterTest {
         assertThat(waitForDiagnosis("needs a [security] table", ExitCode.REFUSED, configFile, "watch")
                         .output())
                 .isEmpty();
+    }
+
+    /** A replica that closes the connection may also be restarting, so the command keeps trying. */
+    @Test
+    void watchReportsAMissingSecurityTableBeforeItsTimeout() throws Exception {
+        Path configFile = directory.resolve("plaintext-watch.toml");
+        ConfigFile.saveConfig(ClusterConfig.create(deployment.config.replicas()), configFile);
+        var errors = new StringWriter();
+        Thread watch = Thread.startVirtualThread(() -> SeatlogCommand.createCommandLine("watch")
+                .setErr(new PrintWriter(errors, true))
+                .execute("watch", "--config", configFile.toString(), "--timeout", "1h"));
+        try {
+            assertTimeoutPreemptively(Duration.ofSeconds(30), () -> {
+                while (!errors.toString().contains("needs a [security] table")) {
+                    Thread.sleep(20);
+                }
+            });
+        } finally {
+            watch.interrupt();
+            watch.join();
+        }
     }
 
     @Test

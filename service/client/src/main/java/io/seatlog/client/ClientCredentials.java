@@ -73,6 +73,14 @@ public final class ClientCredentials {
         return status.getCode() == Status.Code.UNAUTHENTICATED;
     }
 
+    /** Describes a {@code status} for which {@link #isCredentialFailure} holds. */
+    static String describeFailure(Endpoint endpoint, Status status) {
+        return "authentication with " + endpoint.host() + ":" + endpoint.port() + " failed: "
+                + (status.getCause() == null
+                        ? status.getDescription()
+                        : "the TLS handshake failed (" + status.getCause() + "); check ca.pem and the replica's host");
+    }
+
     /**
      * Returns a builder of a channel with these credentials, for calls through the generated gRPC stubs. On that channel,
      * a proxy's error is UNAVAILABLE, whatever its own code.

@@ -92,7 +92,7 @@ public final class FeedSubscription implements AutoCloseable {
      * @throws CursorExpiredException if every endpoint reports so; one that does not answer may still retain the
      *     cursor. A further call tries all of them again.
      * @throws IllegalArgumentException if the cursor is malformed or belongs to another cluster
-     * @throws io.grpc.StatusRuntimeException if a replica denies access and no other advances the cursor
+     * @throws io.grpc.StatusRuntimeException if a replica denies access or has no trusted certificate, and no other advances the cursor
      */
     public Optional<Changes> pollChanges(Duration timeout) throws CursorExpiredException, InterruptedException {
         if (loopGroup.isShuttingDown()) {
@@ -253,6 +253,9 @@ public final class FeedSubscription implements AutoCloseable {
         }
         if (SeatReader.PERMANENT_FAILURES.contains(status.getCode())) {
             accessDenial = status;
+        } else if (ClientCredentials.isCredentialFailure(status)) {
+            accessDenial = Status.UNAUTHENTICATED.withDescription(
+                    ClientCredentials.describeFailure(options.endpoints().get(endpointIndex), status));
         }
         expiredEndpoints.set(endpointIndex, status.getCode() == Status.Code.OUT_OF_RANGE);
         int endpointCount = options.endpoints().size();

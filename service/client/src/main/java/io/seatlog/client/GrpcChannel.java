@@ -103,10 +103,7 @@ final class GrpcChannel implements ReplicaChannel {
     }
 
     private String reportCredentialFailure(Status status) {
-        String message = "authentication with " + endpoint.host() + ":" + endpoint.port() + " failed: "
-                + (status.getCause() == null
-                        ? status.getDescription()
-                        : "the TLS handshake failed (" + status.getCause() + "); check ca.pem and the replica's host");
+        String message = ClientCredentials.describeFailure(endpoint, status);
         if (!credentialFailureLogged) {
             credentialFailureLogged = true;
             LOGGER.log(Level.WARNING, message);

@@ -17,7 +17,9 @@ public sealed interface SeatResult {
      *
      * <p>A retry with the same request ID returns the same status and changes nothing. To try again after a status such
      * as {@code SEAT_UNAVAILABLE}, use a new request ID. {@code REQUEST_EXPIRED} means that the ID is older than the retry
-     * window, and says nothing about earlier attempts: read the seats to find out.
+     * window, and says nothing about earlier attempts: read the seats to find out. {@code REQUEST_ID_CONFLICT}
+     * means that the ID has executed with other content, such as the same seats in another order: resend the first command
+     * unchanged, since a new ID could execute it twice.
      *
      * @param expiresAt after a successful hold or extension, the earliest expiry of the seats. It can be in the past:
      *     see {@link #isExpired}.

@@ -3,6 +3,7 @@ package io.seatlog.config;
 import io.seatlog.core.model.Thresholds;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -170,21 +171,20 @@ public record ClusterConfig(
                 .getMostSignificantBits();
     }
 
-    /** Returns the keys that cannot change after the creation of the cluster, with their values. */
-    public String describeFixedKeys() {
-        var text = new StringBuilder("cluster_id = %s, backup_checksum = %s, replicas = %s, f = %d, e = %d"
-                .formatted(
-                        clusterId,
-                        backupChecksum.orElse("none"),
-                        getReplicaNames(),
-                        thresholds.maxFailures(),
-                        thresholds.maxFastPathFailures()));
+    /** Returns "key = value" for each key that cannot change after the creation of the cluster. */
+    public List<String> listFixedKeys() {
+        var lines = new ArrayList<>(List.of(
+                "cluster_id = " + clusterId,
+                "backup_checksum = " + backupChecksum.orElse("none"),
+                "replicas = " + getReplicaNames(),
+                "f = " + thresholds.maxFailures(),
+                "e = " + thresholds.maxFastPathFailures()));
         settings.forEach((setting, value) -> {
             if (setting.isAgreementRequired()) {
-                text.append(", ").append(setting.getKey()).append(" = ").append(value);
+                lines.add(setting.getKey() + " = " + value);
             }
         });
-        return text.toString();
+        return lines;
     }
 
     private static void checkReplicas(List<ReplicaConfig> replicas) {

@@ -61,6 +61,7 @@ public final class SeatServer implements AutoCloseable {
                             + "\": the cluster starts from a backup, so pass it to 'init --backup'");
         }
         Replica.initializeDataDirectory(createReplicaOptions(config, name, dataDirectory));
+        new FixedKeysFile(config, name, dataDirectory).saveValues();
     }
 
     /** Like {@link #initializeDataDirectory}, for a new cluster that starts from {@code backupFile}. */
@@ -68,6 +69,7 @@ public final class SeatServer implements AutoCloseable {
             throws IOException {
         Replica.restoreDataDirectory(
                 createReplicaOptions(config, name, dataDirectory), BackupFile.loadBackup(backupFile, config));
+        new FixedKeysFile(config, name, dataDirectory).saveValues();
     }
 
     /** See {@link Replica#trustDataDirectory}. */
@@ -75,19 +77,8 @@ public final class SeatServer implements AutoCloseable {
         try {
             Replica.trustDataDirectory(createReplicaOptions(config, name, dataDirectory));
         } catch (WrongOwnerException exception) {
-            throw createWrongOwnerError(config, name, dataDirectory, exception);
+            throw new FixedKeysFile(config, name, dataDirectory).createMismatchError(exception);
         }
-    }
-
-    /** The directory stores only a hash, so the differing value is unknown. */
-    private static IllegalArgumentException createWrongOwnerError(
-            ClusterConfig config, String name, Path dataDirectory, WrongOwnerException cause) {
-        return new IllegalArgumentException(
-                dataDirectory
-                        + " belongs to another replica, cluster or configuration. It was created with another value for one of:"
-                        + " --name " + name + ", " + config.describeFixedKeys()
-                        + ". Correct that value or --data-dir; see docs/configuration.md#what-can-change",
-                cause);
     }
 
     /**
@@ -132,11 +123,12 @@ public final class SeatServer implements AutoCloseable {
         } catch (IOException | RuntimeException exception) {
             readSide.close();
             if (exception instanceof WrongOwnerException wrongOwner) {
-                throw createWrongOwnerError(config, name, dataDirectory, wrongOwner);
+                throw new FixedKeysFile(config, name, dataDirectory).createMismatchError(wrongOwner);
             }
             throw exception;
         }
         inventory.setCorruptionHandler(replica::stopAfterFailure);
+        new FixedKeysFile(config, name, dataDirectory).saveValues();
         try {
             config.emulation()
                     .ifPresent(emulation -> services.add(GrpcService.create(
