@@ -35,6 +35,7 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The payloads of catalog commands: one byte with bit 7 set and the operation's ordinal, then the record's fields as
@@ -54,8 +55,15 @@ public final class CommandCodec {
 
     /** Requires a catalog command, of which it decodes only the first byte. */
     public static boolean isRead(Command command) {
-        int ordinal = command.readPayload().readByte() - CATALOG_FLAG;
-        return ordinal < OPERATIONS.length && OPERATIONS[ordinal].isRead();
+        CatalogOperation operation = findOperation(command);
+        return operation != null && operation.isRead();
+    }
+
+    /** Decodes only the first byte. Returns null for a command on numbered seats, or an unknown operation. */
+    public static @Nullable CatalogOperation findOperation(Command command) {
+        ByteReader payload = command.readPayload();
+        int ordinal = payload.getRemaining() == 0 ? -1 : payload.readByte() - CATALOG_FLAG;
+        return ordinal >= 0 && ordinal < OPERATIONS.length ? OPERATIONS[ordinal] : null;
     }
 
     /** Replaces the content of {@code payload}. The keys come from {@link CatalogKeys}. */

@@ -32,6 +32,10 @@ abstract class ClientCommand implements Callable<Integer> {
                     || failure.getStatus().getCode() == Status.Code.UNAUTHENTICATED) {
                 throw exception;
             }
+            if (failure.getStatus().getCode() == Status.Code.NOT_FOUND) {
+                output.printError(String.valueOf(failure.getStatus().getDescription()));
+                return ExitCode.EXECUTED_WITH_FAILURE;
+            }
             output.printError("the read failed: " + ReplicaProbe.describeFailure(failure.getStatus()));
             return ReplicaProbe.selectExitCode(printUnavailableReplicas());
         }

@@ -28,6 +28,9 @@ public final class SeatlogCommand {
             ConfigureCommand.class,
             InitCommand.class,
             ServerCommand.class,
+            EventCommands.class,
+            CartCommands.class,
+            ImportCommand.class,
             SubmitCommand.Hold.class,
             SubmitCommand.Extend.class,
             SubmitCommand.Release.class,
@@ -67,7 +70,13 @@ public final class SeatlogCommand {
         if (outputFailure.isPresent()) {
             System.err.println("seatlog: cannot write to standard output: " + outputFailure.get());
             // The exit code of a submission is its outcome, which a script must not mistake.
-            if (exitCode == ExitCode.OK && !SubmitCommand.class.isAssignableFrom(subcommands.getFirst())) {
+            if (exitCode == ExitCode.OK
+                    && !(commandLine
+                                    .getParseResult()
+                                    .asCommandLineList()
+                                    .getLast()
+                                    .getCommand()
+                            instanceof RequestCommand)) {
                 exitCode = ExitCode.ERROR;
             }
         }

@@ -2,15 +2,12 @@ package io.seatlog.cli;
 
 import io.seatlog.api.Operation;
 import io.seatlog.api.Status;
-import io.seatlog.client.RequestIds;
 import io.seatlog.client.SeatClient;
 import io.seatlog.client.SeatCommand;
 import io.seatlog.client.SeatResult;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -19,18 +16,8 @@ import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The commands that change seats. */
-@Command(
-        exitCodeListHeading = "Exit codes:%n",
-        exitCodeList = {
-            "0:Executed with the status OK",
-            "1:Error",
-            "2:Invalid input",
-            "3:Executed with another status; nothing changed",
-            "4:Refused; this attempt never executes",
-            "5:Outcome unknown; repeat the first command with the same --request-id"
-        })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
-abstract class SubmitCommand extends ClientCommand {
+abstract class SubmitCommand extends RequestCommand {
     private final Operation operation;
 
     @Parameters(arity = "1..*", split = ",", paramLabel = "SEAT", description = "1 to 64 seats; all or none change.")
@@ -38,13 +25,6 @@ abstract class SubmitCommand extends ClientCommand {
 
     @Option(names = "--owner", required = true, paramLabel = "ID", description = "A positive fan or cart ID.")
     private long owner;
-
-    @Option(
-            names = "--request-id",
-            paramLabel = "UUID",
-            converter = RequestIdConverter.class,
-            description = "The UUIDv7 of an earlier attempt, to retry it safely. Default: a new one.")
-    private @Nullable UUID requestId;
 
     SubmitCommand(Operation operation) {
         this.operation = operation;
@@ -57,52 +37,26 @@ abstract class SubmitCommand extends ClientCommand {
     @Override
     public Integer call() throws IOException {
         try (SeatClient client = connection.openClient()) {
-            UUID id = requestId == null ? RequestIds.createRequestId() : requestId;
-            return printResult(client.submit(id, new SeatCommand(operation, seats, owner, getTtl()))
+            return printResult(client.submit(chooseRequestId(), new SeatCommand(operation, seats, owner, getTtl()))
                     .join());
         }
     }
 
     /** Prints the fields of the HTTP API, and returns the exit code. */
     private int printResult(SeatResult result) throws IOException {
-        ObjectNode json = OutputOptions.createJsonObject()
-                .put("requestId", result.requestId().toString());
-        String idText = " (request " + result.requestId() + ")";
         return switch (result) {
             case SeatResult.Executed executed -> {
-                json.put("status", executed.status().name());
+                ObjectNode json = createResultJson(result.requestId(), executed.status());
                 executed.expiresAt().ifPresent(time -> json.put("expiresAtMs", time.toEpochMilli()));
                 boolean isExpired = executed.isExpired();
                 if (isExpired) {
                     json.put("expired", true);
                 }
                 executed.failedSeat().ifPresent(seat -> json.put("failedSeat", seat));
-                output.printResult(executed.status() + describeDetail(executed, isExpired) + idText, json);
-                // An earlier attempt may have executed, so neither may read as "nothing changed".
-                if (executed.status() == Status.REQUEST_EXPIRED || executed.status() == Status.REQUEST_ID_CONFLICT) {
-                    yield ExitCode.OUTCOME_UNKNOWN;
-                }
-                yield executed.isSuccessful() ? ExitCode.OK : ExitCode.EXECUTED_WITH_FAILURE;
+                yield printExecuted(result.requestId(), executed.status(), describeDetail(executed, isExpired), json);
             }
-            case SeatResult.Refused refused -> {
-                long delayMillis = refused.retryDelay().toMillis();
-                json.put("status", refused.status().name()).put("retryAfterMs", delayMillis);
-                output.printResult(
-                        refused.status() + ": this attempt was refused; retry after " + delayMillis + " ms" + idText,
-                        json);
-                if (refused.status() == Status.NO_QUORUM) {
-                    printUnavailableReplicas();
-                }
-                yield ExitCode.REFUSED;
-            }
-            case SeatResult.Unknown unknown -> {
-                json.put("status", Status.OUTCOME_UNKNOWN.name());
-                output.printResult(
-                        "OUTCOME_UNKNOWN: the command may have executed; repeat it with --request-id "
-                                + unknown.requestId(),
-                        json);
-                yield ExitCode.OUTCOME_UNKNOWN;
-            }
+            case SeatResult.Refused refused -> printRefused(result.requestId(), refused.status(), refused.retryDelay());
+            case SeatResult.Unknown _ -> printUnknown(result.requestId());
         };
     }
 
@@ -117,19 +71,7 @@ abstract class SubmitCommand extends ClientCommand {
         if (executed.failedSeat().isPresent()) {
             return ": seat " + executed.failedSeat().getAsInt();
         }
-        String prefix = isExpired ? ", but EXPIRED: by this machine's clock, the hold ended at " : ": held until ";
-        return executed.expiresAt().map(time -> prefix + time).orElse("");
-    }
-
-    /** {@link UUID#fromString} alone accepts a truncated ID, which would run the command again under another ID. */
-    static final class RequestIdConverter implements ITypeConverter<UUID> {
-        @Override
-        public UUID convert(String text) {
-            if (!text.matches("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-\\p{XDigit}{4}-\\p{XDigit}{12}")) {
-                throw new TypeConversionException("'" + text + "' is not a UUIDv7");
-            }
-            return UUID.fromString(text);
-        }
+        return executed.expiresAt().map(time -> describeExpiry(time, isExpired)).orElse("");
     }
 
     /** The replica checks the range too, but in the field and the unit of the API. */

@@ -94,6 +94,13 @@ class DocumentedExamplesTest {
     }
 
     @Test
+    void tutorialPrintsTheDocumentedOutput() throws Exception {
+        requirePrograms("curl", "openssl");
+        // One shell runs all blocks, since they share its functions.
+        runConsoleBlock(String.join("", readTestedBlocks("tutorial.md", "console")), plaintext, "127.0.0.1:7000");
+    }
+
+    @Test
     void javaExamplesCompileForJava17AndPurchaseSeats() throws Exception {
         List<String> blocks = new ArrayList<>();
         for (String block : readTestedBlocks("client.md", "java")) {
@@ -270,11 +277,16 @@ class DocumentedExamplesTest {
 
     private static void runConsoleBlocks(String page, TestDeployment deployment, String documentedAddress)
             throws Exception {
-        String address = "127.0.0.1:" + deployment.config.getReplica("sydney").httpPort();
         for (String block : readTestedBlocks(page, "console")) {
-            String script = String.join("\necho\n", Manual.listCommands(block)).replace(documentedAddress, address);
-            Manual.assertOutputMatches(runScript(deployment, script), block);
+            runConsoleBlock(block, deployment, documentedAddress);
         }
+    }
+
+    private static void runConsoleBlock(String block, TestDeployment deployment, String documentedAddress)
+            throws Exception {
+        String address = "127.0.0.1:" + deployment.config.getReplica("sydney").httpPort();
+        String script = String.join("\necho\n", Manual.listCommands(block)).replace(documentedAddress, address);
+        Manual.assertOutputMatches(runScript(deployment, script), block);
     }
 
     private static String runScript(TestDeployment deployment, String script) throws Exception {

@@ -49,7 +49,7 @@ final class Manual {
 
     private static List<String> normalizeOutput(String output) {
         return output.replaceAll("[0-9a-f]{8}-[0-9a-f-]{27}", "ID")
-                .replaceAll("\\d{13}|\\d{4}-\\d\\d-\\d\\dT[\\d:.]+Z|[\\d,]+ ms ago", "TIME")
+                .replaceAll("\\d{13}|\\d{4}-\\d\\d-\\d\\dT[\\d:.]+Z|[\\d,]+ ms ago|(?<=stalenessMs\":)\\d+", "TIME")
                 .replaceAll("cursor \\S+", "CURSOR")
                 .lines()
                 .filter(line -> !line.isBlank())

@@ -2,15 +2,20 @@ package io.seatlog.server;
 
 import io.grpc.ServerInterceptors;
 import io.seatlog.api.ResponseSizeHeader;
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.replica.Replica;
-import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
+import io.seatlog.server.catalog.ReplicaStateClock;
+import io.seatlog.server.catalog.SalesMetrics;
+import io.seatlog.server.catalog.ViewReader;
+import io.seatlog.server.catalog.ViewRoutes;
+import io.seatlog.server.catalog.ViewService;
 import io.seatlog.server.feed.CursorCodec;
 import io.seatlog.server.feed.ExecutionProgress;
 import io.seatlog.server.feed.FeedGate;
@@ -36,7 +41,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** What a replica serves from its own state, without the log: the seat map, the change feed and the live page. */
+/** What a replica serves from its own state, without the log: maps, events, the change feed and the live page. */
 final class ReadSide implements AutoCloseable {
     private final ClusterConfig config;
     private final String name;
@@ -46,6 +51,8 @@ final class ReadSide implements AutoCloseable {
     private final FeedServices feedServices;
     private final FeedPeers feedPeers;
     private final SeatMapReader mapReader;
+    private final ViewReader catalogReader;
+    private final SalesMetrics salesMetrics;
     private final Overview overview;
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("overview-sampler").factory());
@@ -57,7 +64,7 @@ final class ReadSide implements AutoCloseable {
 
     private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
-    ReadSide(ClusterConfig config, String name, Path dataDirectory, SeatInventory inventory) {
+    ReadSide(ClusterConfig config, String name, Path dataDirectory, Inventory inventory) {
         this.config = config;
         this.name = name;
         replicaCount = config.replicas().size();
@@ -71,16 +78,23 @@ final class ReadSide implements AutoCloseable {
         feedPeers = new FeedPeers(config, feed);
         var cursors = new CursorCodec(config.clusterId());
         mapReader = new SeatMapReader(
-                inventory,
+                inventory.getSeats(),
                 progress::getWatermarkMicros,
                 () -> readClusterMicros.getAsLong(),
                 cursors,
                 () -> getUngatedStatus.get());
+        catalogReader = new ViewReader(
+                inventory.getCatalog(),
+                new ReplicaStateClock(
+                        () -> getUngatedStatus.get(),
+                        progress::getWatermarkMicros,
+                        () -> readClusterMicros.getAsLong()));
+        salesMetrics = new SalesMetrics(config.getReplicaIndex(name), System.currentTimeMillis() * 1000);
         overview = new Overview(name, config.getReplicaNames(), config.getSeatCount());
     }
 
     ExecutionListener getListener() {
-        return ExecutionListener.combineListeners(progress, feed);
+        return ExecutionListener.combineListeners(ExecutionListener.combineListeners(progress, feed), salesMetrics);
     }
 
     /** Returns the log through which the front end must submit. */
@@ -93,6 +107,7 @@ final class ReadSide implements AutoCloseable {
         services.add(GrpcService.create(
                 () -> ServerInterceptors.intercept(new SeatMapService(mapReader), new ResponseSizeHeader()),
                 Access.allowScopes(Scope.READ)));
+        services.add(new ViewService(catalogReader).createService());
         return services;
     }
 
@@ -101,11 +116,13 @@ final class ReadSide implements AutoCloseable {
         routes.add(new SeatMapRoute(mapReader).createRoute());
         routes.add(overview.createRoute());
         routes.addAll(feedServices.listRoutes());
+        routes.addAll(new ViewRoutes(catalogReader).listRoutes());
         return routes;
     }
 
     void registerMetrics(MetricsExporter metrics) {
         feedServices.registerMetrics(metrics);
+        metrics.addCollector(salesMetrics);
     }
 
     void startSampling(CommandLog log, Replica replica, FrontEnd frontEnd) {

@@ -111,7 +111,7 @@ public final class SeatServer implements AutoCloseable {
                 config.emulation().isPresent() || config.getSetting(Setting.STARTUP_HISTORY) != 0);
         List<GrpcService> services = new ArrayList<>();
         services.add(GrpcService.create(new HistoryService(history), Access.allowScopes(Scope.ADMIN)));
-        var readSide = new ReadSide(config, name, dataDirectory, inventory.getSeats());
+        var readSide = new ReadSide(config, name, dataDirectory, inventory);
         services.addAll(readSide.listServices());
         Replica replica;
         try {

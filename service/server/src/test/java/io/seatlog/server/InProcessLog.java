@@ -1,13 +1,13 @@
 package io.seatlog.server;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
-import io.seatlog.seats.SeatInventory;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -30,7 +30,7 @@ final class InProcessLog implements CommandLog {
     volatile LongConsumer onSubmit = _ -> {};
     volatile LongConsumer onRecordRefusals = _ -> {};
 
-    private final CommandApplier applier = new CommandApplier(new SeatInventory(SEAT_COUNT), 60_000_000);
+    private final CommandApplier applier = new CommandApplier(new Inventory(SEAT_COUNT, 100_000), 60_000_000);
     private List<Runnable> deferredReports;
     private long submittedCount;
 

@@ -41,6 +41,7 @@ public final class CsvRowReader implements Closeable {
     private final CsvReader<CsvRecord> csvReader;
     private final Iterator<CsvRecord> records;
     private final int[] fieldIndexes;
+    private List<String> header = List.of();
     private int headerFieldCount;
     private List<String> fields = List.of();
     private long lineNumber;
@@ -62,6 +63,11 @@ public final class CsvRowReader implements Closeable {
 
     /** Opens {@code file} and checks that its header has every one of the lower-case {@code columnNames}. */
     public static CsvRowReader open(Path file, List<String> columnNames) throws IOException {
+        return open(file, columnNames, columnNames.size());
+    }
+
+    /** Requires only the first {@code requiredCount} columns. An absent one is empty in every row. */
+    public static CsvRowReader open(Path file, List<String> columnNames, int requiredCount) throws IOException {
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException(file + " is a directory, expected a CSV file");
         }
@@ -69,7 +75,8 @@ public final class CsvRowReader implements Closeable {
         try {
             byte[] start = input.readNBytes(MAX_HEADER_BYTES);
             input.unread(start);
-            return new CsvRowReader(file.toString(), input, findSeparator(start), columnNames).readHeader();
+            return new CsvRowReader(file.toString(), input, findSeparator(start), columnNames)
+                    .readHeader(requiredCount);
         } catch (IOException | RuntimeException e) {
             input.close();
             throw e;
@@ -80,7 +87,7 @@ public final class CsvRowReader implements Closeable {
     public static CsvRowReader fromText(String sourceName, String text, List<String> columnNames) {
         byte[] bytes = text.getBytes(UTF_8);
         return new CsvRowReader(sourceName, new ByteArrayInputStream(bytes), findSeparator(bytes), columnNames)
-                .readHeader();
+                .readHeader(columnNames.size());
     }
 
     /** No column name contains a separator, so the header is unambiguous. A tab beside another one is white space. */
@@ -94,16 +101,16 @@ public final class CsvRowReader implements Closeable {
                 .orElse(',');
     }
 
-    private CsvRowReader readHeader() {
+    private CsvRowReader readHeader(int requiredCount) {
         String expectedHeader = String.join(",", columnNames);
         if (!readNonEmptyRecord()) {
             throw new IllegalArgumentException(sourceName + " is empty, expected the header " + expectedHeader);
         }
-        List<String> header = fields.stream().map(CsvRowReader::normalizeName).toList();
+        header = fields.stream().map(CsvRowReader::normalizeName).toList();
         for (int column = 0; column < fieldIndexes.length; column++) {
             String name = columnNames.get(column);
             fieldIndexes[column] = header.indexOf(name);
-            if (fieldIndexes[column] < 0) {
+            if (fieldIndexes[column] < 0 && column < requiredCount) {
                 throw createRowError("the header %s has no column %s, expected the header %s in the first row"
                         .formatted(quoteRow(), name, expectedHeader));
             }
@@ -158,6 +165,12 @@ public final class CsvRowReader implements Closeable {
         return count;
     }
 
+    public List<String> listIgnoredColumns() {
+        return header.stream()
+                .filter(name -> !name.isEmpty() && !columnNames.contains(name))
+                .toList();
+    }
+
     public long getLineNumber() {
         return lineNumber;
     }
@@ -165,7 +178,7 @@ public final class CsvRowReader implements Closeable {
     /** Returns the field without surrounding spaces; an empty string if the row ends before it. */
     public String getText(int column) {
         int index = fieldIndexes[column];
-        return index < fields.size() ? WHITESPACE.trimFrom(fields.get(index)) : "";
+        return index >= 0 && index < fields.size() ? WHITESPACE.trimFrom(fields.get(index)) : "";
     }
 
     /** Also accepts the suffix {@code .0}, which data frames write in a column that has empty cells. */

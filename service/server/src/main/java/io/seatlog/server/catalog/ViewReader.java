@@ -13,10 +13,13 @@ import io.seatlog.api.GetSectionMapRequest;
 import io.seatlog.api.ListCartsRequest;
 import io.seatlog.api.SectionMapInfo;
 import io.seatlog.catalog.CatalogView;
+import io.seatlog.catalog.state.CatalogRestoringException;
+import io.seatlog.command.CorruptedStateException;
 import io.seatlog.server.connection.ReadTurn;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,10 +65,16 @@ public final class ViewReader {
 
     private final CatalogView view;
     private final StateClock clock;
+    private final LongSupplier readNanos;
     private final Cache<Long, Entry<EventInfo>> events = createCache();
     private final Cache<SectionKey, Entry<SectionMapInfo>> maps = createCache();
 
     public ViewReader(CatalogView view, StateClock clock) {
+        this(view, clock, System::nanoTime);
+    }
+
+    ViewReader(CatalogView view, StateClock clock, LongSupplier readNanos) {
+        this.readNanos = readNanos;
         this.view = view;
         this.clock = clock;
     }
@@ -82,8 +91,8 @@ public final class ViewReader {
         long eventId = checkId("event_id", request.getEventId());
         Long maxStalenessMillis = request.hasMaxStalenessMs() ? request.getMaxStalenessMs() : null;
         return readShared(events, eventId, eventId, maxStalenessMillis, asOfMillis -> {
-            CatalogView.EventSummary event =
-                    view.findEvent(eventId, asOfMillis).orElseThrow(() -> createNotFound("event " + eventId));
+            CatalogView.EventSummary event = callView(() -> view.findEvent(eventId, asOfMillis))
+                    .orElseThrow(() -> createNotFound("event " + eventId));
             return new Reading<>(ViewMessages.convertEvent(event), event.validUntilMs());
         });
     }
@@ -96,7 +105,7 @@ public final class ViewReader {
         }
         Long maxStalenessMillis = request.hasMaxStalenessMs() ? request.getMaxStalenessMs() : null;
         return readShared(maps, new SectionKey(eventId, section), eventId, maxStalenessMillis, asOfMillis -> {
-            CatalogView.SectionMap map = view.findSectionMap(eventId, section, asOfMillis)
+            CatalogView.SectionMap map = callView(() -> view.findSectionMap(eventId, section, asOfMillis))
                     .orElseThrow(() -> createNotFound("section " + section + " of event " + eventId));
             return new Reading<>(ViewMessages.convertMap(eventId, section, map), map.validUntilMs());
         });
@@ -112,7 +121,8 @@ public final class ViewReader {
             throw new InvalidInputException("limit", limit, "1 to " + MAX_PAGE_SIZE);
         }
         long asOfMillis = startRead(request.hasMaxStalenessMs() ? request.getMaxStalenessMs() : null);
-        List<CatalogView.CartSummary> carts = view.listCarts(owner, request.getAfter(), limit + 1, asOfMillis);
+        List<CatalogView.CartSummary> carts =
+                callView(() -> view.listCarts(owner, request.getAfter(), limit + 1, asOfMillis));
         CartPage.Builder page = CartPage.newBuilder();
         int itemCount = 0;
         for (CatalogView.CartSummary cart : carts) {
@@ -131,21 +141,29 @@ public final class ViewReader {
             throws InvalidInputException, StatusException {
         // In this order, the content is at least as new as the time and the count that are stored with it.
         long asOfMillis = startRead(maxStalenessMillis);
-        long changeCount = view.getChangeCount(eventId);
+        long changeCount = callView(() -> view.getChangeCount(eventId));
         Entry<M> entry = cache.getIfPresent(key);
         if (entry != null && entry.changeCount == changeCount && asOfMillis < entry.validUntilMillis) {
             return createAnswer(entry.content, asOfMillis);
         }
-        long startNanos = System.nanoTime();
+        long startNanos = readNanos.getAsLong();
         if (entry != null && startNanos - entry.reuseEndNanos < 0 && isFresh(entry.asOfMillis, maxStalenessMillis)) {
             return createAnswer(entry.content, entry.asOfMillis);
         }
         Reading<M> reading = source.readView(asOfMillis);
         var content = new Content<>(reading.message);
-        long endNanos = System.nanoTime();
+        long endNanos = readNanos.getAsLong();
         long reuseNanos = Math.min(REUSE_PER_BUILD_TIME * (endNanos - startNanos), MAX_REUSE_NANOS);
         cache.put(key, new Entry<>(content, changeCount, asOfMillis, reading.validUntilMillis, endNanos + reuseNanos));
         return createAnswer(content, asOfMillis);
+    }
+
+    private static <T> T callView(Supplier<T> read) throws StatusException {
+        try {
+            return read.get();
+        } catch (CatalogRestoringException | CorruptedStateException exception) {
+            throw Status.UNAVAILABLE.withDescription(exception.getMessage()).asException();
+        }
     }
 
     /** Returns the time of the state. */

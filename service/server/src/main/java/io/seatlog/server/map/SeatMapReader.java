@@ -7,6 +7,7 @@ import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.PackedSeatMap;
 import io.seatlog.command.LogStatus;
 import io.seatlog.seats.SeatInventory;
+import io.seatlog.server.catalog.ReplicaStateClock;
 import io.seatlog.server.connection.MemoryBudget;
 import io.seatlog.server.connection.ResponseStream;
 import io.seatlog.server.connection.TransferLimiter;
@@ -41,10 +42,8 @@ public final class SeatMapReader implements AutoCloseable {
     private final TransferLimiter unsentBytes =
             new TransferLimiter("a seat map", MAX_UNSENT_BYTES, MAX_UNSENT_BYTES_PER_CONNECTION);
     private final int inventorySize;
-    private final LongSupplier getWatermarkMicros;
-    private final LongSupplier getTimeMicros;
+    private final ReplicaStateClock clock;
     private final CursorCodec cursors;
-    private final Supplier<@Nullable LogStatus> getStatus;
     private final SeatMapCache cache;
     private final RateLimiter byteLimiter = RateLimiter.create(MAX_BYTES_PER_SECOND);
     private final ExecutorService executor = new ThreadPoolExecutor(
@@ -66,10 +65,8 @@ public final class SeatMapReader implements AutoCloseable {
             LongSupplier getTimeMicros,
             CursorCodec cursors,
             Supplier<@Nullable LogStatus> getStatus) {
-        this.getStatus = getStatus;
+        clock = new ReplicaStateClock(getStatus, getWatermarkMicros, getTimeMicros);
         this.inventorySize = inventory.getSeatCount();
-        this.getWatermarkMicros = getWatermarkMicros;
-        this.getTimeMicros = getTimeMicros;
         this.cursors = cursors;
         cache = new SeatMapCache(inventory, getWatermarkMicros);
     }
@@ -105,17 +102,12 @@ public final class SeatMapReader implements AutoCloseable {
     /** The future fails with the gRPC status UNAVAILABLE or RESOURCE_EXHAUSTED. */
     CompletableFuture<PackedSeatMap> readSeatMap(GetSeatMapRequest request) throws InvalidInputException {
         int seatCount = checkRequest(request);
-        LogStatus status = getStatus.get();
-        if (status != null && (status.hasDisputedResults() || status.state() == LogStatus.State.REJOINING)) {
-            return createFailure(
-                    Status.UNAVAILABLE, "the replica has diverged or is rejoining, or its results are disputed");
+        try {
+            var _ = clock.readStateMillis();
+        } catch (StatusException exception) {
+            return CompletableFuture.failedFuture(exception);
         }
-        // STOPPING replaces every other state, REJOINING too. While STARTING, cluster time may be the own wall clock.
-        if (status == null
-                || status.state() == LogStatus.State.STARTING
-                || status.state() == LogStatus.State.STOPPING
-                || getWatermarkMicros.getAsLong() == 0
-                || executor.isShutdown()) {
+        if (executor.isShutdown()) {
             return createFailure(Status.UNAVAILABLE, "the replica is starting or stopping");
         }
         try {
@@ -140,7 +132,7 @@ public final class SeatMapReader implements AutoCloseable {
                 .setSeatCount(seatCount)
                 .setStates(range.states())
                 .setAsOfMs(asOfMillis)
-                .setStalenessMs(Math.max(0, getTimeMicros.getAsLong() / 1000 - asOfMillis))
+                .setStalenessMs(Math.max(0, clock.readCurrentMillis() - asOfMillis))
                 .setCursor(cursors.formatCursor(range.watermarkMicros()))
                 .build();
     }

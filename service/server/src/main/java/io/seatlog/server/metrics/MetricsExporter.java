@@ -60,6 +60,10 @@ public final class MetricsExporter {
         registry.register(collector);
     }
 
+    public void addCollector(MultiCollector collector) {
+        registry.register(collector);
+    }
+
     public static String getMetricName(Metric metric) {
         return metric.name().toLowerCase(Locale.ROOT);
     }

@@ -32,6 +32,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
     private static final int STEPS_PER_HEDGE = 30;
 
     final SingleCommandWarmup singleCommands;
+    final CatalogWarmup catalog;
 
     final ManagedChannel channel;
     private final StreamObserver<CommandBatch> stream;
@@ -60,6 +61,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         }
         channel = builder.build();
         singleCommands = new SingleCommandWarmup(channel, config, replica);
+        catalog = new CatalogWarmup(channel);
         stream = SeatLogGrpc.newStub(channel).submitStream(this);
     }
 
@@ -81,6 +83,7 @@ final class WarmupClient implements StreamObserver<ResultBatch> {
         batch.setRequestIds(ByteString.copyFrom(requestIds.flip()));
         sendBatch(batch);
         singleCommands.sendCommands();
+        catalog.sendCommands();
         if (random.nextInt(STEPS_PER_HEDGE) == 0) {
             // The first attempts of the older batch have mostly executed, and those of the new one have not.
             fallback.sendBatch((random.nextBoolean() ? batch : olderBatch).setMayHaveExecuted(random.nextBoolean()));

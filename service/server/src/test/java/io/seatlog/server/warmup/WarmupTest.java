@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
@@ -14,6 +15,7 @@ import io.seatlog.server.SeatServer;
 import io.seatlog.server.connection.SecurityFiles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -72,7 +74,12 @@ class WarmupTest {
         try (var cluster = new WarmupCluster(config, directory, SeatServer::startNewServer)) {
             cluster.startRound(true);
             while (cluster.getAnsweredCount() == 0
-                    || !cluster.clients.getFirst().singleCommands.hasHttpSuccess()) {
+                    || !cluster.clients.getFirst().singleCommands.hasHttpSuccess()
+                    || !cluster.clients
+                            .getFirst()
+                            .catalog
+                            .successfulOperations
+                            .containsAll(EnumSet.range(CatalogOperation.HOLD, CatalogOperation.READ_CART))) {
                 cluster.runStep(Duration.ZERO);
                 Thread.sleep(Duration.ofMillis(50));
             }

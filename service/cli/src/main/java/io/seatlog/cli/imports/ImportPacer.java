@@ -1,0 +1,111 @@
+package io.seatlog.cli.imports;
+
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sets the rate of an import, in carts per second, so that it takes only spare capacity. It slows down once its commands
+ * queue or are refused, which is before the cluster refuses sales for long. It has no clock of its own.
+ */
+final class ImportPacer {
+    static final double MIN_RATE = 2_000;
+
+    private static final double INITIAL_RATE = 20_000;
+    private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A pause of this process is made up for only this far, since a burst would delay sales. */
+    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** The latency without a queue is the lowest of this many rounds, since a failover can raise it for good. */
+    private static final int BASE_ROUND_COUNT = 120;
+
+    private static final double INITIAL_GROWTH = 1.5;
+    private static final double LATER_GROWTH = 1.08;
+    private static final double REDUCTION = 0.7;
+
+    private final double maxRate;
+    private final Deque<Long> roundLatencies = new ArrayDeque<>();
+    private double rate;
+    private double growth = INITIAL_GROWTH;
+    private long baseLatencyNanos = TimeUnit.SECONDS.toNanos(1);
+    private long inFlightCartCount;
+    private long nextSendNanos;
+    private long roundStartNanos;
+    private long roundCartCount;
+    private long minLatencyNanos = Long.MAX_VALUE;
+    private boolean hasFailure;
+
+    ImportPacer(double maxRate, long nowNanos) {
+        this.maxRate = maxRate;
+        rate = Math.min(INITIAL_RATE, maxRate);
+        nextSendNanos = nowNanos;
+        roundStartNanos = nowNanos;
+    }
+
+    double getRate() {
+        return rate;
+    }
+
+    boolean hasCommandsInFlight() {
+        return inFlightCartCount > 0;
+    }
+
+    /** A sudden queue stops the import within a round trip, long before the round ends. */
+    boolean isWindowFull() {
+        return inFlightCartCount > rate * (double) (baseLatencyNanos + 2 * MAX_QUEUE_DELAY_NANOS) / 1e9;
+    }
+
+    /** Returns the time until the next command may be sent, which is not positive if it is due. */
+    long getDelayNanos(long nowNanos) {
+        return nextSendNanos - nowNanos;
+    }
+
+    void recordSend(int cartCount, long nowNanos) {
+        roundCartCount += cartCount;
+        inFlightCartCount += cartCount;
+        nextSendNanos =
+                nowNanos + Math.max(getDelayNanos(nowNanos), -MAX_BURST_NANOS) + (long) (1e9 * cartCount / rate);
+    }
+
+    /** @param isExecuted false after a refusal or an unknown outcome */
+    void recordAnswer(int cartCount, boolean isExecuted, long sentNanos, long nowNanos) {
+        inFlightCartCount -= cartCount;
+        // An older command says nothing about the current rate.
+        if (sentNanos - roundStartNanos < 0) {
+            return;
+        }
+        hasFailure |= !isExecuted;
+        // Only the second half of a round can show a queue that its rate has built.
+        if (sentNanos - roundStartNanos >= MIN_ROUND_NANOS / 2 && isExecuted) {
+            minLatencyNanos = Math.min(minLatencyNanos, nowNanos - sentNanos);
+        }
+        if (sentNanos - roundStartNanos >= MIN_ROUND_NANOS) {
+            finishRound(nowNanos);
+        }
+    }
+
+    private void finishRound(long nowNanos) {
+        if (minLatencyNanos != Long.MAX_VALUE) {
+            roundLatencies.addLast(minLatencyNanos);
+            if (roundLatencies.size() > BASE_ROUND_COUNT) {
+                roundLatencies.removeFirst();
+            }
+            baseLatencyNanos = Collections.min(roundLatencies);
+        }
+        double sentRate = 1e9 * (double) roundCartCount / (double) (nowNanos - roundStartNanos);
+        if (hasFailure || minLatencyNanos - baseLatencyNanos > MAX_QUEUE_DELAY_NANOS) {
+            rate = REDUCTION * Math.min(rate, sentRate);
+            growth = LATER_GROWTH;
+        } else if (sentRate > REDUCTION * rate) {
+            rate *= growth;
+        }
+        rate = Math.min(Math.max(rate, MIN_RATE), maxRate);
+        roundStartNanos = nowNanos;
+        roundCartCount = 0;
+        minLatencyNanos = Long.MAX_VALUE;
+        hasFailure = false;
+    }
+}

@@ -1,0 +1,131 @@
+package io.seatlog.server.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.seatlog.api.CartInfo;
+import io.seatlog.api.CartPage;
+import io.seatlog.api.GetEventRequest;
+import io.seatlog.api.GetSectionMapRequest;
+import io.seatlog.api.ListCartsRequest;
+import io.seatlog.api.SectionMapInfo;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogStatus;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.Section;
+import io.seatlog.catalog.state.Catalog;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ViewReaderTest implements StateClock {
+    private final Catalog catalog = new Catalog(100_000);
+    private long nanos;
+    private long buildNanos;
+    private final ViewReader reader = new ViewReader(catalog, this, () -> nanos += buildNanos);
+    private long stateMillis = 1_800_000_000_000L;
+    private long lagMillis = 200;
+    private boolean isAvailable = true;
+
+    @Override
+    public long readStateMillis() throws StatusException {
+        if (!isAvailable) {
+            throw Status.UNAVAILABLE.asException();
+        }
+        return stateMillis;
+    }
+
+    @Override
+    public long readCurrentMillis() {
+        return stateMillis + lagMillis;
+    }
+
+    @BeforeEach
+    void createEvent() {
+        executeCommand(new CatalogCommand.CreateEvent(7, List.of(Section.createSeated(6, 3))));
+    }
+
+    @Test
+    void mapIsSharedUntilItChangesOrAHoldExpires() throws Exception {
+        ViewReader.Answer<SectionMapInfo> first = readMap();
+        stateMillis += 5_000;
+        assertThat(readMap().content()).isSameAs(first.content());
+        assertThat(readMap().asOfMillis()).isEqualTo(stateMillis);
+
+        holdSeat(9);
+        executeCommand(new CatalogCommand.Block(7, 0, "press", List.of(Item.ofSeats(7, 0, 5, 1))));
+        stateMillis += 999;
+        assertThat(readLetters()).isEqualTo("HFFFFB");
+        stateMillis++;
+        assertThat(readLetters()).isEqualTo("FFFFFB");
+    }
+
+    @Test
+    void expensiveMapIsSharedBrieflyAfterAChangeWithItsOwnAge() throws Exception {
+        buildNanos = 1_000_000;
+        long firstMillis = readMap().asOfMillis();
+        stateMillis += 10;
+        holdSeat(9);
+
+        assertThat(readLetters()).isEqualTo("FFFFFF");
+        assertThat(readMap().asOfMillis()).isEqualTo(firstMillis);
+        assertThat(readMap().stalenessMillis()).isEqualTo(210);
+        nanos += 20_000_000;
+        assertThat(readLetters()).isEqualTo("HFFFFF");
+    }
+
+    @Test
+    void sharedAnswerIsRefusedOnceTheStateIsTooOldOrUnavailable() throws Exception {
+        GetEventRequest request = GetEventRequest.newBuilder()
+                .setEventId(7)
+                .setMaxStalenessMs(200)
+                .build();
+        assertThat(reader.readEvent(request).stalenessMillis()).isEqualTo(200);
+
+        lagMillis = 201;
+        assertThatThrownBy(() -> reader.readEvent(request))
+                .hasMessage("UNAVAILABLE: the replica's state is 201 ms old; expected at most 200");
+        lagMillis = 0;
+        isAvailable = false;
+        assertThatThrownBy(() -> reader.readEvent(request)).hasMessage("UNAVAILABLE");
+    }
+
+    @Test
+    void lastPageHasNoNextCart() throws Exception {
+        List.of(12L, 10L, 13L, 11L).forEach(this::holdSeat);
+        ListCartsRequest.Builder request =
+                ListCartsRequest.newBuilder().setOwner(42).setLimit(2);
+
+        CartPage first = reader.listCarts(request.build()).content().message();
+        CartPage second = reader.listCarts(
+                        request.setAfter(first.getNextAfter()).build())
+                .content()
+                .message();
+
+        assertThat(first.getCartsList()).map(CartInfo::getCartId).containsExactly(10L, 11L);
+        assertThat(second.getCartsList()).map(CartInfo::getCartId).containsExactly(12L, 13L);
+        assertThat(second.hasNextAfter()).isFalse();
+        assertThatThrownBy(() -> reader.listCarts(request.setLimit(1001).build()))
+                .hasMessage("limit is 1001; expected 1 to 1000");
+    }
+
+    private void holdSeat(long cartId) {
+        executeCommand(new CatalogCommand.Hold(cartId, 42, 1_000, List.of(Item.ofCount(7, 0, 1))));
+    }
+
+    private void executeCommand(CatalogCommand command) {
+        assertThat(catalog.executeCommand(command, stateMillis, stateMillis).status())
+                .isEqualTo(CatalogStatus.OK);
+    }
+
+    private ViewReader.Answer<SectionMapInfo> readMap() throws Exception {
+        return reader.readSectionMap(
+                GetSectionMapRequest.newBuilder().setEventId(7).build());
+    }
+
+    private String readLetters() throws Exception {
+        return CatalogJson.formatSeatLetters(readMap().content().message());
+    }
+}
