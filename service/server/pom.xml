@@ -95,5 +95,10 @@
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
       <version>${prometheus.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-catalog-model</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -39,6 +39,7 @@ public final class SeatlogCommand {
             GetCommand.class,
             MapCommand.class,
             WatchCommand.class,
+            OwnerCommand.class,
             StatusCommand.class,
             BackupCommand.class,
             VerifyBackupCommand.class,

@@ -18,6 +18,7 @@ import io.seatlog.config.Setting;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class FeedDurabilityTest {
     private static final int SEAT_COUNT = 50;
+    private static final Comparator<SeatResult> BY_REQUEST_ID = Comparator.comparing(SeatResult::requestId);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -73,11 +75,11 @@ class FeedDurabilityTest {
 
             for (String name : List.of(names.get(0), names.get(1), names.get(4))) {
                 List<Change> changes = readChanges(createOptions(cluster, List.of(name)), cursor, results.getLast());
-                assertThat(changes.stream().<SeatResult>map(Change::result))
+                assertThat(changes.stream().<SeatResult>map(Change::result).sorted(BY_REQUEST_ID))
                         .as(name)
-                        .doesNotHaveDuplicates()
-                        .hasSameElementsAs(results.stream()
+                        .isEqualTo(results.stream()
                                 .filter(result -> ((SeatResult.Executed) result).isSuccessful())
+                                .sorted(BY_REQUEST_ID)
                                 .toList());
                 assertSeatsAlternate(changes);
             }

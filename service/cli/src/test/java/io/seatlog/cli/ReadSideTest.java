@@ -88,6 +88,19 @@ class ReadSideTest {
                     .isEqualTo(2);
             checkWatchCommand(cursor);
             checkChangesOverHttp(cluster);
+            assertThat(CliResult.runCommand("owner", 2, "--config", directory).output())
+                    .matches("SOLD at \\S+, owner 42; purchase at \\S+, request \\S+\n");
+            assertThat(CliResult.runCommand("owner", 2, "--time", "2020-01-01T00:00Z", "--json", "--config", directory)
+                            .parseJson())
+                    .hasToString("{\"state\":\"FREE\",\"atMs\":1577836800000}");
+            assertThat(readJson(cluster, "/v1/ownership?seat=1&time=" + System.currentTimeMillis())
+                            .path("owner")
+                            .asInt())
+                    .isEqualTo(42);
+            assertThat(readJson(cluster, "/v1/ownership?seat=3000000")
+                            .path("error")
+                            .asString())
+                    .startsWith("seat is 3000000; expected 0 to 2999999");
         }
     }
 

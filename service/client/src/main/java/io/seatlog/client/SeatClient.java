@@ -1,9 +1,12 @@
 package io.seatlog.client;
 
+import io.seatlog.api.GetOwnershipRequest;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.GetSeatRequest;
 import io.seatlog.api.Operation;
+import io.seatlog.api.Ownership;
 import io.seatlog.api.Seat;
+import io.seatlog.api.SeatHistoryGrpc;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.SeatMapsGrpc;
 import io.seatlog.api.Status;
@@ -130,6 +133,14 @@ public final class SeatClient implements AutoCloseable {
     /** Like {@link #getSeatMap(int, int)}, for all seats from {@code firstSeat} on. */
     public CompletableFuture<SeatMap> getSeatMap(int firstSeat) {
         return readSeatMap(GetSeatMapRequest.newBuilder().setFirstSeat(firstSeat));
+    }
+
+    /**
+     * Returns who had a numbered seat, or a seat of an event, at a time, and by which request. The future fails like that
+     * of {@link #getSeat}, or with OUT_OF_RANGE if the seat's last change before that time is no longer retained.
+     */
+    public CompletableFuture<Ownership> getOwnership(GetOwnershipRequest request) {
+        return calls.startRead(SeatHistoryGrpc.getGetOwnershipMethod(), request);
     }
 
     private CompletableFuture<SeatMap> readSeatMap(GetSeatMapRequest.Builder request) {

@@ -202,6 +202,7 @@ final class SeatReader {
                 if (status.getCode() == Status.Code.INVALID_ARGUMENT) {
                     failRead(new IllegalArgumentException(status.getDescription()));
                 } else if (PERMANENT_FAILURES.contains(status.getCode())
+                        || (status.getCode() == Status.Code.OUT_OF_RANGE && attemptCount >= channels.size())
                         || (attemptCount >= options.maxAttempts() && openAttempts.isEmpty())) {
                     failRead(status.asRuntimeException());
                 } else if (mayHaveSuccessor) {

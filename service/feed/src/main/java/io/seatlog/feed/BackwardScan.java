@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the blocks of a feed that may have a successful change with one term, the latest first. Not thread-safe. */
+/** Reads the blocks of a feed that may have a successful change with one of some terms, the latest first. Not thread-safe. */
 public final class BackwardScan {
     private final ChangeFeed feed;
     private final long[] terms;
@@ -15,9 +15,9 @@ public final class BackwardScan {
     private long throughMicros;
 
     /** @param throughMicros at most the head of {@code feed} */
-    public BackwardScan(ChangeFeed feed, long term, long throughMicros) {
+    public BackwardScan(ChangeFeed feed, long[] terms, long throughMicros) {
         this.feed = feed;
-        terms = new long[] {term};
+        this.terms = terms.clone();
         this.throughMicros = throughMicros;
     }
 

@@ -36,6 +36,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     private final AtomicBoolean isStarted = new AtomicBoolean();
     private final AtomicLong durableMicros = new AtomicLong();
     private volatile Runnable headListener = () -> {};
+    private volatile boolean hasFailedCommands = true;
     private volatile boolean isBacklogFull;
     private volatile long firstHeadMicros;
 
@@ -43,8 +44,8 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     public ChangeFeed(FeedOptions options) {
         this.options = options;
         recent = new RecentChanges(options.memoryBytes());
-        sequencer =
-                new SequencerThread(new ChangeSequencer(options.schemas().get(), this::addBlock), this::checkBacklog);
+        sequencer = new SequencerThread(
+                new ChangeSequencer(options.schemas().get(), this::addSequencedBlock), this::checkBacklog);
         writer = new FeedWriter(options, recent);
         replicator = new FeedReplicator(recent, writer);
     }
@@ -94,8 +95,13 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         sequencer.onSnapshotRestored(watermarkMicros, horizonMicros);
     }
 
-    /** Adds a block that another feed has sequenced, for a process that executes nothing. Call it from one thread. */
+    /** Adds successful changes that another feed has sequenced, in a process that executes nothing. Use one thread. */
     public void addBlock(ChangeBlock block) {
+        hasFailedCommands = false;
+        addSequencedBlock(block);
+    }
+
+    private void addSequencedBlock(ChangeBlock block) {
         if (firstHeadMicros == 0) {
             firstHeadMicros = block.throughMicros();
         }
@@ -146,7 +152,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     public Changes readChanges(long cursorMicros) throws MissingChangesException {
         ChangeBlock block = recent.readBlock(cursorMicros);
         if (block != null) {
-            return new Changes(block, true);
+            return new Changes(block, hasFailedCommands);
         }
         block = getSegmentMap().readBlock(cursorMicros);
         if (block == null) {

@@ -7,10 +7,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -96,18 +93,7 @@ final class FeedReplicator {
     }
 
     private void collectReports() {
-        List<FeedPeer> currentPeers = peers;
-        Map<FeedPeer, CompletableFuture<FeedPeer.Report>> requests = new HashMap<>();
-        currentPeers.forEach(peer -> requests.put(peer, peer.requestReport()));
-        Map<FeedPeer, FeedPeer.Report> reportsByPeer = new HashMap<>();
-        requests.forEach((peer, request) -> request.thenAccept(report -> {
-                    synchronized (reportsByPeer) {
-                        reportsByPeer.put(peer, report);
-                    }
-                })
-                .exceptionally(_ -> null)
-                .join());
-        reports = new PeerReports(Map.copyOf(reportsByPeer), reportsByPeer.size() == currentPeers.size());
+        reports = PeerReports.collectReports(peers);
         replicatedRanges = PeerReports.findCommonRanges(reports.listDurableRanges(), copyCount);
     }
 

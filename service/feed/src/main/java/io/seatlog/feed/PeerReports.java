@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The answers of the peers to one round of requests.
@@ -16,6 +18,17 @@ import java.util.Map;
  */
 record PeerReports(Map<FeedPeer, FeedPeer.Report> reportsByPeer, boolean isComplete) {
     static final PeerReports UNKNOWN = new PeerReports(Map.of(), false);
+
+    /** Asks all of {@code peers} at once, and waits for their answers or failures. */
+    static PeerReports collectReports(List<FeedPeer> peers) {
+        Map<FeedPeer, FeedPeer.Report> reportsByPeer = new ConcurrentHashMap<>();
+        CompletableFuture.allOf(peers.stream()
+                        .map(peer -> peer.requestReport().thenAccept(report -> reportsByPeer.put(peer, report)))
+                        .toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null)
+                .join();
+        return new PeerReports(Map.copyOf(reportsByPeer), reportsByPeer.size() == peers.size());
+    }
 
     /** Returns the ranks that at least {@code copyCount} of {@code copies} have. */
     static RangeSet<Long> findCommonRanges(Collection<? extends RangeSet<Long>> copies, int copyCount) {

@@ -174,7 +174,7 @@ class ChangeFeedTest {
 
     private static List<Long> listScannedIds(TestFeed replica, long key) throws Exception {
         List<Long> ids = new ArrayList<>();
-        var scan = new BackwardScan(replica.feed, key, replica.feed.getHeadMicros());
+        var scan = new BackwardScan(replica.feed, new long[] {key}, replica.feed.getHeadMicros());
         for (ChangeBlock block = scan.readPreviousBlock(); block != null; block = scan.readPreviousBlock()) {
             ids.addAll(TestCommands.listIds(block));
         }

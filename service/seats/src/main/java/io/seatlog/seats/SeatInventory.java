@@ -3,6 +3,7 @@ package io.seatlog.seats;
 import static io.seatlog.seats.Transition.FREE;
 import static io.seatlog.seats.Transition.SOLD_FLAG;
 
+import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.CorruptedStateException;
@@ -187,6 +188,24 @@ public final class SeatInventory implements StateMachine {
             earliestExpiry = Math.min(earliestExpiry, expiry);
         }
         SeatResult.writeStatus(result, SeatStatus.OK, earliestExpiry);
+    }
+
+    /** Applies a command that has succeeded on a replica with {@code result}, whatever the state of its seats. */
+    public void replayChange(Command command, ByteReader result) {
+        if (!payload.decode(command.readPayload())) {
+            throw new IllegalArgumentException("the payload of a replayed command is malformed");
+        }
+        Transition transition = Transition.getTransition(payload.getOperation());
+        long ownership = transition.getNewOwnership(payload.getOwner());
+        // Of an extension, this is the earliest expiry: the requested one, unless every seat has a later one.
+        long expiry = new SeatResult().decode(result).getExpiresAtMillis();
+        for (int index = 0; index < command.getKeyCount(); index++) {
+            int seat = (int) Objects.checkIndex(command.getKey(index), seatCount);
+            pages.setSeat(
+                    seat,
+                    ownership,
+                    transition == Transition.EXTEND ? Math.max(pages.getExpiry(seat), expiry) : expiry);
+        }
     }
 
     private void readSeat(int seat, ByteWriter result) {

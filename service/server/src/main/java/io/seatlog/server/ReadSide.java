@@ -71,7 +71,7 @@ final class ReadSide implements AutoCloseable {
         progress = new ExecutionProgress(replicaCount);
         feed = FeedServices.createFeed(config, dataDirectory);
         feedServices = new FeedServices(
-                config.clusterId(),
+                config,
                 feed,
                 new ReplicaFeedHost(
                         () -> getStatus.get(), progress::getWatermarkMicros, () -> readClusterMicros.getAsLong()));

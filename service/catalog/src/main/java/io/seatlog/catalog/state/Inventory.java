@@ -1,6 +1,8 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
@@ -13,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine that a server runs: the numbered seats and the catalog, whose keys are disjoint.
@@ -29,6 +33,7 @@ public final class Inventory implements StateMachine {
     private final SeatInventory seats;
     private final Catalog catalog;
     private final long configuredCapacity;
+    private @Nullable Function<Command, byte[]> resultSource;
 
     public Inventory(int seatCount, long catalogSeats) {
         seats = new SeatInventory(seatCount);
@@ -50,9 +55,28 @@ public final class Inventory implements StateMachine {
         return catalog;
     }
 
+    /** Applies a command that has succeeded on a replica with {@code result}. A catalog command needs no keys. */
+    public void replayChange(Command command, ByteReader result) {
+        if (CommandCodec.isCatalogCommand(command)) {
+            catalog.replayChange(CommandCodec.readPayload(command.readPayload()), (CatalogResult.Success)
+                    ResultCodec.readResult(result));
+        } else {
+            seats.replayChange(command, result);
+        }
+    }
+
+    /** Makes {@link #execute} replay each command with the result from {@code source}. */
+    public void setResultSource(Function<Command, byte[]> source) {
+        resultSource = source;
+    }
+
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
-        if (command.getKeyCount() > 0 && command.getKey(0) < 0 && CommandCodec.isCatalogCommand(command)) {
+        if (resultSource != null) {
+            byte[] recordedResult = resultSource.apply(command);
+            replayChange(command, ByteReader.wrap(recordedResult));
+            result.writeBytes(recordedResult, 0, recordedResult.length);
+        } else if (command.getKeyCount() > 0 && command.getKey(0) < 0 && CommandCodec.isCatalogCommand(command)) {
             catalog.execute(command, timestampMicros, result);
         } else {
             seats.execute(command, timestampMicros, result);

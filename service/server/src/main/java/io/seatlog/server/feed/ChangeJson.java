@@ -43,8 +43,7 @@ public final class ChangeJson {
 
     /** The fields of command and response form one object. Where both have one, such as items, the response counts. */
     public static void writeCatalogChange(JsonGenerator json, CatalogChange change) {
-        FieldDescriptor operation = CatalogRequest.getDescriptor()
-                .findFieldByNumber(change.getRequest().getCommandCase().getNumber());
+        FieldDescriptor operation = findOperationField(change.getRequest());
         Message.Builder command = ((Message) change.getRequest().getField(operation)).toBuilder();
         for (FieldDescriptor responseField : change.getResponse().getAllFields().keySet()) {
             FieldDescriptor field = command.getDescriptorForType().findFieldByName(responseField.getName());
@@ -59,6 +58,11 @@ public final class ChangeJson {
         command.getAllFields().forEach((field, value) -> CatalogJson.writeField(json, field, value));
         CatalogJson.writeFields(json, change.getResponse());
         json.writeEndObject();
+    }
+
+    static FieldDescriptor findOperationField(CatalogRequest request) {
+        return CatalogRequest.getDescriptor()
+                .findFieldByNumber(request.getCommandCase().getNumber());
     }
 
     private static void writeResult(JsonGenerator json, Status status, long detail) {

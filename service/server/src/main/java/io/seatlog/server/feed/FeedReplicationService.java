@@ -108,9 +108,10 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
             if (block.throughMicros() == cursorMicros) {
                 return null;
             }
+            boolean isRecent = changes.hasFailedCommands() || cursorMicros >= queries.feed.getRecentFloorMicros();
             cursorMicros = block.throughMicros();
             return FeedBlock.newBuilder()
-                    .setBlock(changes.hasFailedCommands() ? encodeRecentBlock(block) : encodeBlock(block))
+                    .setBlock(isRecent ? encodeRecentBlock(block) : encodeBlock(block))
                     .setClusterMicros(queries.host.readClusterMicros())
                     .build();
         }

@@ -29,6 +29,7 @@ public final class FeedServices implements AutoCloseable {
     private final UUID clusterId;
     private final ChangeFeed feed;
     private final FeedQueries queries;
+    private final OwnershipService ownershipService;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             THREAD_COUNT,
             Thread.ofPlatform().daemon().name("feed-reader-", 0).factory(),
@@ -37,10 +38,11 @@ public final class FeedServices implements AutoCloseable {
     private final FeedStreams consumerStreams = new FeedStreams(executor);
     private final FeedStreams replicaStreams = new FeedStreams(executor);
 
-    public FeedServices(UUID clusterId, ChangeFeed feed, FeedHost host) {
-        this.clusterId = clusterId;
+    public FeedServices(ClusterConfig config, ChangeFeed feed, FeedHost host) {
+        clusterId = config.clusterId();
         this.feed = feed;
         queries = new FeedQueries(feed, new CursorCodec(clusterId), host);
+        ownershipService = new OwnershipService(queries, runner, config.getSeatCount());
         feed.setHeadListener(this::wakeStreams);
         var _ = executor.scheduleWithFixedDelay(
                 this::wakeStreams, WAKE_INTERVAL_MILLIS, WAKE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -67,11 +69,14 @@ public final class FeedServices implements AutoCloseable {
         Access access = Access.allowScopes(Scope.FEED);
         return List.of(
                 GrpcService.create(new ChangeFeedService(queries, consumerStreams), access),
-                GrpcService.create(new FeedReplicationService(clusterId, queries, replicaStreams), access));
+                GrpcService.create(ownershipService, access),
+                GrpcService.create(
+                        new FeedReplicationService(clusterId, queries, replicaStreams),
+                        Access.allowScopes(Scope.FEED, Scope.BACKUP)));
     }
 
     public List<Route> listRoutes() {
-        return List.of(new ChangesRoute(queries, runner).createRoute());
+        return List.of(new ChangesRoute(queries, runner).createRoute(), ownershipService.createRoute());
     }
 
     public void registerMetrics(MetricsExporter metrics) {

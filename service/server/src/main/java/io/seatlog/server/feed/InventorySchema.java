@@ -1,5 +1,6 @@
 package io.seatlog.server.feed;
 
+import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.ResultCodec;
@@ -21,6 +22,10 @@ public final class InventorySchema implements ChangeSchema {
     /** A numbered seat is its own term. Terms may collide, since every match is verified. */
     static long getEventTerm(long event) {
         return event * 0xD6E8FEB86659FD93L;
+    }
+
+    static long getCreationTerm(long event) {
+        return getEventTerm(event) + 1;
     }
 
     static long getSeatTerm(long event, int section, int seat) {
@@ -57,6 +62,9 @@ public final class InventorySchema implements ChangeSchema {
         CatalogRecord record = CatalogRecord.decodeChange(change);
         for (long event : record.listEvents()) {
             terms.accept(getEventTerm(event));
+        }
+        if (record.command() instanceof CatalogCommand.CreateEvent create) {
+            terms.accept(getCreationTerm(create.eventId()));
         }
         for (Item item : record.listCartItems()) {
             for (int index = 0; item.hasSeats() && index < item.count(); index++) {

@@ -4,13 +4,21 @@ import io.grpc.StatusException;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.WatchRequest;
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.ResultCodec;
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Results;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.FeedOptions;
+import io.seatlog.model.RandomCommands;
 import io.seatlog.seats.SeatCommands;
-import io.seatlog.seats.SeatInventory;
 import io.seatlog.seats.SeatOperation;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +33,8 @@ final class FeedFixture implements AutoCloseable {
     static final long SECOND = 1_000_000;
 
     final ChangeFeed feed;
-    private final CommandApplier applier = new CommandApplier(new SeatInventory(1_000_000), 3600 * SECOND);
+    final Inventory inventory = createInventory();
+    final CommandApplier applier = new CommandApplier(inventory, 3600 * SECOND);
     private long lastRequestId;
 
     FeedFixture(Path directory, long memoryBytes) {
@@ -38,6 +47,27 @@ final class FeedFixture implements AutoCloseable {
                 Duration.ofDays(1)));
     }
 
+    static Inventory createInventory() {
+        return new Inventory(1_000_000, RandomCommands.CATALOG_SEATS);
+    }
+
+    BatchBuilder addCommand(BatchBuilder builder, CatalogCommand command) {
+        var payload = new ByteWriter(16);
+        CommandCodec.writePayload(payload, command);
+        CatalogKeys keys = new CatalogKeys().load(command);
+        return builder.addCommand(0x7000, ++lastRequestId, keys.getArray(), keys.getCount(), payload);
+    }
+
+    CatalogResult executeCommand(long timestampMicros, CatalogCommand command) {
+        Results results = executeBatch(
+                timestampMicros, addCommand(new BatchBuilder(), command).build(), null);
+        return ResultCodec.readResult(results.readResult(0, new ByteReader()));
+    }
+
+    String getLastRequestId() {
+        return new UUID(0x7000, lastRequestId).toString();
+    }
+
     /** A hold or an extension has a TTL of 10 s. */
     BatchBuilder addCommand(BatchBuilder builder, SeatOperation operation, long owner, long... seats) {
         var payload = new ByteWriter(16);
@@ -45,8 +75,10 @@ final class FeedFixture implements AutoCloseable {
         return builder.addCommand(0x7000, ++lastRequestId, seats, seats.length, payload);
     }
 
-    void executeBatch(long timestampMicros, Batch batch, BitSet selection) {
-        feed.onExecuted(0, timestampMicros, batch, applier.applyBatch(batch, timestampMicros, selection));
+    Results executeBatch(long timestampMicros, Batch batch, BitSet selection) {
+        Results results = applier.applyBatch(batch, timestampMicros, selection);
+        feed.onExecuted(0, timestampMicros, batch, results);
+        return results;
     }
 
     void executeCommand(long timestampMicros, SeatOperation operation, long owner, long... seats) {

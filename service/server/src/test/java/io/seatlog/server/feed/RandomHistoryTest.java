@@ -1,0 +1,267 @@
+package io.seatlog.server.feed;
+
+import static io.seatlog.server.feed.FeedFixture.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.api.CatalogChange;
+import io.seatlog.api.ChangeFilter;
+import io.seatlog.api.GetOwnershipRequest;
+import io.seatlog.api.Ownership;
+import io.seatlog.api.Status;
+import io.seatlog.api.WatchRequest;
+import io.seatlog.catalog.CartState;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.CatalogView;
+import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.state.Inventory;
+import io.seatlog.feed.ChangeBlock;
+import io.seatlog.mapping.RequestMapper;
+import io.seatlog.mapping.ResponseMapper;
+import io.seatlog.model.RandomCommands;
+import io.seatlog.seats.SeatOperation;
+import io.seatlog.seats.SeatState;
+import io.seatlog.seats.StoredSeat;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares what the feed says about a random history, whose timestamps can decrease, with the state that it left. */
+@Timeout(60)
+@ParameterizedClass
+@ValueSource(longs = {1, 2})
+class RandomHistoryTest {
+    private static final int SEAT_COUNT = 6;
+    private static final int MAX_ID = 60;
+    private static final long MAX_INVERSION_MICROS = 3 * SECOND;
+
+    /** What any reader can see at a time by which all commands have executed. */
+    private record VisibleState(List<Object> views, Map<GetOwnershipRequest, String> ownersBySeat) {}
+
+    private record SavedBackup(long watermarkMicros, long horizonMicros, List<byte[]> parts) {}
+
+    private final Random random;
+    private final RandomCommands commands;
+    private final Map<Long, VisibleState> statesByMillis = new TreeMap<>();
+    private final List<SavedBackup> backups = new ArrayList<>();
+    private final Map<String, CatalogRecord> successesByRequestId = new HashMap<>();
+    private FeedFixture replica;
+    private long nowMicros = 10 * SECOND;
+
+    RandomHistoryTest(long seed) {
+        random = new Random(seed);
+        commands = new RandomCommands(random, 20_000);
+    }
+
+    @BeforeEach
+    void runHistory(@TempDir Path directory) throws Exception {
+        replica = new FeedFixture(directory, 0);
+        for (int round = 0; round < 15; round++) {
+            for (int step = 0; step < 200; step++) {
+                nowMicros += 50_000;
+                executeRandomCommand(nowMicros + random.nextLong(1, MAX_INVERSION_MICROS));
+                if (step == 100) {
+                    backups.add(new SavedBackup(
+                            nowMicros, nowMicros + MAX_INVERSION_MICROS, replica.applier.captureSnapshot()));
+                }
+            }
+            nowMicros += MAX_INVERSION_MICROS + 1000;
+            statesByMillis.put(nowMicros / 1000 - 1, readState(replica.inventory, nowMicros / 1000 - 1));
+        }
+        replica.advanceWatermark(nowMicros);
+        while (replica.feed.getDurableMicros() < nowMicros) {
+            Thread.sleep(5);
+        }
+        while (replica.feed.getRecentFloorMicros() == 0) {
+            replica.advanceWatermark(++nowMicros);
+        }
+    }
+
+    @AfterEach
+    void closeFeed() {
+        replica.close();
+    }
+
+    private void executeRandomCommand(long timestampMicros) {
+        if (random.nextInt(3) == 0) {
+            SeatOperation operation = SeatOperation.values()[random.nextInt(SeatOperation.values().length)];
+            int maxSeatCount = operation == SeatOperation.READ ? 1 : 1 + random.nextInt(2);
+            long[] seats = random.longs(maxSeatCount, 0, SEAT_COUNT).distinct().toArray();
+            replica.executeCommand(timestampMicros, operation, 1L + random.nextInt(2), seats);
+            return;
+        }
+        CatalogCommand command = commands.drawCommand(timestampMicros / 1000);
+        CatalogResult result = replica.executeCommand(timestampMicros, command);
+        commands.recordResult(command, result);
+        if (result instanceof CatalogResult.Success && !command.getOperation().isRead()) {
+            successesByRequestId.put(replica.getLastRequestId(), new CatalogRecord(command, result));
+        }
+    }
+
+    private static VisibleState readState(Inventory inventory, long timeMillis) {
+        List<Object> views = new ArrayList<>();
+        Map<GetOwnershipRequest, String> owners = new HashMap<>();
+        for (int seat = 0; seat < SEAT_COUNT; seat++) {
+            StoredSeat stored = inventory.getSeats().getStoredSeat(seat);
+            boolean isFree = stored.state() == SeatState.FREE
+                    || (stored.state() == SeatState.HELD && stored.expiresAtMillis() <= timeMillis);
+            owners.put(
+                    GetOwnershipRequest.newBuilder().setSeat(seat).build(),
+                    isFree ? "FREE" : stored.state() + " " + stored.owner() + " " + stored.expiresAtMillis());
+        }
+        CatalogView catalog = inventory.getCatalog();
+        for (long event = 1; event <= MAX_ID; event++) {
+            CatalogView.EventSummary summary =
+                    catalog.findEvent(event, timeMillis).orElse(null);
+            views.add(summary == null ? "none" : List.of(summary.state(), summary.version(), summary.sections()));
+            for (int section = 0;
+                    summary != null
+                            && summary.state() != EventState.ARCHIVED
+                            && section < summary.sections().size();
+                    section++) {
+                for (int seat = 0;
+                        seat
+                                < Math.min(
+                                        4,
+                                        summary.sections().get(section).layout().capacity());
+                        seat++) {
+                    owners.put(createRequest(event, section, seat), "FREE");
+                }
+            }
+        }
+        for (long owner = 1; owner <= MAX_ID; owner++) {
+            for (CatalogView.CartSummary cart : catalog.listCarts(owner, 0, 1000, timeMillis)) {
+                views.add(cart);
+                addOwner(owners, owner, cart);
+            }
+        }
+        return new VisibleState(views, owners);
+    }
+
+    private static void addOwner(Map<GetOwnershipRequest, String> owners, long owner, CatalogView.CartSummary cart) {
+        for (Item item : cart.items()) {
+            // A refund leaves the scanned items sold.
+            boolean isSold =
+                    cart.state() == CartState.SOLD || cart.scannedEvents().contains(item.event());
+            for (int index = 0; item.hasSeats() && index < item.count(); index++) {
+                if (isSold || cart.state() == CartState.HELD) {
+                    owners.replace(
+                            createRequest(item.event(), item.section(), item.firstSeat() + index),
+                            (isSold ? "SOLD " : "HELD ") + owner + " " + cart.expiresAtMs());
+                }
+            }
+        }
+    }
+
+    private static GetOwnershipRequest createRequest(long event, int section, int seat) {
+        return GetOwnershipRequest.newBuilder()
+                .setEvent(event)
+                .setSection(section)
+                .setSeat(seat)
+                .build();
+    }
+
+    @Test
+    void ownershipIsThatOfTheStateAtItsTime() throws Exception {
+        int ownedCount = 0;
+        for (var state : statesByMillis.entrySet()) {
+            for (var seat : state.getValue().ownersBySeat().entrySet()) {
+                GetOwnershipRequest request =
+                        seat.getKey().toBuilder().setAtMs(state.getKey()).build();
+                Ownership ownership = new OwnershipFinder(request, SEAT_COUNT).findOwnership(replica.feed);
+                assertThat(
+                                ownership.hasOwner()
+                                        ? ownership.getState() + " " + ownership.getOwner() + " "
+                                                + ownership.getExpiresAtMs()
+                                        : ownership.getState().name())
+                        .as("%s: %s", request, ownership)
+                        .isEqualTo(seat.getValue());
+                if (ownership.hasOwner() && request.getEvent() != 0) {
+                    ownedCount++;
+                    assertThat(successesByRequestId
+                                    .get(ownership.getRequestId())
+                                    .listCartItems())
+                            .anyMatch(
+                                    Item.ofSeats(request.getEvent(), request.getSection(), request.getSeat(), 1)
+                                            ::overlaps);
+                }
+            }
+        }
+        assertThat(ownedCount).isGreaterThan(50);
+    }
+
+    @Test
+    void backupAdvancedByTheFeedHasTheStateOfEachLaterTime() throws Exception {
+        for (SavedBackup backup : backups) {
+            Inventory inventory = FeedFixture.createInventory();
+            var replayer = new StateReplayer(inventory, 3_600_000, backup.watermarkMicros(), backup.parts());
+            for (var state : statesByMillis.entrySet()) {
+                long throughMicros = state.getKey() * 1000 + 999;
+                while (replayer.getCursorMicros() < throughMicros) {
+                    ChangeBlock block =
+                            replica.feed.readChanges(replayer.getCursorMicros()).block();
+                    replayer.applyBlock(block.selectRange(0, throughMicros));
+                }
+                if (throughMicros >= backup.horizonMicros()) {
+                    assertThat(readState(inventory, state.getKey())).isEqualTo(state.getValue());
+                    if (random.nextInt(4) == 0) {
+                        replayer.dropRequestIds();
+                    }
+                }
+            }
+        }
+    }
+
+    private Map<String, CatalogRecord> readCatalogChanges(ChangeFilter.Builder filter) throws Exception {
+        var request = WatchRequest.newBuilder().setFilter(filter);
+        Map<String, CatalogRecord> records = new HashMap<>();
+        for (var batch : FeedFixture.readBatches(replica.openReader(request, 0), 100)) {
+            for (CatalogChange change : batch.getCatalogChangesList()) {
+                if (change.getResponse().getStatus() == Status.OK) {
+                    var record = new CatalogRecord(
+                            RequestMapper.toCommand(change.getRequest()),
+                            ResponseMapper.toResult(change.getResponse()));
+                    assertThat(records.put(change.getRequest().getRequestId(), record))
+                            .isNull();
+                }
+            }
+        }
+        return records;
+    }
+
+    @Test
+    void feedHasEveryCatalogChangeAndItsFiltersSelectFromThem() throws Exception {
+        assertThat(readCatalogChanges(ChangeFilter.newBuilder())).isEqualTo(successesByRequestId);
+        assertThat(readCatalogChanges(ChangeFilter.newBuilder().addEvents(2)).values())
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(successesByRequestId.values().stream()
+                        .filter(record -> record.listEvents().contains(2L))
+                        .toList());
+        Item seat = successesByRequestId.values().stream()
+                .flatMap(record -> record.listCartItems().stream())
+                .filter(Item::hasSeats)
+                .map(item -> Item.ofSeats(item.event(), item.section(), item.firstSeat() + item.count() - 1, 1))
+                .findFirst()
+                .orElseThrow();
+        var filter = ChangeFilter.newBuilder()
+                .addEvents(seat.event())
+                .setSection(seat.section())
+                .addSeats(seat.firstSeat());
+        assertThat(readCatalogChanges(filter).values())
+                .containsExactlyInAnyOrderElementsOf(successesByRequestId.values().stream()
+                        .filter(record -> record.listCartItems().stream().anyMatch(seat::overlaps))
+                        .toList());
+    }
+}
