@@ -10,6 +10,10 @@
   <artifactId>seatlog-core</artifactId>
   <description>The deterministic EPaxos* protocol and dependency graph: no I/O, threads or clocks.</description>
 
+  <properties>
+    <test.concurrent>true</test.concurrent>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.seatlog</groupId>

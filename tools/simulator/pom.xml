@@ -13,6 +13,7 @@
   <properties>
     <!-- These tests run in virtual time and share nothing. In one JVM they take 16 minutes. -->
     <forkCount>4</forkCount>
+    <test.concurrent>true</test.concurrent>
   </properties>
 
   <dependencies>
