@@ -12,6 +12,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-command</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>

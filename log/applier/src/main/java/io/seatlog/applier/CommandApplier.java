@@ -2,9 +2,11 @@ package io.seatlog.applier;
 
 import io.seatlog.command.Batch;
 import io.seatlog.command.CheckedParts;
+import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.PartVerifier;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -66,7 +68,7 @@ public final class CommandApplier {
                 .mapToObj(index -> new BatchTask(pendingCommands, index, retryWindowMicros))
                 .toList();
         finder = new ResultFinder(pendingCommands, retryWindowMicros);
-        table = new DeduplicationTable(hashSeed, 0, BucketRanges.EMPTY, BucketRanges.EMPTY, List.of());
+        table = createEmptyTable();
     }
 
     /** Applies the batches in order, and returns the results of each. Only the calling thread uses the state machine. */
@@ -143,7 +145,7 @@ public final class CommandApplier {
             } catch (RuntimeException | Error cause) {
                 future.completeExceptionally(cause);
             }
-        });
+        };
         return future;
     }
 
@@ -207,7 +209,38 @@ public final class CommandApplier {
      * {@link StateMachine#captureSnapshot}.
      */
     public List<byte[]> captureSnapshot() {
-        List<byte[]> stateMachineParts = stateMachine.captureSnapshot();
+        return captureTable(stateMachine.captureSnapshot());
+    }
+
+    /** Like {@link #captureSnapshot}, without the state machine's parts; see {@link #joinParts}. */
+    public List<byte[]> captureTable() {
+        return captureTable(List.of());
+    }
+
+    /** Returns a view of a whole snapshot, which reads each part only when it is accessed. */
+    public static List<byte[]> joinParts(List<byte[]> tableParts, List<byte[]> stateMachineParts) {
+        int firstChunkIndex = 1 + stateMachineParts.size();
+        return new AbstractList<>() {
+            @Override
+            public byte[] get(int index) {
+                if (index == 0) {
+                    return SnapshotHeader.decodeHeader(tableParts)
+                            .withFirstChunkIndex(firstChunkIndex)
+                            .encodeHeader();
+                }
+                return index < firstChunkIndex
+                        ? stateMachineParts.get(index - 1)
+                        : tableParts.get(index - stateMachineParts.size());
+            }
+
+            @Override
+            public int size() {
+                return tableParts.size() + stateMachineParts.size();
+            }
+        };
+    }
+
+    private List<byte[]> captureTable(List<byte[]> stateMachineParts) {
         var header = new SnapshotHeader(
                 false,
                 retryWindowMicros,
@@ -222,8 +255,8 @@ public final class CommandApplier {
         return new CheckedParts(parts, new LazyVerifier(stateMachine, parts));
     }
 
-    /** Returns the verifier for a result of {@link #captureSnapshot} on any replica. Any thread may call this. */
-    public static PartVerifier createSnapshotVerifier(StateMachine stateMachine, List<byte[]> parts) {
+    /** Returns the verifier for a result of {@link #captureSnapshot}. Any thread may call this. */
+    static PartVerifier createSnapshotVerifier(StateMachine stateMachine, List<byte[]> parts) {
         SnapshotHeader header = SnapshotHeader.decodeHeader(parts);
         if (header.isUnchecked()) {
             return PartVerifier.NONE;
@@ -237,7 +270,7 @@ public final class CommandApplier {
             } else {
                 EntryChunks.verifyChunk(parts.get(partIndex));
             }
-        };
+        });
     }
 
     /** Returns the state without the table, whose bytes differ between replicas. */
@@ -258,13 +291,21 @@ public final class CommandApplier {
                     + "; expected " + retryWindowMicros);
         }
         List<byte[]> chunks = parts.subList(header.firstChunkIndex(), parts.size());
-        var restoredTable = new DeduplicationTable(
+        List<byte[]> stateParts = parts.subList(1, header.firstChunkIndex());
+        // Another state machine may keep the list, which can be a view of the disk.
+        stateMachine.restoreSnapshot(
+                stateMachine instanceof IncrementalStateMachine ? stateParts : List.copyOf(stateParts));
+        // The heap need not hold both tables.
+        table = createEmptyTable();
+        table = new DeduplicationTable(
                 hashSeed,
                 header.firstRetainedNumber(),
                 header.expiredBuckets(),
                 header.rewoundBuckets(),
                 header.isUnchecked() ? UncheckedChunks.convertChunks(chunks) : chunks);
-        stateMachine.restoreSnapshot(parts.subList(1, header.firstChunkIndex()));
-        table = restoredTable;
+    }
+
+    private DeduplicationTable createEmptyTable() {
+        return new DeduplicationTable(hashSeed, 0, BucketRanges.EMPTY, BucketRanges.EMPTY, List.of());
     }
 }

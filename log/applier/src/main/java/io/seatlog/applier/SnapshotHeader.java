@@ -24,6 +24,11 @@ record SnapshotHeader(
      */
     private static final int FORMAT_VERSION = 4;
 
+    SnapshotHeader withFirstChunkIndex(int index) {
+        return new SnapshotHeader(
+                isUnchecked, retryWindowMicros, firstRetainedNumber, index, expiredBuckets, rewoundBuckets);
+    }
+
     byte[] encodeHeader() {
         var header = new ByteWriter(32);
         header.writeByte(FORMAT_VERSION);

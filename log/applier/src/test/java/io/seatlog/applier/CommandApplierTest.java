@@ -13,6 +13,7 @@ import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.StateMachine;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -58,6 +59,31 @@ class CommandApplierTest {
         assertThat(applyRequests(NOW_MICROS - 1, List.of(REQUEST)))
                 .containsExactly(new Reply(0, DUPLICATE, "01000000"));
         assertThat(stateMachine.executionCount).isEqualTo(1);
+    }
+
+    @Test
+    void releasesItsTableBeforeItReadsThatOfASnapshot() {
+        applyRequest(NOW_MICROS, REQUEST);
+        List<byte[]> parts = applier.captureSnapshot();
+        List<Long> tableBytesAtReads = new ArrayList<>();
+
+        applier.restoreSnapshot(new AbstractList<>() {
+            @Override
+            public byte[] get(int index) {
+                if (index == parts.size() - 1) {
+                    tableBytesAtReads.add(applier.getTableBytes());
+                }
+                return parts.get(index);
+            }
+
+            @Override
+            public int size() {
+                return parts.size();
+            }
+        });
+
+        assertThat(tableBytesAtReads).containsOnly(0L);
+        assertThat(applyRequest(NOW_MICROS, REQUEST)).isEqualTo(DUPLICATE);
     }
 
     @Test

@@ -13,6 +13,10 @@ public final class ChangeMarks {
     private final long[] summary;
 
     private int markCount;
+
+    /** The sum of the marked indexes. With the count, it reveals a flipped bit, which could omit a change from a checkpoint. */
+    private long indexSum;
+
     private int cursor;
 
     public ChangeMarks(int slotCount) {
@@ -23,7 +27,9 @@ public final class ChangeMarks {
     public void markIndex(int index) {
         int wordIndex = index >>> 6;
         long word = words[wordIndex];
-        markCount += (int) (~word >>> index) & 1;
+        int newCount = (int) (~word >>> index) & 1;
+        markCount += newCount;
+        indexSum += index & -newCount;
         words[wordIndex] = word | 1L << index;
         summary[wordIndex >>> 6] |= 1L << wordIndex;
     }
@@ -53,6 +59,10 @@ public final class ChangeMarks {
             summary[wordIndex >>> 6] &= ~(1L << wordIndex);
         }
         markCount--;
+        indexSum -= index;
+        if (candidates == 0 || (markCount == 0 && indexSum != 0)) {
+            throw describeCorruption();
+        }
         cursor = (index + 1) >>> 6 < words.length ? index + 1 : 0;
         return index;
     }
@@ -65,15 +75,23 @@ public final class ChangeMarks {
             }
         }
         markCount = 0;
+        indexSum = 0;
     }
 
     private int findNextWord(int wordIndex) {
         int summaryIndex = wordIndex >>> 6;
         long candidates = summary[summaryIndex] & -2L << wordIndex;
-        while (candidates == 0) {
+        for (int remaining = summary.length; candidates == 0; remaining--) {
+            if (remaining == 0) {
+                throw describeCorruption();
+            }
             summaryIndex = (summaryIndex + 1) % summary.length;
             candidates = summary[summaryIndex];
         }
         return summaryIndex << 6 | Long.numberOfTrailingZeros(candidates);
+    }
+
+    private static CorruptedStateException describeCorruption() {
+        return new CorruptedStateException("the set of changed records");
     }
 }

@@ -29,6 +29,11 @@ public interface IncrementalStateMachine extends StateMachine {
         return parts;
     }
 
+    @Override
+    default PartVerifier createSnapshotVerifier(List<byte[]> parts) {
+        return RecordChunks.createVerifier(parts);
+    }
+
     /** The parts may be read from disk on demand. After an exception, the state is undefined until the next restore. */
     @Override
     default void restoreSnapshot(List<byte[]> parts) {

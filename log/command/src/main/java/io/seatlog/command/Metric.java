@@ -16,6 +16,7 @@ public enum Metric {
     CLUSTER_TIME_DISAGREEMENTS_TOTAL(
             "Times that a majority of the clocks began to differ from cluster time by over 1 s"),
     SNAPSHOTS_SAVED_TOTAL("Snapshots written to disk"),
+    SNAPSHOT_RECEIVED_BYTES_TOTAL("Bytes of snapshots received from peers"),
     SNAPSHOTS_INSTALLED_TOTAL("Snapshots received from a peer and installed"),
     PEER_DATAGRAM_BYTES_TOTAL("Bytes sent to peers over UDP, with repair datagrams and retransmissions"),
     IN_FLIGHT_COMMANDS("Commands admitted here and not yet answered"),
@@ -37,7 +38,7 @@ public enum Metric {
     GRAPH_INSTANCES("Instances in the dependency graph"),
     LARGEST_COMPONENT_INSTANCES("Instances in the largest strongly connected component since process start"),
     RETAINED_BYTES("Memory of the instances that the protocol retains"),
-    SNAPSHOT_TRANSFER_BYTES("Memory of the snapshots that are being sent to peers or received"),
+    SNAPSHOT_TRANSFER_BYTES("Bytes that the current snapshot transfer from a peer has received"),
     SPARE_HEAP_BYTES("Unused heap of the shares for instances, the deduplication table and snapshot transfers"),
     DEDUPLICATION_BYTES("Memory of the deduplication table"),
     DEDUPLICATION_LIMIT_BYTES(

@@ -1,12 +1,15 @@
 package io.seatlog.command;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * Packs the blocks of {@link RecordTable}s into chunks, and numbers the partitions of all tables consecutively.
  *
- * <p>A chunk is a zero byte and the format version, and then for each block its table's index, its length and its bytes.
+ * <p>A chunk is a zero byte and the format version, and then for each block its table's index, its length and its bytes,
+ * and the CRC32C of all that. It protects the records in memory, where they lack their own check values.
  */
 public final class RecordChunks {
     /** With one more block, a chunk stays below the 256 KiB from which ZGC puts an array on a larger page. */
@@ -33,9 +36,10 @@ public final class RecordChunks {
 
     /** @throws IllegalArgumentException if {@code chunk} is malformed */
     static void restoreChunk(byte[] chunk, List<RecordTable> tables) {
-        var input = ByteReader.wrap(chunk);
+        var input = new ByteReader().reset(chunk, 0, Math.max(0, chunk.length - Integer.BYTES));
         input.expectVarint("the first byte of a record chunk", 0);
         input.expectVarint("record chunk format version", FORMAT_VERSION);
+        verifyChunk(chunk);
         var block = new ByteReader();
         while (input.getRemaining() > 0) {
             long tableIndex = input.readVarint();
@@ -46,6 +50,23 @@ public final class RecordChunks {
             int start = input.skipBytes(input.readCount());
             tables.get((int) tableIndex).restoreBlock(block.reset(chunk, start, input.getPosition()));
         }
+    }
+
+    static PartVerifier createVerifier(List<byte[]> chunks) {
+        return index -> verifyChunk(chunks.get(index));
+    }
+
+    private static void verifyChunk(byte[] chunk) {
+        int length = chunk.length - Integer.BYTES;
+        if (length < 0 || ByteBuffer.wrap(chunk).getInt(length) != computeChecksum(chunk, length)) {
+            throw new CorruptedStateException("a chunk of records");
+        }
+    }
+
+    private static int computeChecksum(byte[] data, int length) {
+        var checksum = new CRC32C();
+        checksum.update(data, 0, length);
+        return (int) checksum.getValue();
     }
 
     public int getPartitionCount() {
@@ -80,7 +101,7 @@ public final class RecordChunks {
         List<byte[]> takenChunks = chunks;
         chunks = new ArrayList<>();
         closedBytes = 0;
-        return takenChunks;
+        return new CheckedParts(takenChunks, createVerifier(takenChunks));
     }
 
     private RecordTable.BlockSink createSink(int tableIndex) {
@@ -107,6 +128,7 @@ public final class RecordChunks {
 
     private void closeChunk() {
         if (openChunk.getLength() > 0) {
+            openChunk.writeUnsigned(computeChecksum(openChunk.getArray(), openChunk.getLength()), Integer.BYTES);
             chunks.add(openChunk.toByteArray());
             closedBytes += openChunk.getLength();
             openChunk.truncate(0);

@@ -1,10 +1,12 @@
 package io.seatlog.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,6 +35,26 @@ class ChangeMarksTest {
                 assertThat(marks.pollIndex()).isEqualTo(previous);
             }
             assertThat(marks.isEmpty()).isEqualTo(expected.isEmpty());
+        }
+    }
+
+    @Test
+    void reportsEachFlippedMark() throws ReflectiveOperationException {
+        var wordsField = ChangeMarks.class.getDeclaredField("words");
+        wordsField.setAccessible(true);
+        for (int flippedIndex = 0; flippedIndex < 60; flippedIndex++) {
+            var marks = new ChangeMarks(64);
+            marks.markIndex(0);
+            marks.markIndex(17);
+            marks.markIndex(63);
+            ((long[]) wordsField.get(marks))[0] ^= 1L << flippedIndex;
+
+            assertThatThrownBy(() -> {
+                        while (!marks.isEmpty()) {
+                            marks.pollIndex();
+                        }
+                    })
+                    .isInstanceOf(CorruptedStateException.class);
         }
     }
 }

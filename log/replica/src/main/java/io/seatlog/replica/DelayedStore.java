@@ -1,11 +1,14 @@
 package io.seatlog.replica;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.seatlog.core.execution.Snapshot;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.DurableStore;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Adds the injected delay to each sync of the log. */
 record DelayedStore(DurableStore store, ReplicaFaults faults) implements DurableStore {
@@ -33,12 +36,7 @@ record DelayedStore(DurableStore store, ReplicaFaults faults) implements Durable
     }
 
     @Override
-    public void saveSnapshot(Snapshot snapshot, Runnable throttle) {
-        store.saveSnapshot(snapshot, throttle);
-    }
-
-    @Override
-    public void saveSnapshotUrgently(Snapshot snapshot) {
-        store.saveSnapshotUrgently(snapshot);
+    public @Nullable CheckpointEvent runCheckpointTask(CheckpointTask task, WritePace pace) {
+        return store.runCheckpointTask(task, pace);
     }
 }

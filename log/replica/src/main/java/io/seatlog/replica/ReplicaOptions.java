@@ -1,6 +1,7 @@
 package io.seatlog.replica;
 
 import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.HeapBudget;
@@ -58,7 +59,7 @@ public record ReplicaOptions(
     /** Returns the settings for work on the files of a stopped replica, which admits no command. */
     CoreConfig createCoreConfig() {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        return createCoreConfig(new HeapBudget(0, heapBytes / 8, 0, 0, heapBytes / 2, StateMachine.MAX_RESULT_BYTES)
+        return createCoreConfig(new HeapBudget(0, heapBytes / 8, 0, 0, StateMachine.MAX_RESULT_BYTES)
                 .withStoredLimits(new StoredLimits(heapBytes, heapBytes)));
     }
 
@@ -66,10 +67,13 @@ public record ReplicaOptions(
     CoreConfig createCoreConfig(StateMachine stateMachine, ExecutionListener listener) {
         long heapBytes = Runtime.getRuntime().maxMemory();
         long stateBytes = stateMachine.getMaxStateBytes().orElse(heapBytes / 12);
-        long paddingBytes =
-                HeapRegions.readFromJvm().computePaddingBytes(stateBytes, stateMachine.getMaxSnapshotPartBytes());
+        if (!(stateMachine instanceof IncrementalStateMachine)) {
+            // The parts of a snapshot are a second copy while they are saved or restored.
+            stateBytes += stateBytes
+                    + HeapRegions.readFromJvm().computePaddingBytes(stateBytes, stateMachine.getMaxSnapshotPartBytes());
+        }
         HeapBudget heap = HeapBudget.divideHeap(
-                heapBytes, stateBytes, paddingBytes, listener.getMaxRetainedBytes(), stateMachine.getMaxResultBytes());
+                heapBytes, stateBytes, listener.getMaxRetainedBytes(), stateMachine.getMaxResultBytes());
         // Nothing keeps a running state within the assumed size, so that must not prevent its restart.
         return createCoreConfig(
                 stateMachine.getMaxStateBytes().isPresent()

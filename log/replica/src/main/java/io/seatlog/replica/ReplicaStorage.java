@@ -3,6 +3,12 @@ package io.seatlog.replica;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.StateMachine;
+import io.seatlog.command.chunk.Chunk;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointStore;
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
@@ -30,14 +36,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica's files, and the protocol state recovered from them. Has no threads, so the simulator uses it too. */
-public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore snapshotStore, PositionMarker marker)
+public record ReplicaStorage(
+        ReplicaCore core,
+        WriteAheadLog log,
+        SnapshotStore snapshotStore,
+        CheckpointStore checkpoints,
+        PositionMarker marker)
         implements DurableStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
     private static final Duration REPLAY_LISTENER_TIMEOUT = Duration.ofSeconds(10);
 
     /** @param hasOverflowed see {@link LogReplay#hasOverflowed} */
-    private record Replayed(
-            ReplicaStorage storage, @Nullable Snapshot snapshot, boolean hasOverflowed, long executableMicros) {}
+    private record Replayed(ReplicaStorage storage, boolean hasOverflowed, long executableMicros) {}
 
     /** Makes {@code disk} that of a founding member of a cluster. */
     public static void initializeDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
@@ -138,16 +148,16 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
         LOGGER.info(
                 "The log needs more than its {} MiB of the heap; executing it before the start", maxStoreBytes >> 20);
         replayed.storage.log.close();
-        var executor = new ReplayExecutor(config, stateMachine, replayListener, replayed.snapshot);
+        var executor = new ReplayExecutor(config, stateMachine, replayListener, replayed.storage.checkpoints);
         var decoder = new EnvelopeDecoder(config.getReplicaCount());
         WriteAheadLog.read(
                 disk,
                 config.identity(),
                 record -> executor.replayRecord(decoder.decode(record), replayed.executableMicros));
-        Snapshot snapshot = executor.captureSnapshot();
-        if (snapshot != null) {
-            waitUntilDurable(replayListener, snapshot.watermark());
-            replayed.storage.saveSnapshotUrgently(snapshot);
+        Checkpoint checkpoint = executor.sealCheckpoint();
+        if (checkpoint != null) {
+            waitUntilDurable(replayListener, checkpoint.getWatermark());
+            replayed.storage.runCheckpointTask(new CheckpointTask.Save(checkpoint, true), WritePace.URGENT);
         }
         return null;
     }
@@ -198,13 +208,21 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
             long maxStoreBytes) {
         DiskInitializer.checkNotInterrupted(disk);
         var snapshotStore = new SnapshotStore(disk, config.identity());
-        List<byte[]> parts = snapshotStore.read(config.heap().storedLimits()::checkSnapshot);
-        Snapshot snapshot = parts == null ? null : Snapshot.decodeParts(parts);
-        var core = new ReplicaCore(config, snapshot, seed);
+        var checkpoints = new CheckpointStore(snapshotStore, snapshotStore.readRoots(), config.self());
+        CheckpointEvent.Saved saved = checkpoints.readSavedCheckpoint();
+        if (saved != null) {
+            config.heap()
+                    .storedLimits()
+                    .checkSnapshot(Chunk.sumBytes(saved.checkpoint().parts()));
+        }
+        var core = new ReplicaCore(config, saved, seed);
         var replay = new LogReplay(
-                core, config.getReplicaCount(), snapshot == null ? 0 : snapshot.watermark(), maxStoreBytes);
+                core,
+                config.getReplicaCount(),
+                saved == null ? 0 : saved.checkpoint().getWatermark(),
+                maxStoreBytes);
         var log = WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
-        replay.checkComplete(parts != null);
+        replay.checkComplete(saved != null);
         PositionMarker.Value value = marker.readValue();
         // A log without the marked segment continues another history, so reaching the position proves nothing.
         // A marker of format 1 names no segment, and may be left from before a move of the directory.
@@ -217,8 +235,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
                         : null);
         requiredPositions.stream().filter(replay.getEnd()::isBefore).forEach(core::checkMarker);
         return new Replayed(
-                new ReplicaStorage(core, log, snapshotStore, marker),
-                snapshot,
+                new ReplicaStorage(core, log, snapshotStore, checkpoints, marker),
                 replay.hasOverflowed(),
                 replay.getExecutableMicros());
     }
@@ -249,12 +266,7 @@ public record ReplicaStorage(ReplicaCore core, WriteAheadLog log, SnapshotStore 
     }
 
     @Override
-    public void saveSnapshot(Snapshot snapshot, Runnable throttle) {
-        snapshotStore.save(snapshot.encodeParts(), throttle, snapshot::verifyEncodedPart);
-    }
-
-    @Override
-    public void saveSnapshotUrgently(Snapshot snapshot) {
-        snapshotStore.saveUrgently(snapshot.encodeParts(), snapshot::verifyEncodedPart);
+    public @Nullable CheckpointEvent runCheckpointTask(CheckpointTask task, WritePace pace) {
+        return checkpoints.runTask(task, pace);
     }
 }

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.StateMachine;
 import io.seatlog.command.UndeterminedCommand;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.execution.OfflineExecutor;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.execution.StoredHistory;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the state of a replica that is not running, even one that has diverged or counts as lost. Changes no file. */
 public final class SavedState {
@@ -38,9 +41,9 @@ public final class SavedState {
      */
     public static Backup loadSnapshot(Path dataDirectory) {
         try (var disk = openDisk(dataDirectory)) {
-            List<byte[]> parts = new SnapshotStore(disk).read();
-            checkArgument(parts != null, "%s holds no snapshot", dataDirectory);
-            Snapshot snapshot = Snapshot.decodeParts(parts);
+            CheckpointEvent.Saved saved = readCheckpoint(new SnapshotStore(disk));
+            checkArgument(saved != null, "%s holds no snapshot", dataDirectory);
+            Snapshot snapshot = saved.snapshot();
             return new Backup(snapshot.watermark(), snapshot.applierParts());
         }
     }
@@ -70,6 +73,10 @@ public final class SavedState {
         return new ReplayedState(new Backup(watermark, applier.captureSnapshot()), executor.listUndeterminedCommands());
     }
 
+    private static CheckpointEvent.@Nullable Saved readCheckpoint(SnapshotStore store) {
+        return new CheckpointStore(store, store.readRoots(), 0).readSavedCheckpoint();
+    }
+
     private static FileDisk openDisk(Path dataDirectory) {
         checkArgument(Files.isDirectory(dataDirectory), "%s is not a directory", dataDirectory);
         return FileDisk.openForReading(dataDirectory);
@@ -82,10 +89,13 @@ public final class SavedState {
         List<Message> records = new ArrayList<>();
         WriteAheadLog.read(disk, record -> records.addAll(decoder.decode(record).messages()));
         CoreConfig config = findOwner(disk, options, records);
-        List<byte[]> parts = new SnapshotStore(disk, config.identity()).read();
-        Snapshot snapshot = parts == null ? null : Snapshot.decodeParts(parts);
+        CheckpointEvent.Saved saved = readCheckpoint(new SnapshotStore(disk, config.identity()));
+        // The directory is closed before the execution.
+        Snapshot snapshot = saved == null
+                ? null
+                : saved.snapshot().withParts(List.copyOf(saved.snapshot().applierParts()));
         var replay = new LogReplay(
-                new ReplicaCore(config, snapshot, 0),
+                new ReplicaCore(config, saved, 0),
                 config.getReplicaCount(),
                 0,
                 config.heap().maxStoreBytes());

@@ -29,7 +29,7 @@ final class UnusedStorage {
         var hasState = new AtomicBoolean();
         try {
             WriteAheadLog.read(disk, bytes -> hasState.set(hasState.get() || !isStartOfRejoin(decoder.decode(bytes))));
-            return !hasState.get() && new SnapshotStore(disk).read() == null;
+            return !hasState.get() && new SnapshotStore(disk).readRoots().snapshot() == null;
         } catch (RuntimeException _) {
             // The files are damaged, or those of a cluster with another replicaCount.
             return false;

@@ -59,7 +59,7 @@ class HeapLimitTest {
 
     private final StoredReplica stored = new StoredReplica(1, 0, 1).initializeDisk();
     private final CoreConfig config = new ReplicaOptions(new UUID(0, 1), 3, 0, Path.of("unused"))
-            .createCoreConfig(new HeapBudget(0, MAX_STORE_BYTES, 0, 1 << 20, 1 << 20, 0));
+            .createCoreConfig(new HeapBudget(0, MAX_STORE_BYTES, 0, 1 << 20, 0));
     private long timestamp;
 
     @Test
@@ -213,8 +213,8 @@ class HeapLimitTest {
 
     private void assertOnlyLargerHeapOpens(String expectedMessage) {
         CoreConfig smallConfig = new ReplicaOptions(new UUID(0, 1), 3, 0, Path.of("unused"))
-                .createCoreConfig(new HeapBudget(0, MAX_STORE_BYTES, 0, 1000, 1000, 0)
-                        .withStoredLimits(new StoredLimits(3000, 3000)));
+                .createCoreConfig(
+                        new HeapBudget(0, MAX_STORE_BYTES, 0, 1000, 0).withStoredLimits(new StoredLimits(3000, 3000)));
         assertThatThrownBy(() -> ReplicaStorage.open(
                         stored.disk, stored.marker, smallConfig, StoredReplica.SEGMENT_BYTES, 1, new CommandCounter()))
                 .isInstanceOf(IllegalArgumentException.class)
@@ -231,7 +231,7 @@ class HeapLimitTest {
     private static Replica startReplica(ReplicaOptions options, long maxTableBytes) {
         return Replica.start(
                 options,
-                options.createCoreConfig(new HeapBudget(0, 1 << 30, 1 << 30, maxTableBytes, 1 << 30, 0)
+                options.createCoreConfig(new HeapBudget(0, 1 << 30, 1 << 30, maxTableBytes, 0)
                         .withStoredLimits(new StoredLimits(3 * maxTableBytes, 1 << 30))),
                 new CommandCounter(),
                 HungReplicaTest.createUnusedTransport(),

@@ -94,8 +94,7 @@ class SlowLaggardTest {
         Replica.initializeDataDirectory(options);
         replicas.add(Replica.start(
                 options,
-                options.createCoreConfig(
-                        new HeapBudget(HEAP_BYTES / 8, HEAP_BYTES / 4, 256L << 20, HEAP_BYTES / 2, 0, 0)),
+                options.createCoreConfig(new HeapBudget(HEAP_BYTES / 8, HEAP_BYTES / 4, 256L << 20, HEAP_BYTES / 2, 0)),
                 state,
                 Transports.createEmulated(new TransportOptions(clusterId, 0, index, addresses), emulation),
                 new ExecutionListener() {}));

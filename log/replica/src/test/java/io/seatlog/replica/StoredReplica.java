@@ -2,6 +2,10 @@ package io.seatlog.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.RecordLog;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeEncoder;
@@ -151,8 +155,11 @@ final class StoredReplica {
 
     void saveSnapshotAndTruncate() {
         long watermark = timestamp++;
-        storage.saveSnapshotUrgently(
-                new Snapshot(watermark, new TreeMap<>(), createBackup().parts()));
+        var checkpoint = new Checkpoint(
+                new Snapshot(watermark, new TreeMap<>(), List.of()),
+                RecordLog.EMPTY,
+                storage.snapshotStore().writeChunks(createBackup().parts(), WritePace.URGENT));
+        storage.runCheckpointTask(new CheckpointTask.Save(checkpoint, true), WritePace.URGENT);
         syncRecord(new Message.SnapshotSaved(watermark), createCurrentState(StoredTime.UNKNOWN));
         writeMarker();
         storage.truncateLog(watermark);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sequence increases with each write of the manifest
  */
 record ManifestCopy(int version, long owner, long directoryId, long sequence, ByteBuffer content) {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
 
     private static final int MAGIC = 0x534c4f47; // "SLOG"
     private static final int HEADER_BYTES = 4 * Integer.BYTES;
@@ -43,7 +43,7 @@ record ManifestCopy(int version, long owner, long directoryId, long sequence, By
         ByteBuffer body = ByteBuffer.wrap(Arrays.copyOfRange(bytes, HEADER_BYTES, HEADER_BYTES + length));
         return switch (version) {
             case 1 -> new ManifestCopy(version, 0, 0, 0, body);
-            case FORMAT_VERSION ->
+            case 2, FORMAT_VERSION ->
                 new ManifestCopy(version, body.getLong(), body.getLong(), body.getLong(), body.slice());
             default -> throw new UnsupportedFormatException(disk + ": " + name, version, FORMAT_VERSION);
         };

@@ -2,35 +2,62 @@ package io.seatlog.storage;
 
 import static io.seatlog.storage.StorageFiles.SNAPSHOT_DATA;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.MapMaker;
+import io.seatlog.command.CheckedParts;
+import io.seatlog.command.PartVerifier;
+import io.seatlog.command.chunk.Chunk;
+import io.seatlog.command.chunk.ChunkStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntConsumer;
-import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Holds one snapshot, a list of immutable byte arrays, and replaces it atomically. One thread uses it, which may differ from
- * the log's. After a failed save every later save throws {@link StorageException}.
- *
- * <p>New parts go into free blocks of one data file, and a manifest then switches to them (journal/snapshot-layout.md).
+ * The chunks of a replica's snapshots, in one data file. New chunks go into free blocks, and a manifest then switches to them
+ * (journal/snapshot-layout.md). After a failed write, every later one throws {@link StorageException}.
  */
-public final class SnapshotStore {
+public final class SnapshotStore implements ChunkStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStore.class);
+
     // Old and new snapshot together need at most twice the size of one. Beyond three times, the file shrinks.
     private static final int MAX_SIZE_FACTOR = 3;
     private static final long SHRINK_STEP_BYTES = 4 << 20;
-    private static final long MAX_SHRINK_BYTES_PER_SAVE = 256 << 20;
+    private static final long MAX_SHRINK_BYTES_PER_COMMIT = 256 << 20;
+    private static final int BATCH_BYTES = 16 << 20;
+    private static final int SAVE_BATCH_PART_COUNT = 256;
 
     private final Disk disk;
     private final Manifest manifest;
+    private final PartWriter writer;
     private final FailureLatch failureLatch = new FailureLatch("the snapshot store");
-    private boolean isManifestRead;
+    private final Map<Chunk, StoredPart> locations = new ConcurrentHashMap<>();
+    private final Set<Chunk> damagedChunks = ConcurrentHashMap.newKeySet();
+
+    /** Blocks are freed under the write lock, so that no reader has their location. */
+    private final ReadWriteLock blockLock = new ReentrantReadWriteLock();
+
+    /** Weak keys compare by identity, and do not keep arrays in memory that the caller has replaced. */
+    private final Map<byte[], Chunk> chunksByArray =
+            new MapMaker().concurrencyLevel(1).weakKeys().makeMap();
+
+    private @Nullable Roots openedRoots;
     private boolean isWritable;
-    private List<StoredPart> storedParts = List.of();
-    private Map<byte[], StoredPart> locations = createLocationMap();
+    private boolean hasDataFile;
 
     /** Creates a store for the snapshot of any owner. */
     public SnapshotStore(Disk disk) {
@@ -40,7 +67,30 @@ public final class SnapshotStore {
     /** @param owner identifies the user of the directory, and is stored in it */
     public SnapshotStore(Disk disk, long owner) {
         this.disk = disk;
-        this.manifest = new Manifest(disk, StorageFiles.SNAPSHOT_PREFIX, owner);
+        manifest = new Manifest(disk, StorageFiles.SNAPSHOT_PREFIX, owner);
+        writer = new PartWriter(disk);
+    }
+
+    /**
+     * Reads the manifest, and verifies all chunks. Changes no file.
+     *
+     * @throws CorruptedStorageException if the snapshot is damaged, or the files are from two directories
+     * @throws UnsupportedFormatException if a newer release wrote the snapshot
+     * @throws IllegalStateException if a file has another owner
+     */
+    public Roots readRoots() {
+        return openRoots((_, _) -> {});
+    }
+
+    /** Like {@link #readRoots}, but returns the contents of the snapshot's chunks, or null if there is no snapshot. */
+    public @Nullable List<byte[]> read() {
+        Map<Chunk, byte[]> contents = new HashMap<>();
+        List<Chunk> snapshot = openRoots(contents::put).snapshot();
+        return snapshot == null
+                ? null
+                : snapshot.stream()
+                        .map(chunk -> Objects.requireNonNull(contents.get(chunk)))
+                        .toList();
     }
 
     /** {@link #read}, then {@link #startWriting}. */
@@ -50,123 +100,225 @@ public final class SnapshotStore {
         return parts;
     }
 
-    /**
-     * Returns the parts of the last saved snapshot, or null if none was saved. Changes no file.
-     *
-     * @throws CorruptedStorageException if the snapshot is damaged, or the files are from two directories
-     * @throws UnsupportedFormatException if a newer release wrote the snapshot
-     * @throws IllegalStateException if a file has another owner
-     */
-    public @Nullable List<byte[]> read() {
-        return read(_ -> {});
-    }
-
-    /** Like {@link #read()}. {@code sizeCheck} gets the bytes of all parts before any is in memory, and may throw. */
-    public @Nullable List<byte[]> read(LongConsumer sizeCheck) {
-        if (!readManifest()) {
-            return null;
-        }
-        sizeCheck.accept(storedParts.stream().mapToLong(StoredPart::getLength).sum());
-        List<byte[]> parts = PartReader.readParts(disk, storedParts);
-        for (int index = 0; index < parts.size(); index++) {
-            if (StoredPart.computeChecksum(parts.get(index))
-                    != storedParts.get(index).checksum()) {
-                throw describeDamage("has a wrong checksum in part " + index);
-            }
-            locations.put(parts.get(index), storedParts.get(index));
-        }
-        return parts;
-    }
-
-    /** Makes the stored snapshot durable, and stores the owner. Call it before the log's {@code startWriting}. */
+    /** Makes the stored snapshot durable, migrates it and stores the owner. Call it before the log's {@code startWriting}. */
     public void startWriting() {
-        if (!isManifestRead) {
-            readManifest();
-        }
-        if (!storedParts.isEmpty()) {
+        Roots roots = openedRoots == null ? readRoots() : openedRoots;
+        if (!locations.isEmpty()) {
             // A copied file may be unsynced.
             disk.sync(SNAPSHOT_DATA);
+            hasDataFile = true;
         }
         manifest.repairCopies();
+        if (manifest.getVersion() < ChunkIndex.FIRST_FORMAT_VERSION) {
+            manifest.write(new ChunkIndex(roots, locations).encodeIndex());
+        }
         manifest.storeOwner();
+        writer.retainParts(locations.values());
         isWritable = true;
     }
 
-    /**
-     * Replaces the snapshot, durably on return. An array that the previous {@code save} or {@link #load} also had, by
-     * identity, is not written again, so arrays must never be modified.
-     */
+    /** Replaces the snapshot with {@code parts}, durably on return, and deletes all other chunks. */
     public void save(List<byte[]> parts) {
-        save(parts, () -> {});
+        save(parts, WritePace.UNTHROTTLED);
     }
 
-    /** Like {@link #save(List)}. {@code throttle} runs before each write of parts, and may block to delay it. */
-    public void save(List<byte[]> parts, Runnable throttle) {
-        save(parts, throttle, _ -> {});
+    /** Like {@link #save(List)}. The parts are accessed once and in order, so they need not fit into the heap. */
+    public void save(List<byte[]> parts, WritePace pace) {
+        List<Chunk> chunks = new ArrayList<>();
+        PartVerifier verifier = CheckedParts.getVerifier(parts);
+        for (List<byte[]> batch : Lists.partition(parts, SAVE_BATCH_PART_COUNT)) {
+            int start = chunks.size();
+            chunks.addAll(writeChunks(new CheckedParts(batch, index -> verifier.verifyPart(start + index)), pace));
+        }
+        commitRoots(new Roots(chunks, List.of()), List.of(), pace);
     }
 
-    /** {@code verifier} gets the index of each part that was written. If it throws, the previous snapshot stays. */
-    public void save(List<byte[]> parts, Runnable throttle, IntConsumer verifier) {
-        failureLatch.runGuarded(() -> replaceSnapshot(parts, false, throttle, verifier));
+    @Override
+    public boolean hasChunk(Chunk chunk) {
+        return locations.containsKey(chunk) && !damagedChunks.contains(chunk);
     }
 
-    public void saveUrgently(List<byte[]> parts) {
-        saveUrgently(parts, _ -> {});
+    @Override
+    public @Nullable List<byte[]> readChunks(List<Chunk> chunks) {
+        blockLock.readLock().lock();
+        try {
+            List<byte[]> contents = new ArrayList<>();
+            if (chunks.stream().allMatch(this::hasChunk)) {
+                readIntactChunks(chunks, (_, content) -> contents.add(content));
+            }
+            return contents.size() == chunks.size() ? contents : null;
+        } finally {
+            blockLock.readLock().unlock();
+        }
     }
 
-    /**
-     * Like {@link #save}, but in larger steps: it finishes sooner, and delays log syncs on the same disk for longer. It may
-     * be the last save, so it also rewrites an array that a fault has changed in memory.
-     */
-    public void saveUrgently(List<byte[]> parts, IntConsumer verifier) {
-        failureLatch.runGuarded(() -> replaceSnapshot(parts, true, () -> {}, verifier));
+    @Override
+    public List<Chunk> writeChunks(List<byte[]> contents, WritePace pace) {
+        List<Chunk> chunks = new ArrayList<>(contents.size());
+        failureLatch.runGuarded(() -> {
+            prepareWrites();
+            Map<Chunk, byte[]> newContents = new LinkedHashMap<>();
+            var hashedIndexes = new BitSet();
+            for (byte[] content : contents) {
+                if (pace.isUrgent()) {
+                    chunksByArray.remove(content);
+                }
+                Chunk chunk = chunksByArray.get(content);
+                if (chunk == null || !hasChunk(chunk)) {
+                    chunk = Chunk.identifyContent(content);
+                    chunksByArray.put(content, chunk);
+                    hashedIndexes.set(chunks.size());
+                }
+                chunks.add(chunk);
+                if (!hasChunk(chunk)) {
+                    newContents.put(chunk, content);
+                }
+            }
+            storeContents(newContents, pace);
+            hashedIndexes.stream().forEach(CheckedParts.getVerifier(contents)::verifyPart);
+        });
+        return chunks;
     }
 
-    private void replaceSnapshot(List<byte[]> parts, boolean isUrgent, Runnable throttle, IntConsumer verifier) {
+    @Override
+    public void commitRoots(Roots roots, Collection<Chunk> pinned, WritePace pace) {
+        failureLatch.runGuarded(() -> {
+            prepareWrites();
+            Set<Chunk> retained = new HashSet<>(pinned);
+            retained.addAll(Objects.requireNonNullElse(roots.snapshot(), List.of()));
+            retained.addAll(roots.download());
+            long maxFileBytes = MAX_SIZE_FACTOR
+                    * retained.stream()
+                            .mapToLong(chunk -> Blocks.roundUp(chunk.byteCount(), disk.getBlockBytes()))
+                            .sum();
+            moveChunksAbove(maxFileBytes, retained, pace);
+            writer.syncParts();
+            manifest.write(new ChunkIndex(roots, locations).encodeIndex());
+            blockLock.writeLock().lock();
+            try {
+                locations.keySet().retainAll(retained);
+                damagedChunks.retainAll(retained);
+            } finally {
+                blockLock.writeLock().unlock();
+            }
+            writer.retainParts(locations.values());
+            shrinkDataFile(Math.max(maxFileBytes, findEnd(locations.values())));
+        });
+    }
+
+    private Roots openRoots(BiConsumer<Chunk, byte[]> onContent) {
+        ByteBuffer content = manifest.readContent();
+        Roots roots;
+        if (manifest.getVersion() >= ChunkIndex.FIRST_FORMAT_VERSION || !content.hasRemaining()) {
+            ChunkIndex index = ChunkIndex.decodeIndex(content);
+            roots = index.roots();
+            checkDataFile(index.locations().values());
+            locations.putAll(index.locations());
+            readIntactChunks(roots.download(), (_, _) -> {});
+            List<Chunk> snapshot = Objects.requireNonNullElse(roots.snapshot(), List.of());
+            readIntactChunks(snapshot, onContent);
+            for (int partIndex = 0; partIndex < snapshot.size(); partIndex++) {
+                if (!hasChunk(snapshot.get(partIndex))) {
+                    throw describeWrongChecksum(partIndex);
+                }
+            }
+        } else {
+            roots = new Roots(identifyParts(StoredPart.decodeAll(content), onContent), List.of());
+        }
+        openedRoots = roots;
+        return roots;
+    }
+
+    /** Migrates from format 1 or 2, whose parts have no names. They stay in their blocks. */
+    private List<Chunk> identifyParts(List<StoredPart> parts, BiConsumer<Chunk, byte[]> onContent) {
+        checkDataFile(parts);
+        List<Chunk> chunks = new ArrayList<>();
+        readInBatches(parts, (partIndex, content) -> {
+            if (content == null) {
+                throw describeWrongChecksum(partIndex);
+            }
+            chunks.add(Chunk.identifyContent(content));
+            locations.put(chunks.getLast(), parts.get(partIndex));
+            onContent.accept(chunks.getLast(), content);
+        });
+        return chunks;
+    }
+
+    /** Passes on the content of each intact chunk, in order, and marks the others as damaged. */
+    private void readIntactChunks(List<Chunk> chunks, BiConsumer<Chunk, byte[]> onContent) {
+        List<StoredPart> parts = chunks.stream()
+                .map(chunk -> Objects.requireNonNull(locations.get(chunk)))
+                .toList();
+        readInBatches(parts, (index, content) -> {
+            if (content != null) {
+                onContent.accept(chunks.get(index), content);
+            } else if (damagedChunks.add(chunks.get(index))) {
+                LOGGER.warn(
+                        "{}: {} has a damaged chunk at {}",
+                        disk,
+                        SNAPSHOT_DATA,
+                        parts.get(index).extents());
+            }
+        });
+    }
+
+    private interface PartConsumer {
+        void acceptPart(int index, byte @Nullable [] content);
+    }
+
+    private void readInBatches(List<StoredPart> parts, PartConsumer consumer) {
+        for (int start = 0, end = 0; start < parts.size(); start = end) {
+            for (long byteCount = 0; end < parts.size() && byteCount < BATCH_BYTES; end++) {
+                byteCount += parts.get(end).getLength();
+            }
+            List<byte @Nullable []> contents = PartReader.readParts(disk, SNAPSHOT_DATA, parts.subList(start, end));
+            for (int index = start; index < end; index++) {
+                consumer.acceptPart(index, contents.get(index - start));
+            }
+        }
+    }
+
+    private void prepareWrites() {
         if (!isWritable) {
             startWriting();
         }
-        if (storedParts.isEmpty()) {
+        if (!hasDataFile) {
             disk.create(SNAPSHOT_DATA);
             disk.syncDirectory();
+            hasDataFile = true;
         }
-        long maxFileBytes = MAX_SIZE_FACTOR * sumPaddedBytes(parts.stream());
-        // A part near the end of a mostly free file is rewritten, so that the file can shrink.
-        locations.values().removeIf(location -> location.getEnd() > maxFileBytes);
-        if (isUrgent) {
-            locations
-                    .entrySet()
-                    .removeIf(entry -> StoredPart.computeChecksum(entry.getKey())
-                            != entry.getValue().checksum());
-        }
-        long newBytes = sumPaddedBytes(parts.stream().filter(part -> !locations.containsKey(part)));
-        var writer = new PartWriter(disk, storedParts, newBytes, isUrgent, throttle);
-        List<StoredPart> newParts = new ArrayList<>(parts.size());
-        Map<byte[], StoredPart> newLocations = createLocationMap();
-        for (byte[] part : parts) {
-            StoredPart location = locations.get(part);
-            if (location == null) {
-                location = writer.writePart(part);
-                verifier.accept(newParts.size());
-            }
-            newParts.add(location);
-            newLocations.put(part, location);
-        }
-        writer.flush();
-        manifest.write(StoredPart.encodeAll(newParts));
-        storedParts = newParts;
-        locations = newLocations;
-        shrinkDataFile(Math.max(maxFileBytes, getRequiredFileBytes()));
     }
 
-    private long sumPaddedBytes(Stream<byte[]> parts) {
-        return parts.mapToLong(part -> Blocks.roundUp(part.length, disk.getBlockBytes()))
-                .sum();
+    private void storeContents(Map<Chunk, byte[]> contents, WritePace pace) {
+        List<StoredPart> parts = writer.writeParts(List.copyOf(contents.values()), pace);
+        int index = 0;
+        for (Chunk chunk : contents.keySet()) {
+            locations.put(chunk, parts.get(index++));
+            damagedChunks.remove(chunk);
+        }
+    }
+
+    /** Rewrites chunks near the end of a mostly free file, the last ones first, so that the file can shrink. */
+    private void moveChunksAbove(long offset, Set<Chunk> retained, WritePace pace) {
+        List<Chunk> candidates = locations.entrySet().stream()
+                .filter(entry -> entry.getValue().getEnd() > offset && retained.contains(entry.getKey()))
+                .sorted((first, second) -> Long.compare(
+                        second.getValue().getEnd(), first.getValue().getEnd()))
+                .map(Map.Entry::getKey)
+                .toList();
+        long movedBytes = 0;
+        for (Chunk chunk : candidates) {
+            readIntactChunks(List.of(chunk), (_, content) -> storeContents(Map.of(chunk, content), pace));
+            movedBytes += chunk.byteCount();
+            if (movedBytes >= MAX_SHRINK_BYTES_PER_COMMIT) {
+                return;
+            }
+        }
     }
 
     private void shrinkDataFile(long targetBytes) {
         long size = disk.getSize(SNAPSHOT_DATA);
-        long finalSize = Math.max(targetBytes, size - MAX_SHRINK_BYTES_PER_SAVE);
+        long finalSize = Math.max(targetBytes, size - MAX_SHRINK_BYTES_PER_COMMIT);
         while (size > finalSize) {
             size = Math.max(finalSize, size - SHRINK_STEP_BYTES);
             disk.setSize(SNAPSHOT_DATA, size);
@@ -174,33 +326,28 @@ public final class SnapshotStore {
         }
     }
 
-    /** Returns whether a snapshot exists. */
-    private boolean readManifest() {
-        ByteBuffer content = manifest.readContent();
-        boolean exists = content.hasRemaining();
-        storedParts = exists ? StoredPart.decodeAll(content) : List.of();
-        locations = createLocationMap();
-        if (exists && !disk.listFiles().contains(SNAPSHOT_DATA)) {
+    private void checkDataFile(Collection<StoredPart> parts) {
+        if (parts.isEmpty()) {
+            return;
+        }
+        if (!disk.listFiles().contains(SNAPSHOT_DATA)) {
             throw describeDamage("is missing");
         }
-        if (exists && disk.getSize(SNAPSHOT_DATA) < getRequiredFileBytes()) {
+        if (disk.getSize(SNAPSHOT_DATA) < findEnd(parts)) {
             throw describeDamage(
-                    "is truncated to %d of %d bytes".formatted(disk.getSize(SNAPSHOT_DATA), getRequiredFileBytes()));
+                    "is truncated to %d of %d bytes".formatted(disk.getSize(SNAPSHOT_DATA), findEnd(parts)));
         }
-        isManifestRead = true;
-        return exists;
     }
 
-    private long getRequiredFileBytes() {
-        return storedParts.stream().mapToLong(StoredPart::getEnd).max().orElse(0);
+    private static long findEnd(Collection<StoredPart> parts) {
+        return parts.stream().mapToLong(StoredPart::getEnd).max().orElse(0);
+    }
+
+    private CorruptedStorageException describeWrongChecksum(int partIndex) {
+        return describeDamage("is unreadable or has a wrong checksum in part " + partIndex);
     }
 
     private CorruptedStorageException describeDamage(String problem) {
         return new CorruptedStorageException(disk + ": " + SNAPSHOT_DATA + " " + problem);
-    }
-
-    // Weak keys compare by identity, and do not keep arrays in memory that the caller has replaced.
-    private static Map<byte[], StoredPart> createLocationMap() {
-        return new MapMaker().concurrencyLevel(1).weakKeys().makeMap();
     }
 }

@@ -19,18 +19,7 @@ record StoredPart(int checksum, List<Extent> extents) {
         return (int) crc.getValue();
     }
 
-    static byte[] encodeAll(List<StoredPart> parts) {
-        int extentCount = parts.stream().mapToInt(part -> part.extents.size()).sum();
-        ByteBuffer target = ByteBuffer.allocate(
-                Integer.BYTES + parts.size() * 2 * Integer.BYTES + extentCount * (Long.BYTES + Integer.BYTES));
-        target.putInt(parts.size());
-        for (StoredPart part : parts) {
-            target.putInt(part.checksum).putInt(part.extents.size());
-            part.extents.forEach(extent -> target.putLong(extent.offset).putInt(extent.length));
-        }
-        return target.array();
-    }
-
+    /** Reads a snapshot manifest of format 1 or 2. */
     static List<StoredPart> decodeAll(ByteBuffer source) {
         List<StoredPart> parts = new ArrayList<>();
         for (int partCount = source.getInt(); partCount > 0; partCount--) {

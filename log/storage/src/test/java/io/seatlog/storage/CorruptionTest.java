@@ -96,10 +96,10 @@ class CorruptionTest {
     @ParameterizedTest
     @ValueSource(strings = {StorageFiles.WAL_PREFIX, StorageFiles.SNAPSHOT_PREFIX})
     void reportsANewerFormatVersionAsSuch(String prefix) {
-        new ManifestCopy(3, 0, 0, 0, ByteBuffer.allocate(3)).writeFile(disk, prefix + "manifest-0");
+        new ManifestCopy(4, 0, 0, 0, ByteBuffer.allocate(3)).writeFile(disk, prefix + "manifest-0");
         assertThatThrownBy(() -> assertIntact(disk))
                 .isInstanceOf(UnsupportedFormatException.class)
-                .hasMessageContainingAll(prefix + "manifest-0", "format version 3");
+                .hasMessageContainingAll(prefix + "manifest-0", "format version 4");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.seatlog.storage.TestData.createBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seatlog.command.chunk.ChunkStore.WritePace;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,7 @@ class SnapshotStoreTest {
         store.save(parts);
         parts.get(1)[7] ^= 1;
 
-        store.saveUrgently(parts);
+        store.save(parts, WritePace.URGENT);
 
         assertThat(new SnapshotStore(disk).load()).containsExactlyElementsOf(parts);
     }
@@ -68,7 +69,7 @@ class SnapshotStoreTest {
         List<byte[]> parts = createParts(0, 200);
         store.save(parts);
         var otherDisk = new SimulatedDisk(2);
-        new SnapshotStore(otherDisk).saveUrgently(parts);
+        new SnapshotStore(otherDisk).save(parts, WritePace.URGENT);
         assertThat(otherDisk.getOperationCount()).isLessThan(disk.getOperationCount() / 5);
         otherDisk.crash();
         assertThat(new SnapshotStore(otherDisk).load()).containsExactlyElementsOf(parts);
@@ -77,7 +78,7 @@ class SnapshotStoreTest {
     @Test
     void throttleRunsBetweenTheWritesOfASave() {
         List<Long> operationCounts = new ArrayList<>();
-        store.save(createParts(0, 10), () -> operationCounts.add(disk.getOperationCount()));
+        store.save(createParts(0, 10), new WritePace(false, () -> operationCounts.add(disk.getOperationCount())));
         assertThat(operationCounts).hasSize(5).doesNotHaveDuplicates();
     }
 

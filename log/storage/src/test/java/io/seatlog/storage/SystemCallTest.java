@@ -3,6 +3,7 @@ package io.seatlog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.seatlog.command.chunk.ChunkStore.WritePace;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,7 +53,7 @@ class SystemCallTest {
                 var store = new SnapshotStore(disk);
                 store.save(List.of(new byte[100_000]));
                 reportReturn("save");
-                store.saveUrgently(List.of(new byte[100]));
+                store.save(List.of(new byte[100]), WritePace.URGENT);
                 reportReturn("urgent save");
             }
             reportReturn("close");

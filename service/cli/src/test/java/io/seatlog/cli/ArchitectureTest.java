@@ -35,7 +35,7 @@ class ArchitectureTest {
             entry("command", Set.of()),
             entry("api", Set.of()),
             entry("config", Set.of("storage", "core")),
-            entry("storage", Set.of()),
+            entry("storage", Set.of("command")),
             entry("transport", Set.of("storage")),
             entry("seats", Set.of("command")),
             entry("catalog", Set.of("command", "seats")),

@@ -1,5 +1,9 @@
 package io.seatlog.simulator;
 
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.LogPosition;
@@ -7,6 +11,7 @@ import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.DurableStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the checkers what a replica syncs, and applies the planted bugs that concern storage. */
 final class ObservedStore implements DurableStore {
@@ -53,13 +58,17 @@ final class ObservedStore implements DurableStore {
 
     /** Nothing can block in virtual time, so there is no throttle. */
     @Override
-    public void saveSnapshot(Snapshot snapshot, Runnable throttle) {
-        store.saveSnapshot(rewriteSnapshot(snapshot), () -> {});
-    }
-
-    @Override
-    public void saveSnapshotUrgently(Snapshot snapshot) {
-        store.saveSnapshotUrgently(rewriteSnapshot(snapshot));
+    public @Nullable CheckpointEvent runCheckpointTask(CheckpointTask task, WritePace pace) {
+        var unthrottled = new WritePace(pace.isUrgent(), () -> {});
+        if (!(task instanceof CheckpointTask.Save(Checkpoint checkpoint, boolean isForced))) {
+            return store.runCheckpointTask(task, unthrottled);
+        }
+        var rewritten = new CheckpointTask.Save(checkpoint.withHeader(rewriteSnapshot(checkpoint.header())), isForced);
+        return store.runCheckpointTask(rewritten, unthrottled) instanceof CheckpointEvent.Saved saved
+                ? new CheckpointEvent.Saved(
+                        checkpoint,
+                        checkpoint.header().withParts(saved.snapshot().applierParts()))
+                : new CheckpointEvent.NotSaved(checkpoint);
     }
 
     private Snapshot rewriteSnapshot(Snapshot snapshot) {

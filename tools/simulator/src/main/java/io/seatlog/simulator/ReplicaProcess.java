@@ -6,6 +6,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
+import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
@@ -245,8 +246,10 @@ final class ReplicaProcess implements Environment, History.Target {
     }
 
     private Snapshot readSnapshot(CoreConfig config) {
-        return Snapshot.decodeParts(
-                Objects.requireNonNull(new SnapshotStore(machine.disk.copy(), config.identity()).read()));
+        var store = new SnapshotStore(machine.disk.copy(), config.identity());
+        return Objects.requireNonNull(
+                        new CheckpointStore(store, store.readRoots(), config.self()).readSavedCheckpoint())
+                .snapshot();
     }
 
     private SimulatedTransport createTransport() {

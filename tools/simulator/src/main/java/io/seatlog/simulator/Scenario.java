@@ -159,14 +159,7 @@ record Scenario(
                 maxBatchCommands,
                 lookahead,
                 snapshotIntervalMicros,
-                // Every other replica has room for only one snapshot in transfer.
-                new HeapBudget(
-                        retentionBytes,
-                        getMaxStoreBytes(),
-                        256L << 20,
-                        1L << 40,
-                        replica % 2 == 0 ? 0 : Long.MAX_VALUE,
-                        0),
+                new HeapBudget(retentionBytes, getMaxStoreBytes(), 256L << 20, 1L << 40, 0),
                 ADMISSION_HEADROOM,
                 admissionStep,
                 filterBits);

@@ -5,6 +5,7 @@ import io.seatlog.applier.CommandApplier;
 import io.seatlog.applier.OrderedBatch;
 import io.seatlog.command.Batch;
 import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.model.CoreConfig;
@@ -32,7 +33,10 @@ public final class Executor {
     /** Large results can fill the table between two expiries. */
     private static final long MAX_UNMEASURED_RESULT_BYTES = 1 << 20;
 
+    private static final long MAX_CAPTURE_CREDIT_BYTES = 16 << 20;
+
     private final CoreConfig config;
+    private final StateMachine stateMachine;
     private final CommandApplier applier;
     private final ExecutionListener listener;
     private final Consumer<ExecutorOutput> output;
@@ -54,6 +58,8 @@ public final class Executor {
     private EarlyExecutionFilter filter;
     private RetryJoiner joiner;
     private RetryJoiner queueJoiner;
+    private @Nullable RecordCapture capture;
+    private long slicedCommandCount;
     private long firstQueuedSequence;
     private long watermark;
     private long storedThrough;
@@ -78,6 +84,7 @@ public final class Executor {
             Consumer<ExecutorOutput> output,
             java.util.concurrent.Executor tableExecutor) {
         this.config = config;
+        this.stateMachine = stateMachine;
         this.listener = listener;
         this.output = output;
         ownResults = new OwnResults(config.retryWindowMicros(), output);
@@ -123,14 +130,13 @@ public final class Executor {
                         new RetryJoiner.Attempt(sequence, commands, timestamp, () -> sequence < firstQueuedSequence));
             case ExecutorInput.RetriesDequeued(long firstSequence) -> firstQueuedSequence = firstSequence;
             case ExecutorInput.CaptureSnapshot _ ->
-                output.accept(new ExecutorOutput.SnapshotCaptured(new Snapshot(
-                        watermark,
-                        new TreeMap<>(executedCommands),
-                        accumulator.getSums(),
-                        accumulator.copyPartialSums(),
-                        accumulator.getRetainedSums(),
-                        EpochState.FIRST,
-                        applier.captureSnapshot())));
+                output.accept(new ExecutorOutput.SnapshotCaptured(createSnapshot(applier.captureSnapshot())));
+            case ExecutorInput.StartCapture(CapturePlan plan) -> startCapture(plan);
+            case ExecutorInput.ContinueCapture(long captureId, long byteCount) -> {
+                if (capture != null) {
+                    capture.addCredit(captureId, byteCount);
+                }
+            }
             case ExecutorInput.RestoreSnapshot(Snapshot snapshot) -> restoreSnapshot(snapshot);
             case ExecutorInput.RaiseSumOrigin(long origin) -> accumulator.raiseOrigin(origin);
             case ExecutorInput.RetainSums retain -> accumulator.retainSums(retain.reportedCheckpoints());
@@ -166,6 +172,51 @@ public final class Executor {
                 graph.getLargestComponentSize(),
                 deduplicationBytes,
                 accumulator.getSums()));
+    }
+
+    /** Writes one slice of the capture in progress, and returns whether another can follow without any input. */
+    public boolean continueCapture() {
+        if (capture == null) {
+            return false;
+        }
+        boolean isComplete = capture.writeSlice(watermark, getHorizon(), executedCommandCount - slicedCommandCount);
+        slicedCommandCount = executedCommandCount;
+        if (isComplete) {
+            reportPart(capture.createCut(createSnapshot(applier.captureTable())));
+            capture = null;
+        }
+        return capture != null && capture.hasCredit();
+    }
+
+    private void startCapture(CapturePlan plan) {
+        if (stateMachine instanceof IncrementalStateMachine incremental) {
+            long creditBytes = Math.clamp(config.heap().maxQueuedBytes() / 2, 1, MAX_CAPTURE_CREDIT_BYTES);
+            capture =
+                    new RecordCapture(plan, incremental.getRecordTables(), getHorizon(), creditBytes, this::reportPart);
+            slicedCommandCount = executedCommandCount;
+        } else {
+            reportPart(new CapturedPart.Cut(
+                    plan.captureId(), createSnapshot(applier.captureSnapshot()), 0, true, getHorizon()));
+        }
+    }
+
+    private void reportPart(CapturedPart part) {
+        output.accept(new ExecutorOutput.PartCaptured(part));
+    }
+
+    private long getHorizon() {
+        return Snapshot.findHorizon(watermark, executedCommands);
+    }
+
+    private Snapshot createSnapshot(List<byte[]> parts) {
+        return new Snapshot(
+                watermark,
+                new TreeMap<>(executedCommands),
+                accumulator.getSums(),
+                accumulator.copyPartialSums(),
+                accumulator.getRetainedSums(),
+                EpochState.FIRST,
+                parts);
     }
 
     /** A backlog can take seconds, during which the listener would otherwise see no watermark. */
@@ -264,6 +315,7 @@ public final class Executor {
     }
 
     private void restoreSnapshot(Snapshot snapshot) {
+        capture = null;
         applier.restoreSnapshot(snapshot.applierParts());
         measureTable();
         accumulator.restoreSnapshot(snapshot);

@@ -38,7 +38,14 @@ public sealed interface ExecutorInput {
     /** No {@link RetryQueued} below {@code firstSequence} waits any longer. */
     record RetriesDequeued(long firstSequence) implements ExecutorInput {}
 
+    /** Requests a copy of the whole state at once. */
     record CaptureSnapshot() implements ExecutorInput {}
+
+    /** Requests the {@link CapturedPart}s of a checkpoint. Ends an earlier capture, as {@link RestoreSnapshot} does. */
+    record StartCapture(CapturePlan plan) implements ExecutorInput {}
+
+    /** That many bytes of the capture have left the heap. */
+    record ContinueCapture(long captureId, long byteCount) implements ExecutorInput {}
 
     /** Replaces all state. Every instance above the snapshot's watermark is delivered again afterwards. */
     record RestoreSnapshot(Snapshot snapshot) implements ExecutorInput {}

@@ -33,5 +33,7 @@ public sealed interface ExecutorOutput {
     /** The preceding {@link Progress} reflects every input before an {@link ExecutorInput.Flush}. */
     record Flushed() implements ExecutorOutput {}
 
+    record PartCaptured(CapturedPart part) implements ExecutorOutput {}
+
     record SnapshotCaptured(Snapshot snapshot) implements ExecutorOutput {}
 }

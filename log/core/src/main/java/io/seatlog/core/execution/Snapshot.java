@@ -72,29 +72,15 @@ public record Snapshot(
                 : resultSums;
     }
 
-    public long countBytes() {
-        return applierParts.stream().mapToLong(part -> part.length).sum();
-    }
-
     /** Returns the timestamp above which this snapshot reflects no command. */
     public long getHorizon() {
         return findHorizon(watermark, executedCommands);
     }
 
-    private static long findHorizon(long watermark, NavigableMap<InstanceId, BitSet> executedCommands) {
+    static long findHorizon(long watermark, NavigableMap<InstanceId, BitSet> executedCommands) {
         return executedCommands.isEmpty()
                 ? watermark
                 : executedCommands.lastKey().timestamp();
-    }
-
-    /**
-     * Verifies the check values of one of the {@link #encodeParts} of a captured snapshot. Call it after the part has been
-     * copied, and before the copy is committed or sent.
-     */
-    public void verifyEncodedPart(int partIndex) {
-        if (partIndex > 0) {
-            CheckedParts.getVerifier(applierParts).verifyPart(partIndex - 1);
-        }
     }
 
     /** Returns the form for disk and wire: a header, followed by {@link #applierParts}. */

@@ -13,7 +13,6 @@ import io.seatlog.applier.CommandApplier;
  * @param reserveBytes what a full laggard may store beyond that, while a quorum needs its votes
  * @param maxQueuedBytes what waits between the stages
  * @param maxDeduplicationBytes all replicas refuse commands while the deduplication table is larger
- * @param maxSnapshotBytes the snapshots that are being sent to peers or received
  * @param maxResultBytes the largest result of one command
  * @param storedLimits what a start accepts from the data directory
  */
@@ -23,7 +22,6 @@ public record HeapBudget(
         long reserveBytes,
         long maxQueuedBytes,
         long maxDeduplicationBytes,
-        long maxSnapshotBytes,
         int maxResultBytes,
         StoredLimits storedLimits) {
     /** Class data, the early execution filter, the log's buffers and the results of one step of the executor. */
@@ -31,8 +29,8 @@ public record HeapBudget(
 
     private static final long MIN_SHARED_BYTES = 128L << 20;
 
-    /** The live state, the snapshot that is being saved, and the one that is being sent or received. */
-    private static final int STATE_COPY_COUNT = 3;
+    /** A capture keeps the table's chunks until they are written, by when up to the table divided by this has expired. */
+    private static final int CAPTURED_TABLE_DIVISOR = 4;
 
     /** The garbage collector needs free memory beside the live data. */
     private static final int COLLECTOR_DIVISOR = 8;
@@ -73,7 +71,6 @@ public record HeapBudget(
             long maxStoreBytes,
             long maxQueuedBytes,
             long maxDeduplicationBytes,
-            long maxSnapshotBytes,
             int maxResultBytes) {
         this(
                 retentionBytes,
@@ -81,7 +78,6 @@ public record HeapBudget(
                 MIN_RESERVE_BYTES,
                 maxQueuedBytes,
                 maxDeduplicationBytes,
-                maxSnapshotBytes,
                 maxResultBytes,
                 StoredLimits.UNLIMITED);
     }
@@ -93,34 +89,27 @@ public record HeapBudget(
                 reserveBytes,
                 maxQueuedBytes,
                 maxDeduplicationBytes,
-                maxSnapshotBytes,
                 maxResultBytes,
                 limits);
     }
 
     /**
-     * @param paddingBytes the heap that the collector leaves unused beside the parts of one snapshot
+     * @param stateBytes the state machine, with any copy that it makes for a snapshot
      * @param listenerBytes see {@link io.seatlog.command.ExecutionListener#getMaxRetainedBytes}
      * @throws IllegalArgumentException if {@code heapBytes} is too small
      */
-    public static HeapBudget divideHeap(
-            long heapBytes, long stateBytes, long paddingBytes, long listenerBytes, int maxResultBytes) {
+    public static HeapBudget divideHeap(long heapBytes, long stateBytes, long listenerBytes, int maxResultBytes) {
         checkArgument(
                 stateBytes >= 0 && listenerBytes >= 0 && maxResultBytes >= 0,
                 "maxStateBytes is %s, maxRetainedBytes %s and maxResultBytes %s; none may be negative",
                 stateBytes,
                 listenerBytes,
                 maxResultBytes);
-        long copiesBytes = Math.multiplyExact(stateBytes, STATE_COPY_COUNT);
-        long reservedBytes = FIXED_BYTES
-                + copiesBytes
-                + copiesBytes / COLLECTOR_DIVISOR
-                + (STATE_COPY_COUNT - 1) * paddingBytes
-                + listenerBytes;
+        long reservedBytes = FIXED_BYTES + stateBytes + stateBytes / COLLECTOR_DIVISOR + listenerBytes;
         long sharedBytes = heapBytes - reservedBytes;
         checkArgument(
                 sharedBytes >= MIN_SHARED_BYTES,
-                "the maximum heap is %s MiB, which is too small for a state of %s MiB and its snapshots: set -Xmx to at least %sm",
+                "the maximum heap is %s MiB, which is too small for a state of %s MiB: set -Xmx to at least %sm",
                 heapBytes >> 20,
                 stateBytes >> 20,
                 // A listener may take a quarter of the larger heap.
@@ -135,20 +124,17 @@ public record HeapBudget(
         long remainingBytes =
                 sharedBytes - instanceBytes - RETRY_INDEX_BYTES - queuedBytes - networkBytes - collectorBytes;
 
-        // A snapshot has the table's entries without their index. A result in flight is also on its way to the client.
-        double snapshotRatio =
-                1 - (double) CommandApplier.INDEX_BYTES_PER_ENTRY / CommandApplier.estimateEntryBytes(maxResultBytes);
-        long tableBytes = (long) (remainingBytes / (1 + snapshotRatio + 2.0 / IN_FLIGHT_DIVISOR));
-        // Earlier releases limited the table to half of the heap. It starts beside the live state and its snapshot.
-        long storedTableBytes = Math.min(
-                heapBytes / 2 + heapBytes / 2 / TABLE_EXCESS_DIVISOR, heapBytes - FIXED_BYTES - 2 * stateBytes);
+        // A result in flight is also on its way to the client.
+        long tableBytes = (long) (remainingBytes / (1 + 1.0 / CAPTURED_TABLE_DIVISOR + 2.0 / IN_FLIGHT_DIVISOR));
+        // Earlier releases limited the table to half of the heap.
+        long storedTableBytes =
+                Math.min(heapBytes / 2 + heapBytes / 2 / TABLE_EXCESS_DIVISOR, heapBytes - FIXED_BYTES - stateBytes);
         return new HeapBudget(
                 Math.min(MAX_RETENTION_BYTES, instanceBytes / 2),
                 storeBytes,
                 reserveBytes,
                 queuedBytes,
                 tableBytes,
-                stateBytes + (long) (snapshotRatio * tableBytes),
                 maxResultBytes,
                 new StoredLimits(storedTableBytes, stateBytes + storedTableBytes));
     }
@@ -191,11 +177,10 @@ public record HeapBudget(
         return computeDeferredBytes(maxQueuedBytes);
     }
 
-    /** Returns the unused part of the three largest shares, which clients and a backup may use meanwhile. */
-    public long computeSpareBytes(long storeBytes, long tableBytes, long snapshotBytes) {
+    /** Returns the unused part of the two largest shares, which clients may use meanwhile. */
+    public long computeSpareBytes(long storeBytes, long tableBytes) {
         long instanceBytes = maxStoreBytes + reserveBytes + getOpenReserveBytes();
-        long totalBytes = LongMath.saturatedAdd(instanceBytes + maxDeduplicationBytes, maxSnapshotBytes);
-        return Math.max(0, totalBytes - storeBytes - tableBytes - snapshotBytes);
+        return Math.max(0, LongMath.saturatedAdd(instanceBytes, maxDeduplicationBytes) - storeBytes - tableBytes);
     }
 
     private static long computeSendQueueBytes(long queuedBytes) {

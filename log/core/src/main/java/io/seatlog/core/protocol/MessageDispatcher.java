@@ -1,6 +1,6 @@
 package io.seatlog.core.protocol;
 
-import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.Abstain;
@@ -77,7 +77,7 @@ record MessageDispatcher(
         ExecutorFeed feed,
         ResultComparison comparison,
         Outbox outbox,
-        Consumer<Snapshot> onSnapshotFetched) {
+        Consumer<Checkpoint> onCheckpointFetched) {
     void handleEnvelope(int sender, Envelope envelope) {
         boolean isCurrent = rejoin.onEnvelope(sender, envelope);
         for (Message message : envelope.messages()) {
@@ -171,9 +171,9 @@ record MessageDispatcher(
                 }
             }
             case SnapshotPart part -> {
-                Snapshot snapshot = snapshotFetcher.onPart(sender, part);
-                if (snapshot != null) {
-                    onSnapshotFetched.accept(snapshot.recordTransfer(sender));
+                Checkpoint checkpoint = snapshotFetcher.onPart(sender, part);
+                if (checkpoint != null) {
+                    onCheckpointFetched.accept(checkpoint);
                 }
             }
             case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat, senderPosition);

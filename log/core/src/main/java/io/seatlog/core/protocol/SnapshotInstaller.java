@@ -1,8 +1,12 @@
 package io.seatlog.core.protocol;
 
 import io.seatlog.command.Metric;
-import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.execution.CapturePlan;
 import io.seatlog.core.protocol.admission.Submissions;
+import io.seatlog.core.protocol.catchup.CheckpointTracker;
 import io.seatlog.core.protocol.catchup.Compaction;
 import io.seatlog.core.protocol.catchup.SnapshotFetcher;
 import io.seatlog.core.protocol.catchup.SnapshotSender;
@@ -14,6 +18,7 @@ import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.results.ResultComparison;
 import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.runtime.SnapshotPriority;
 import io.seatlog.core.protocol.store.InstanceStore;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +33,21 @@ final class SnapshotInstaller {
     private final SnapshotFetcher snapshotFetcher;
     private final SnapshotSender snapshotSender;
     private final Compaction compaction;
+    private final CheckpointTracker tracker;
     private final ExecutorFeed feed;
     private final ResultComparison comparison;
     private final ClusterClock clock;
     private final Outbox outbox;
     private final Counters counters;
 
-    /** The snapshot to restore at the start, or a peer's snapshot that is being saved. */
-    private @Nullable Snapshot pendingSnapshot;
+    /** The checkpoint to restore at the start. */
+    private CheckpointEvent.@Nullable Saved loadedCheckpoint;
 
-    /** A peer's snapshot that waits for the executor's last results, with which it must be compared. */
-    private @Nullable Snapshot fetchedSnapshot;
+    /** A peer's checkpoint that waits for the executor's last results, with which it must be compared. */
+    private @Nullable Checkpoint fetchedCheckpoint;
+
+    /** A peer's checkpoint that is being saved. */
+    private @Nullable Checkpoint installingCheckpoint;
 
     /** The log continues no snapshot with a lower watermark. */
     private long requiredWatermark;
@@ -52,6 +61,7 @@ final class SnapshotInstaller {
             SnapshotFetcher snapshotFetcher,
             SnapshotSender snapshotSender,
             Compaction compaction,
+            CheckpointTracker tracker,
             ExecutorFeed feed,
             ResultComparison comparison,
             ClusterClock clock,
@@ -65,6 +75,7 @@ final class SnapshotInstaller {
         this.snapshotFetcher = snapshotFetcher;
         this.snapshotSender = snapshotSender;
         this.compaction = compaction;
+        this.tracker = tracker;
         this.feed = feed;
         this.comparison = comparison;
         this.clock = clock;
@@ -72,11 +83,11 @@ final class SnapshotInstaller {
         this.counters = counters;
     }
 
-    void loadSnapshot(@Nullable Snapshot snapshot) {
-        pendingSnapshot = snapshot;
-        if (snapshot != null) {
-            store.adoptSnapshot(snapshot.watermark());
-            clock.setLastKnownMicros(snapshot.watermark());
+    void loadCheckpoint(CheckpointEvent.@Nullable Saved saved) {
+        loadedCheckpoint = saved;
+        if (saved != null) {
+            store.adoptSnapshot(getLoadedWatermark());
+            clock.setLastKnownMicros(getLoadedWatermark());
         }
     }
 
@@ -85,79 +96,116 @@ final class SnapshotInstaller {
     }
 
     boolean isLogComplete() {
-        return requiredWatermark <= (pendingSnapshot == null ? 0 : pendingSnapshot.watermark());
+        return requiredWatermark <= getLoadedWatermark();
     }
 
     void start() {
-        compaction.start(pendingSnapshot == null ? 0 : pendingSnapshot.watermark());
-        if (pendingSnapshot != null) {
-            feed.restoreSnapshot(pendingSnapshot);
-            pendingSnapshot = null;
+        compaction.start(getLoadedWatermark());
+        if (loadedCheckpoint != null) {
+            tracker.restoreCheckpoint(loadedCheckpoint);
+            loadedCheckpoint = null;
         }
     }
 
-    boolean isSnapshotUrgent() {
-        return pendingSnapshot != null || comparison.hasDiverged();
+    SnapshotPriority getPriority() {
+        if (snapshotFetcher.isActive() || comparison.hasDiverged()) {
+            return SnapshotPriority.URGENT;
+        }
+        return snapshotSender.isServing() ? SnapshotPriority.AWAITED : SnapshotPriority.BACKGROUND;
     }
 
-    void onSnapshotCaptured(Snapshot snapshot) {
+    void onCheckpointEvent(CheckpointEvent event) {
+        if (event instanceof CheckpointEvent.Saved) {
+            counters.add(Metric.SNAPSHOTS_SAVED_TOTAL, 1);
+        }
         if (comparison.hasDiverged()) {
-            saveFinalSnapshot(snapshot);
+            continueFinalCapture(event);
             return;
         }
-        snapshotSender.onSnapshotCaptured(snapshot, feed.getProgress().deduplicationBytes());
-        compaction.onSnapshotCaptured(snapshot);
-    }
-
-    void onSnapshotSaved(Snapshot snapshot) {
-        counters.add(Metric.SNAPSHOTS_SAVED_TOTAL, 1);
-        if (comparison.hasDiverged()) {
-            return;
-        }
-        compaction.onSnapshotSaved(snapshot);
-        requiredWatermark = snapshot.watermark();
-        store.logAnnouncements();
-        rejoin.appendState();
-        comparison.appendState();
-        outbox.appendRecord(allocator.getState(), 0);
-        if (snapshot != pendingSnapshot) {
-            return;
-        }
-        pendingSnapshot = null;
-        finishInstallation();
-        if (snapshot.watermark() > store.getDecidedWatermark()) {
-            counters.add(Metric.SNAPSHOTS_INSTALLED_TOTAL, 1);
-            store.adoptSnapshot(snapshot.watermark());
-            proposer.removeRounds(snapshot.watermark());
-            submissions.expireFlights(Long.MAX_VALUE);
-            feed.restoreSnapshot(snapshot);
+        switch (event) {
+            case CheckpointEvent.Appended appended -> tracker.onPartAppended(appended);
+            case CheckpointEvent.Sealed sealed -> {
+                if (tracker.onSealed(sealed)) {
+                    snapshotSender.onSealed(sealed.checkpoint());
+                    compaction.onSealed(sealed.checkpoint());
+                }
+            }
+            case CheckpointEvent.Saved saved -> onSaved(saved);
+            case CheckpointEvent.NotSaved(Checkpoint checkpoint) -> onNotSaved(checkpoint);
+            case CheckpointEvent.PackRead read -> {
+                if (snapshotSender.onPackRead(read)) {
+                    compaction.onChunkDamaged();
+                }
+            }
+            case CheckpointEvent.DownloadPlanned planned -> snapshotFetcher.onDownloadPlanned(planned);
+            case CheckpointEvent.PackStored stored -> snapshotFetcher.onPackStored(stored);
         }
     }
 
-    void onSnapshotFetched(Snapshot snapshot) {
-        fetchedSnapshot = snapshot;
+    void onCheckpointFetched(Checkpoint checkpoint) {
+        fetchedCheckpoint = checkpoint;
         feed.pauseExecution();
     }
 
-    void saveFetchedSnapshot() {
-        Snapshot snapshot = Objects.requireNonNull(fetchedSnapshot);
-        fetchedSnapshot = null;
-        if (comparison.checkSnapshot(snapshot) && compaction.saveSnapshot(snapshot)) {
-            pendingSnapshot = snapshot;
+    void saveFetchedCheckpoint() {
+        Checkpoint checkpoint = Objects.requireNonNull(fetchedCheckpoint);
+        fetchedCheckpoint = null;
+        if (comparison.checkSnapshot(checkpoint.header()) && compaction.saveCheckpoint(checkpoint, true)) {
+            installingCheckpoint = checkpoint;
         } else {
             finishInstallation();
         }
     }
 
+    private long getLoadedWatermark() {
+        return loadedCheckpoint == null ? 0 : loadedCheckpoint.checkpoint().getWatermark();
+    }
+
+    private void onSaved(CheckpointEvent.Saved saved) {
+        long watermark = saved.checkpoint().getWatermark();
+        compaction.onSaved();
+        requiredWatermark = watermark;
+        store.logAnnouncements();
+        rejoin.appendState();
+        comparison.appendState();
+        outbox.appendRecord(allocator.getState(), 0);
+        if (saved.checkpoint() != installingCheckpoint) {
+            return;
+        }
+        finishInstallation();
+        if (watermark > store.getDecidedWatermark()) {
+            counters.add(Metric.SNAPSHOTS_INSTALLED_TOTAL, 1);
+            store.adoptSnapshot(watermark);
+            proposer.removeRounds(watermark);
+            submissions.expireFlights(Long.MAX_VALUE);
+            tracker.restoreCheckpoint(saved);
+        }
+    }
+
+    /** The next transfer fetches what a peer's checkpoint lacks. */
+    private void onNotSaved(Checkpoint checkpoint) {
+        compaction.onNotSaved();
+        if (checkpoint == installingCheckpoint) {
+            finishInstallation();
+        } else {
+            compaction.onChunkDamaged();
+        }
+    }
+
     private void finishInstallation() {
+        installingCheckpoint = null;
         snapshotFetcher.finishInstallation();
         feed.resumeExecution();
     }
 
-    /** Also replaces a peer's later snapshot that is being saved, since a diverged replica does not truncate its log. */
-    private void saveFinalSnapshot(Snapshot snapshot) {
-        if (snapshot.watermark() >= requiredWatermark) {
-            outbox.saveSnapshot(snapshot);
+    /** Also replaces a peer's later checkpoint that is being saved, since a diverged replica does not truncate its log. */
+    private void continueFinalCapture(CheckpointEvent event) {
+        if (event instanceof CheckpointEvent.Appended appended) {
+            tracker.onPartAppended(appended);
+        } else if (event instanceof CheckpointEvent.Sealed(long captureId, Checkpoint checkpoint)
+                && captureId == CapturePlan.FINAL.captureId()
+                && checkpoint.getWatermark() >= requiredWatermark) {
+            outbox.addCheckpointTask(new CheckpointTask.Save(checkpoint, true));
         }
     }
 }

@@ -11,7 +11,6 @@ import io.seatlog.core.protocol.admission.Readiness;
 import io.seatlog.core.protocol.admission.TableLimit;
 import io.seatlog.core.protocol.catchup.CatchUpMonitor;
 import io.seatlog.core.protocol.catchup.SnapshotFetcher;
-import io.seatlog.core.protocol.catchup.SnapshotSender;
 import io.seatlog.core.protocol.clock.ClockNotices;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.commit.LookaheadPolicy;
@@ -36,7 +35,6 @@ record StatusReporter(
         RejoinNotices rejoinNotices,
         LookaheadPolicy policy,
         SnapshotFetcher snapshotFetcher,
-        SnapshotSender snapshotSender,
         CatchUpMonitor catchUpMonitor,
         ExecutorFeed feed,
         ResultComparison comparison,
@@ -63,11 +61,10 @@ record StatusReporter(
         metrics.put(Metric.WARM_PEERS, (long) Integer.bitCount(getWarmPeerMask()));
         metrics.put(Metric.DISK_LOST, rejoin.getDiskState() == DiskState.LOST ? 1L : 0L);
         metrics.put(Metric.RETAINED_BYTES, store.getRetainedBytes());
-        long transferBytes = snapshotSender.countBytes() + snapshotFetcher.getRetainedBytes();
-        metrics.put(Metric.SNAPSHOT_TRANSFER_BYTES, transferBytes);
+        metrics.put(Metric.SNAPSHOT_TRANSFER_BYTES, snapshotFetcher.getReceivedBytes());
         metrics.put(
                 Metric.SPARE_HEAP_BYTES,
-                heap.computeSpareBytes(store.getRetainedBytes(), progress.deduplicationBytes(), transferBytes));
+                heap.computeSpareBytes(store.getRetainedBytes(), progress.deduplicationBytes()));
         metrics.put(Metric.DEDUPLICATION_BYTES, progress.deduplicationBytes());
         metrics.put(Metric.DEDUPLICATION_LIMIT_BYTES, tableLimit.findMaxBytes());
         List<Integer> suspected = detector.getPeers().stream()

@@ -20,17 +20,16 @@ class HeapBudgetTest {
         "32768, 46, 512, 17"
     })
     void allLimitsTogetherLeaveSlack(long heapMib, long stateMib, long listenerMib, int maxResultBytes) {
-        var budget = HeapBudget.divideHeap(heapMib << 20, stateMib << 20, 0, listenerMib << 20, maxResultBytes);
+        var budget = HeapBudget.divideHeap(heapMib << 20, stateMib << 20, listenerMib << 20, maxResultBytes);
 
-        long totalBytes = ((2 * stateMib + listenerMib) << 20)
+        long totalBytes = ((stateMib + listenerMib) << 20)
                 + budget.maxStoreBytes()
                 + budget.reserveBytes()
                 + budget.getOpenReserveBytes()
                 + budget.maxQueuedBytes()
                 + budget.getMaxDeferredBytes()
                 + budget.getMaxSendQueueBytes()
-                + budget.maxDeduplicationBytes()
-                + budget.maxSnapshotBytes();
+                + budget.maxDeduplicationBytes() * 5 / 4;
         assertThat(totalBytes >> 20).isLessThan(heapMib * 11 / 12);
         long fixedMib = 64;
         long retryIndexMib = 8;
@@ -41,26 +40,24 @@ class HeapBudgetTest {
     @ParameterizedTest
     @CsvSource({"350, 64, 65", "512, 96, 256", "2048, 384, 1024", "4096, 512, 2048", "32768, 512, 16384"})
     void startsWithTableThatEarlierReleaseAdmittedOnSameHeap(long heapMib, long listenerMib, long tableMib) {
-        var budget = HeapBudget.divideHeap(heapMib << 20, 1 << 20, 0, listenerMib << 20, 17);
+        var budget = HeapBudget.divideHeap(heapMib << 20, 1 << 20, listenerMib << 20, 17);
 
         assertThatNoException().isThrownBy(() -> budget.storedLimits().checkTable(tableMib << 20));
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> budget.storedLimits().checkTable((heapMib * 3 / 5) << 20));
     }
 
-    /** The incoming snapshot has no index until it has replaced the table. */
     @Test
-    void largestStoredTableFitsBesideASnapshotAndAFullBacklog() {
+    void largestStoredTableFitsBesideAFullBacklog() {
         long heapBytes = 4L << 30;
         long stateBytes = 16 * 3_000_000;
-        var budget = HeapBudget.divideHeap(heapBytes, stateBytes, 0, 512 << 20, 17);
+        var budget = HeapBudget.divideHeap(heapBytes, stateBytes, 512 << 20, 17);
         long tableBytes = budget.storedLimits().maxTableBytes();
 
         long fixedBytes = 64 << 20;
         long totalBytes = fixedBytes
-                + 2 * stateBytes
+                + stateBytes
                 + tableBytes
-                + budget.maxSnapshotBytes() * 9 / 8
                 + budget.computeMaxBacklogBytes(tableBytes)
                 + budget.reserveBytes()
                 + budget.getOpenReserveBytes();
@@ -71,36 +68,35 @@ class HeapBudgetTest {
 
     @Test
     void documentedHeapHoldsTheReferenceLoad() {
-        var budget = HeapBudget.divideHeap(4L << 30, 16 * 3_000_000, 0, 624 << 20, 17);
+        var budget = HeapBudget.divideHeap(4L << 30, 16 * 3_000_000, 624 << 20, 17);
 
         assertThat(budget.maxDeduplicationBytes()).isGreaterThan(400_000L * 60 * 40);
     }
 
     @Test
-    void rejectsStateWhoseSnapshotsFitOnlyWithoutPadding() {
-        assertThat(HeapBudget.divideHeap(1L << 30, 210 << 20, 0, 0, 1).maxSnapshotBytes())
-                .isGreaterThan(210 << 20);
-        assertThatIllegalArgumentException()
-                .isThrownBy(() -> HeapBudget.divideHeap(1L << 30, 210 << 20, 210 << 20, 0, 1))
-                .withMessageContaining("-Xmx");
-    }
-
-    @Test
     void suggestedHeapSufficesIfListenersTakeAQuarterOfIt() {
         long stateBytes = 16 * 27_000_000L;
-        String message = catchThrowable(() -> HeapBudget.divideHeap(256 << 20, stateBytes, 0, 64 << 20, 17))
+        String message = catchThrowable(() -> HeapBudget.divideHeap(256 << 20, stateBytes, 64 << 20, 17))
                 .getMessage();
         long heapBytes = Long.parseLong(message.replaceAll(".*at least (\\d+)m", "$1")) << 20;
 
-        assertThat(HeapBudget.divideHeap(heapBytes, stateBytes, 0, heapBytes / 4, 17)
+        assertThat(HeapBudget.divideHeap(heapBytes, stateBytes, heapBytes / 4, 17)
                         .maxStoreBytes())
                 .isPositive();
     }
 
     @Test
-    void rejectsStateWhoseSnapshotsDoNotFit() {
+    void rejectsStateThatDoesNotFit() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> HeapBudget.divideHeap(4L << 30, 16 * 100_000_000L, 0, 512 << 20, 17))
-                .withMessageContainingAll("4096 MiB", "1525 MiB", "-Xmx");
+                .isThrownBy(() -> HeapBudget.divideHeap(2L << 30, 16 * 100_000_000L, 512 << 20, 17))
+                .withMessageContainingAll("2048 MiB", "1525 MiB", "-Xmx");
+    }
+
+    @Test
+    void holdsThePeakOn500MillionSeatsWith24BytesEachAnd4GiB() {
+        long seatCount = 500_000_000;
+        var budget = HeapBudget.divideHeap(24 * seatCount + (4L << 30), 161 * seatCount / 8, 624 << 20, 17);
+
+        assertThat(budget.maxDeduplicationBytes()).isGreaterThan(600_000L * 60 * 42);
     }
 }

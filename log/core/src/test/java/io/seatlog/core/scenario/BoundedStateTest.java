@@ -2,10 +2,8 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seatlog.command.ByteReader;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
-import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.message.Message.PreAccept;
@@ -25,7 +23,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A laggard's memory and log stay within their limits. */
 class BoundedStateTest extends LaggardScenario {
@@ -221,36 +218,13 @@ class BoundedStateTest extends LaggardScenario {
     }
 
     @Test
-    void laggardsShareOneSnapshotIfTwoDoNotFit() {
-        startCluster(createSettings().setMaxSnapshotBytes(0));
-        cluster.addDropRule(packet -> packet.sender() >= R3 || packet.receiver() >= R3);
-        runLoad(3 * SECOND, _ -> false);
-
-        List<Long> watermarks = new ArrayList<>();
-        for (int laggard : new int[] {R3, R4}) {
-            cluster.deliverPacket(new Packet(laggard, R0, 0, 0, new SnapshotRequest(0, 0)));
-            var pack =
-                    ByteReader.wrap(listSent(SnapshotPart.class, R0).getLast().data());
-            watermarks.add(Snapshot.decodeParts(List.of(pack.readBytes(pack.readCount())))
-                    .watermark());
-            runLoad(SECOND, _ -> false);
-        }
-
-        assertThat(listSent(SnapshotPart.class, R0)).hasSize(2);
-        assertThat(watermarks.getLast()).isEqualTo(watermarks.getFirst());
-        settleCluster();
-    }
-
-    /** A capture can copy the whole state, so it must not exist even briefly. */
-    @ParameterizedTest(name = "first capture is pending: {0}")
-    @ValueSource(booleans = {false, true})
-    void capturesNoSecondSnapshotIfTwoDoNotFit(boolean isCapturePending) {
-        startCluster(new Settings().setMaxSnapshotBytes(0));
+    void laggardsShareTheCaptureInProgress() {
+        startCluster(new Settings());
         partitionReplicas(R3, R4);
         runLoad(3 * SECOND, _ -> false);
         getReplica(R0).captureCount = 0;
 
-        getReplica(R0).isDiskStalled = isCapturePending;
+        getReplica(R0).isDiskStalled = true;
         cluster.deliverPacket(new Packet(R3, R0, 0, 0, new SnapshotRequest(0, 0)));
         cluster.deliverPacket(new Packet(R4, R0, 0, 0, new SnapshotRequest(0, 0)));
         getReplica(R0).isDiskStalled = false;
@@ -277,36 +251,6 @@ class BoundedStateTest extends LaggardScenario {
         assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isGreaterThan(receivedBytes);
         runLoadUntil(() -> getReplica(R4).getState() == LogStatus.State.SERVING);
         settleCluster();
-    }
-
-    @Test
-    void laggardReleasesTheSnapshotThatItSendsIfTheIncomingOneDoesNotFitBesideIt() {
-        startLaggard(createSettings().setMaxSnapshotBytes(100_000));
-        cluster.deliverPacket(new Packet(R3, R4, 0, 0, new SnapshotRequest(0, 0)));
-        long snapshotId = listSent(SnapshotPart.class, R4).getLast().snapshotId();
-
-        runSlowTransfer(4 * SECOND);
-        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isGreaterThan(100_000);
-        runLoad(COMMAND_INTERVAL, LaggardScenario::isPack);
-        cluster.deliverPacket(new Packet(R3, R4, 0, 0, new SnapshotRequest(snapshotId, 0)));
-
-        assertThat(listSent(SnapshotPart.class, R4).getLast().partCount()).isZero();
-        runLoadUntil(() -> getReplica(R4).getState() == LogStatus.State.SERVING);
-        settleCluster();
-    }
-
-    @Test
-    void transferReducesTheSpareHeapUntilItEnds() {
-        startLaggard(createSettings());
-        long initialBytes = getReplica(R0).getMetric(Metric.SPARE_HEAP_BYTES);
-
-        cluster.deliverPacket(new Packet(R3, R0, 0, 0, new SnapshotRequest(0, 0)));
-
-        long transferBytes = getReplica(R0).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES);
-        assertThat(transferBytes).isGreaterThan(80 * 50_000);
-        assertThat(getReplica(R0).getMetric(Metric.SPARE_HEAP_BYTES)).isEqualTo(initialBytes - transferBytes);
-        runFor(12 * SECOND);
-        assertThat(getReplica(R0).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isZero();
     }
 
     @Test

@@ -35,7 +35,7 @@ class CompactionTest extends Scenario {
         }
 
         long[] watermarks = IntStream.rangeClosed(R0, R4)
-                .mapToLong(replica -> getReplica(replica).savedSnapshot.watermark())
+                .mapToLong(replica -> getReplica(replica).getSavedSnapshot().watermark())
                 .sorted()
                 .toArray();
         assertThat(watermarks[4] - watermarks[0]).isGreaterThan(1_500 * MILLISECOND);
@@ -185,7 +185,7 @@ class CompactionTest extends Scenario {
     }
 
     private long getSavedWatermark(int replica) {
-        Snapshot snapshot = getReplica(replica).savedSnapshot;
+        Snapshot snapshot = getReplica(replica).getSavedSnapshot();
         return snapshot == null ? 0 : snapshot.watermark();
     }
 

@@ -159,7 +159,7 @@ class DisputeTest extends DivergenceScenario {
         startDisputeWithTwoLaggards();
         crashReplicas(R1);
         // As if the fault had never reached the disk of R2.
-        getReplica(R2).savedSnapshot = getReplica(R0).savedSnapshot;
+        getReplica(R2).setSavedSnapshot(getReplica(R0).getSavedSnapshot());
         getReplica(R2).startProcess();
         getReplica(R3).startProcess();
         getReplica(R4).startProcess();

@@ -43,7 +43,7 @@ abstract class DivergenceScenario extends Scenario {
 
     void replaceAllSums() {
         for (int index = 0; index < ResultSums.MAX_ENTRY_COUNT + 100; index++) {
-            submitRequest(R0, createRequest("command" + index, 100 + index));
+            submitRequest(R0, createRequest("command" + index, 100 + index % 16));
             runFor(ResultSums.CHECKPOINT_MICROS);
             cluster.sentPackets.clear();
         }

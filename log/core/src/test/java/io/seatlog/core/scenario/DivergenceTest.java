@@ -37,7 +37,7 @@ class DivergenceTest extends DivergenceScenario {
         List<String> notices = getReplica(R4).getNotices();
         assertThat(notices).singleElement().asString().contains("differ from those of the quorum replica #");
         var log = List.copyOf(getReplica(R4).log);
-        Snapshot snapshot = getReplica(R4).savedSnapshot;
+        Snapshot snapshot = getReplica(R4).getSavedSnapshot();
         cluster.sentPackets.clear();
         for (int startCount = 0; startCount < 2; startCount++) {
             requireProgress(R0, R1, R2, R3);
@@ -50,7 +50,7 @@ class DivergenceTest extends DivergenceScenario {
         }
         assertThat(listSent(Message.class, R4)).isEmpty();
         assertThat(getReplica(R4).log).isEqualTo(log);
-        assertThat(getReplica(R4).savedSnapshot).isSameAs(snapshot);
+        assertThat(getReplica(R4).getSavedSnapshot()).isEqualTo(snapshot);
 
         restartWithEmptyDisk(R4);
         runFor(8 * SECOND);
@@ -257,15 +257,15 @@ class DivergenceTest extends DivergenceScenario {
         startCluster(new Settings().setSnapshotIntervalMicros(3 * SECOND));
         cluster.enableLatency();
         // Replicas take their first snapshots in descending order of index.
-        for (int step = 0; step < 60 && getReplica(R1).savedSnapshot == null; step++) {
+        for (int step = 0; step < 60 && getReplica(R1).getSavedSnapshot() == null; step++) {
             runCommands(50 * MILLISECOND);
         }
-        assertThat(getReplica(R0).savedSnapshot).isNull();
+        assertThat(getReplica(R0).getSavedSnapshot()).isNull();
         List<Long> origins = new ArrayList<>();
         for (ScriptedReplica replica : cluster.replicas.subList(R1, R4 + 1)) {
-            Snapshot saved = Objects.requireNonNull(replica.savedSnapshot);
-            replica.savedSnapshot = new Snapshot(saved.watermark(), saved.executedCommands(), saved.applierParts());
-            origins.add(replica.savedSnapshot.resultSums().origin());
+            Snapshot saved = Objects.requireNonNull(replica.getSavedSnapshot());
+            replica.setSavedSnapshot(new Snapshot(saved.watermark(), saved.executedCommands(), saved.applierParts()));
+            origins.add(replica.getSavedSnapshot().resultSums().origin());
         }
         assertThat(origins).doesNotHaveDuplicates();
 
@@ -294,7 +294,9 @@ class DivergenceTest extends DivergenceScenario {
         runUntil(() -> replica.getState() == DIVERGED);
         assertThat(replica.getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
         assertThat(replica.stateMachine.listNames(CORRUPTED_KEY)).containsExactly("corruption", "x");
-        assertThat(Objects.requireNonNull(replica.savedSnapshot).resultSums().lineage())
+        assertThat(Objects.requireNonNull(replica.getSavedSnapshot())
+                        .resultSums()
+                        .lineage())
                 .isEqualTo(Lineage.ORIGINAL);
     }
 }

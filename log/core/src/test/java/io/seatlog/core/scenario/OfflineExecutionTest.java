@@ -70,7 +70,7 @@ class OfflineExecutionTest extends Scenario {
         }
 
         assertThat(getReplica(R0).stateMachine.listNames(0)).hasSizeGreaterThan(10);
-        assertThat(getReplica(R0).savedSnapshot).isNotNull();
+        assertThat(getReplica(R0).getSavedSnapshot()).isNotNull();
         assertThat(watermark).isBetween(firstTime, cluster.getTime() + SECOND);
         runFor(5 * SECOND);
         offlineStates.forEach(this::assertNoPredecessorIsMissing);
@@ -276,7 +276,7 @@ class OfflineExecutionTest extends Scenario {
         return new StoredHistory(
                 "replica " + cluster.replicas.indexOf(replica),
                 cluster.replicas.size(),
-                replica.savedSnapshot,
+                replica.getSavedSnapshot(),
                 listRecords(replica));
     }
 

@@ -8,7 +8,6 @@ import io.seatlog.command.Outcome;
 import io.seatlog.core.testing.Settings;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** R4 starts with a table far above its limit. It needs a snapshot, so it executes nothing and the table does not expire. */
 class OversizedTableTest extends LaggardScenario {
@@ -45,27 +44,6 @@ class OversizedTableTest extends LaggardScenario {
         runUntilServing(R4);
         assertThat(getReplica(R4).getState()).isEqualTo(LogStatus.State.SERVING);
         requireProgress(R0, R1, R4);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "a peer with the same limit counts as fitting, since its table may shrink only with the laggard's votes",
-            withExceptions = AssertionError.class)
-    void laggardFetchesNoOversizedTableBesideItsOwn() {
-        Settings settings = createSettings();
-        crashLaggardWithLargeTable(settings);
-
-        settings.setMaxDeduplicationBytes(MAX_TABLE_BYTES);
-        for (int replica : new int[] {R0, R1, R2, R3, R4}) {
-            getReplica(replica).config = settings.createConfig(replica);
-        }
-        restartReplicas(R0, R1, R2, R3);
-        runFor(5 * SECOND);
-        getReplica(R4).startProcess();
-        runFor(5 * SECOND);
-
-        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isZero();
     }
 
     private void startLaggardWithOversizedTable() {

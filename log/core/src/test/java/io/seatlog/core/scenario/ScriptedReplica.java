@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.command.chunk.ChunkStore.Roots;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointStore;
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
@@ -18,6 +23,7 @@ import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import io.seatlog.core.testing.HistoryStateMachine;
+import io.seatlog.core.testing.MemoryChunkStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A real core and executor on an in-memory disk. Each step is synced before its effects are released. */
 final class ScriptedReplica {
-    record DiskImage(List<Output.LogRecord> log, @Nullable Snapshot snapshot) {}
+    record DiskImage(List<Output.LogRecord> log, MemoryChunkStore chunks) {}
 
     private final ScriptedCluster cluster;
     private final SafetyChecker checker;
@@ -36,8 +42,7 @@ final class ScriptedReplica {
     CoreConfig config;
     final List<Output.LogRecord> log = new ArrayList<>();
 
-    @Nullable
-    Snapshot savedSnapshot;
+    MemoryChunkStore chunks = new MemoryChunkStore();
 
     @Nullable
     LogPosition marker = new LogPosition(0, 1);
@@ -57,10 +62,11 @@ final class ScriptedReplica {
     /** While set, snapshots wait to be saved. */
     boolean isSnapshotSaveStalled;
 
-    final List<Snapshot> unsavedSnapshots = new ArrayList<>();
+    final List<CheckpointTask> unsavedSnapshots = new ArrayList<>();
     private final List<ExecutorInput> executorInputs = new ArrayList<>();
     private final List<Output> unsyncedOutputs = new ArrayList<>();
     private ReplicaCore core;
+    private CheckpointStore checkpoints;
     private Executor executor;
     private boolean isRunning;
     private int startCount;
@@ -98,8 +104,9 @@ final class ScriptedReplica {
         isDiskStalled = false;
         checker.recordHistories(stateMachine);
         stateMachine = new HistoryStateMachine();
-        Snapshot snapshot = savedSnapshot == null ? null : Snapshot.decodeParts(savedSnapshot.encodeParts());
-        core = new ReplicaCore(config, snapshot, 100L * ++startCount + config.self());
+        chunks = chunks.copyCommitted();
+        checkpoints = new CheckpointStore(chunks, chunks.getRoots(), config.self());
+        core = new ReplicaCore(config, checkpoints.readSavedCheckpoint(), 100L * ++startCount + config.self());
         var listener = new ExecutionListener() {};
         executor = new Executor(config, stateMachine, listener, core::onExecutorOutput);
         log.forEach(record -> core.replayRecord(record.envelope()));
@@ -128,18 +135,18 @@ final class ScriptedReplica {
     }
 
     DiskImage captureDisk() {
-        return new DiskImage(List.copyOf(log), savedSnapshot);
+        return new DiskImage(List.copyOf(log), chunks.copyCommitted());
     }
 
     void restoreDisk(DiskImage image) {
         log.clear();
         log.addAll(image.log);
-        savedSnapshot = image.snapshot;
+        chunks = image.chunks.copyCommitted();
     }
 
     void eraseDisk() {
         log.clear();
-        savedSnapshot = null;
+        chunks = new MemoryChunkStore();
     }
 
     /** Applies one input and all its effects. Does nothing while the process is down. */
@@ -167,7 +174,13 @@ final class ScriptedReplica {
             executeInputs(executorInputs);
             executorInputs.clear();
         }
-        unsavedSnapshots.addAll(output.snapshots());
+        for (CheckpointTask task : output.checkpointTasks()) {
+            if (task instanceof CheckpointTask.Save) {
+                unsavedSnapshots.add(task);
+            } else {
+                runCheckpointTask(task);
+            }
+        }
         saveSnapshots();
     }
 
@@ -178,9 +191,32 @@ final class ScriptedReplica {
 
     private void saveSnapshots() {
         while (!isSnapshotSaveStalled && !unsavedSnapshots.isEmpty()) {
-            Snapshot snapshot = unsavedSnapshots.removeFirst();
-            savedSnapshot = snapshot;
-            core.onSnapshotSaved(snapshot);
+            runCheckpointTask(unsavedSnapshots.removeFirst());
+        }
+    }
+
+    private void runCheckpointTask(CheckpointTask task) {
+        CheckpointEvent event = checkpoints.runTask(task, WritePace.UNTHROTTLED);
+        if (event != null) {
+            core.onCheckpointEvent(event);
+        }
+    }
+
+    @Nullable
+    Snapshot getSavedSnapshot() {
+        MemoryChunkStore committed = chunks.copyCommitted();
+        CheckpointEvent.Saved saved = new CheckpointStore(committed, committed.getRoots(), 0).readSavedCheckpoint();
+        return saved == null ? null : saved.snapshot();
+    }
+
+    /** Replaces the saved snapshot of a stopped process. */
+    void setSavedSnapshot(@Nullable Snapshot snapshot) {
+        chunks = new MemoryChunkStore();
+        if (snapshot != null) {
+            chunks.commitRoots(
+                    new Roots(chunks.writeChunks(snapshot.encodeParts(), WritePace.URGENT), List.of()),
+                    List.of(),
+                    WritePace.URGENT);
         }
     }
 
@@ -239,11 +275,14 @@ final class ScriptedReplica {
             if (input instanceof ExecutorInput.RestoreSnapshot) {
                 checker.recordHistories(stateMachine);
             }
-            captureCount += input instanceof ExecutorInput.CaptureSnapshot ? 1 : 0;
+            captureCount += input instanceof ExecutorInput.StartCapture ? 1 : 0;
             executor.addInput(input);
         }
         if (!inputs.isEmpty()) {
             executor.executeReadyInstances();
+            while (executor.continueCapture()) {
+                // No command executes between the slices.
+            }
         }
     }
 }

@@ -2,8 +2,8 @@ package io.seatlog.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seatlog.command.ByteReader;
 import io.seatlog.command.Metric;
+import io.seatlog.core.checkpoint.ChunkPacks;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** The heap has room for only one snapshot in transfer. */
+/** Several peers request snapshots from one source. */
 class SnapshotSharingTest extends Scenario {
     private static final long MAX_TABLE_BYTES = 200_000;
     private static final long RETRY_WINDOW = 8 * SECOND;
@@ -45,7 +45,7 @@ class SnapshotSharingTest extends Scenario {
             runFor(SECOND);
         }
 
-        assertThat(getReplica(R4).savedSnapshot)
+        assertThat(getReplica(R4).getSavedSnapshot())
                 .isNotNull()
                 .extracting(Snapshot::watermark)
                 .isNotEqualTo(readWatermark(earlier));
@@ -68,32 +68,8 @@ class SnapshotSharingTest extends Scenario {
         }
     }
 
-    /** A capture can copy the state, beside the live state, the snapshot being saved and the one that arrives. */
-    @Test
-    void laggardCapturesNoSnapshotForAPeerWhileItReceivesOne() {
-        startCluster(createSettings().enableEagerCompaction());
-        submitRequest(
-                R0, createRequest("-".repeat(50_000), LongStream.range(100, 110).toArray()));
-        runFor(SECOND);
-        partitionReplicas(R4);
-        submitRequest(R0, createRequest("missed", KEY));
-        runFor(3 * SECOND);
-        getReplica(R4).isSnapshotSaveStalled = true;
-        cluster.clearDropRules();
-        runUntil(() -> !getReplica(R4).unsavedSnapshots.isEmpty());
-        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_TRANSFER_BYTES)).isPositive();
-        getReplica(R4).captureCount = 0;
-
-        cluster.deliverPacket(new Packet(R3, R4, 0, 0, new SnapshotRequest(0, 0)));
-
-        assertThat(getReplica(R4).captureCount).isZero();
-        getReplica(R4).resumeSnapshotSaves();
-        assertThat(requestPart(R3, R4, 0).partCount()).isPositive();
-        settleCluster();
-    }
-
     private static Settings createSettings() {
-        return new Settings().setMaxSnapshotBytes(0);
+        return new Settings();
     }
 
     private void finishTransfer(int peer) {
@@ -108,7 +84,6 @@ class SnapshotSharingTest extends Scenario {
     }
 
     private static long readWatermark(SnapshotPart firstPart) {
-        var pack = ByteReader.wrap(firstPart.data());
-        return Snapshot.decodeParts(List.of(pack.readBytes(pack.readCount()))).watermark();
+        return ChunkPacks.joinManifest(List.of(firstPart.data())).getWatermark();
     }
 }

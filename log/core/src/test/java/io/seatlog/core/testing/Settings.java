@@ -17,7 +17,6 @@ public final class Settings {
     private long maxStoreBytes = 1L << 30;
     private int admissionHeadroom = 100_000;
     private long maxDeduplicationBytes = 1L << 30;
-    private long maxSnapshotBytes = 1L << 30;
     private int maxResultBytes;
     private int filterBits = 10;
 
@@ -49,11 +48,6 @@ public final class Settings {
 
     public Settings setMaxDeduplicationBytes(long byteCount) {
         maxDeduplicationBytes = byteCount;
-        return this;
-    }
-
-    public Settings setMaxSnapshotBytes(long byteCount) {
-        maxSnapshotBytes = byteCount;
         return this;
     }
 
@@ -97,13 +91,7 @@ public final class Settings {
                 maxBatchCommands,
                 lookaheads.get(Math.min(self, lookaheads.size() - 1)),
                 snapshotIntervalMicros,
-                new HeapBudget(
-                        retentionBytes,
-                        maxStoreBytes,
-                        Long.MAX_VALUE,
-                        maxDeduplicationBytes,
-                        maxSnapshotBytes,
-                        maxResultBytes),
+                new HeapBudget(retentionBytes, maxStoreBytes, Long.MAX_VALUE, maxDeduplicationBytes, maxResultBytes),
                 admissionHeadroom,
                 CoreConfig.DEFAULT_ADMISSION_STEP,
                 filterBits);

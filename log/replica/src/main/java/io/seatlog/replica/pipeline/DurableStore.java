@@ -1,8 +1,11 @@
 package io.seatlog.replica.pipeline;
 
-import io.seatlog.core.execution.Snapshot;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.protocol.runtime.Output;
+import org.jspecify.annotations.Nullable;
 
 /** What a pipeline stores. One stage uses the log and the marker, and another the snapshots. */
 public interface DurableStore {
@@ -15,8 +18,7 @@ public interface DurableStore {
 
     void writeMarker(LogPosition position);
 
-    /** @param throttle runs before each write, and may block */
-    void saveSnapshot(Snapshot snapshot, Runnable throttle);
-
-    void saveSnapshotUrgently(Snapshot snapshot);
+    /** See {@link io.seatlog.core.checkpoint.CheckpointStore#runTask}. */
+    @Nullable
+    CheckpointEvent runCheckpointTask(CheckpointTask task, WritePace pace);
 }

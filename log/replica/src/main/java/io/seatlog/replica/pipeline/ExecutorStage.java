@@ -9,6 +9,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Owns the dependency graph, the deduplication table and the state machine. */
 final class ExecutorStage implements Stage<List<ExecutorInput>> {
+    /** Leaves the core to other threads between the slices of a capture. */
+    private static final long CAPTURE_PAUSE_MICROS = 1_000;
+
     private final Executor executor;
     private final BackupCapture backupCapture;
     private final AtomicLong backlogBytes;
@@ -55,7 +58,7 @@ final class ExecutorStage implements Stage<List<ExecutorInput>> {
         }
         executor.executeReadyInstances();
         backupCapture.captureDueBackups(executor);
-        return NO_TIMEOUT;
+        return executor.continueCapture() ? CAPTURE_PAUSE_MICROS : NO_TIMEOUT;
     }
 
     /**

@@ -10,6 +10,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.execution.Snapshot;
@@ -18,6 +19,7 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.core.protocol.runtime.SnapshotPriority;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +33,7 @@ public final class Pipeline implements CommandLog {
     private final ProtocolStage protocol;
     private final LogStage log;
     private final ExecutorStage executor;
-    private final StageQueue<Snapshot> snapshots;
+    private final StageQueue<CheckpointTask> snapshots;
     private volatile boolean isStopping;
 
     /** @param core has replayed the log of {@code store}, and has not started */
@@ -67,12 +69,10 @@ public final class Pipeline implements CommandLog {
         // prolong that.
         snapshots = environment.scheduleStage(new SnapshotStage(
                 store,
-                snapshot -> verifyPeerSnapshot(stateMachine, snapshot.applierParts()),
                 snapshotPacer,
-                () -> isStopping || protocol.isSnapshotUrgent(),
-                // A laggard must vote again whatever its listener waits for.
-                snapshot -> protocol.isSnapshotUrgent() || snapshot.getHorizon() <= listener.getDurableMicros(),
-                snapshot -> protocol.addAction(_ -> core.onSnapshotSaved(snapshot))));
+                () -> isStopping ? SnapshotPriority.URGENT : protocol.getSnapshotPriority(),
+                snapshot -> snapshot.getHorizon() <= listener.getDurableMicros(),
+                event -> protocol.addAction(currentCore -> currentCore.onCheckpointEvent(event))));
     }
 
     @Override
@@ -170,13 +170,6 @@ public final class Pipeline implements CommandLog {
                 && status.metrics().getOrDefault(Metric.IN_FLIGHT_COMMANDS, 0L) == 0;
     }
 
-    /** The store verifies a captured snapshot. A peer's has been in this memory for the whole transfer. */
-    private static void verifyPeerSnapshot(StateMachine stateMachine, List<byte[]> parts) {
-        if (!(parts instanceof CheckedParts)) {
-            CommandApplier.createSnapshotVerifier(stateMachine, parts).verifyParts(parts.size());
-        }
-    }
-
     private StageDelay measureStageDelay() {
         long now = environment.readMonotonicMicros();
         return protocol.getDelay(now).takeMaximum(log.getDelay(now)).takeMaximum(executor.getDelay(now));
@@ -193,7 +186,7 @@ public final class Pipeline implements CommandLog {
             protocol.setSyncedPosition(output.records().getLast().envelope().position());
         }
         executor.addInputs(output.executorInputs());
-        output.snapshots().forEach(snapshots::add);
+        output.checkpointTasks().forEach(snapshots::add);
     }
 
     private void onExecutorOutput(ExecutorOutput output) {

@@ -9,6 +9,7 @@ import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.core.protocol.runtime.SnapshotPriority;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -33,7 +34,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long overloadCutoffMillis = Long.MAX_VALUE;
     private volatile long credits;
     private volatile long hedgingDelayMicros;
-    private volatile boolean isSnapshotUrgent;
+    private volatile SnapshotPriority snapshotPriority = SnapshotPriority.BACKGROUND;
     private volatile long clusterOffsetMicros;
     private volatile long syncedPosition;
     private long coreMonotonicMicros;
@@ -127,8 +128,8 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         return environment.readMonotonicMicros() + clusterOffsetMicros;
     }
 
-    boolean isSnapshotUrgent() {
-        return isSnapshotUrgent;
+    SnapshotPriority getSnapshotPriority() {
+        return snapshotPriority;
     }
 
     StageDelay getDelay(long monotonicMicros) {
@@ -161,7 +162,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         core.setRelaying(environment.hasRelayedRoute());
         core.setSyncedPosition(syncedPosition);
         core.runTimers();
-        isSnapshotUrgent = core.isSnapshotUrgent();
+        snapshotPriority = core.getSnapshotPriority();
         Output output = core.takeOutput();
         if (!output.isEmpty()) {
             onOutput.accept(output);

@@ -1,38 +1,42 @@
 package io.seatlog.replica.pipeline;
 
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.protocol.runtime.SnapshotPriority;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** Writes snapshots, which yield the disk to the log unless they are urgent. */
-final class SnapshotStage implements Stage<Snapshot> {
+/** Writes and reads the chunks of checkpoints. Writes yield the disk to the log unless a replica waits for them. */
+final class SnapshotStage implements Stage<CheckpointTask> {
     private static final long DURABILITY_POLL_MICROS = 50_000;
 
     private final DurableStore store;
-    private final Consumer<Snapshot> verifySnapshot;
     private final SnapshotPacer snapshotPacer;
-    private final BooleanSupplier isUrgent;
+    private final Supplier<SnapshotPriority> priority;
     private final Predicate<Snapshot> canReplacePredecessor;
-    private final Consumer<Snapshot> onSaved;
-    private final Queue<Snapshot> waitingSnapshots = new ArrayDeque<>();
+    private final Consumer<CheckpointEvent> onEvent;
+    private final Queue<CheckpointTask.Save> waitingSaves = new ArrayDeque<>();
+    private Runnable throttle;
 
+    /** @param canReplacePredecessor receives the header of an own checkpoint; a forced save after it overrides the answer */
     SnapshotStage(
             DurableStore store,
-            Consumer<Snapshot> verifySnapshot,
             SnapshotPacer snapshotPacer,
-            BooleanSupplier isUrgent,
+            Supplier<SnapshotPriority> priority,
             Predicate<Snapshot> canReplacePredecessor,
-            Consumer<Snapshot> onSaved) {
+            Consumer<CheckpointEvent> onEvent) {
         this.store = store;
-        this.verifySnapshot = verifySnapshot;
         this.snapshotPacer = snapshotPacer;
-        this.isUrgent = isUrgent;
+        this.priority = priority;
         this.canReplacePredecessor = canReplacePredecessor;
-        this.onSaved = onSaved;
+        this.onEvent = onEvent;
+        throttle = createThrottle();
     }
 
     @Override
@@ -41,23 +45,38 @@ final class SnapshotStage implements Stage<Snapshot> {
     }
 
     @Override
-    public long countBytes(Snapshot snapshot) {
-        return snapshot.countBytes();
+    public long countBytes(CheckpointTask task) {
+        return task.countBytes();
     }
 
     @Override
-    public long step(List<Snapshot> snapshots) {
-        waitingSnapshots.addAll(snapshots);
-        while (!waitingSnapshots.isEmpty() && canReplacePredecessor.test(waitingSnapshots.element())) {
-            Snapshot snapshot = waitingSnapshots.remove();
-            verifySnapshot.accept(snapshot);
-            if (isUrgent.getAsBoolean()) {
-                store.saveSnapshotUrgently(snapshot);
+    public long step(List<CheckpointTask> tasks) {
+        for (CheckpointTask task : tasks) {
+            if (task instanceof CheckpointTask.Save save) {
+                waitingSaves.add(save);
             } else {
-                store.saveSnapshot(snapshot, snapshotPacer.createSnapshotThrottle(() -> !isUrgent.getAsBoolean()));
+                runTask(task);
             }
-            onSaved.accept(snapshot);
         }
-        return waitingSnapshots.isEmpty() ? NO_TIMEOUT : DURABILITY_POLL_MICROS;
+        while (!waitingSaves.isEmpty()
+                && (waitingSaves.stream().anyMatch(CheckpointTask.Save::isForced)
+                        || canReplacePredecessor.test(
+                                waitingSaves.element().checkpoint().header()))) {
+            runTask(waitingSaves.remove());
+            throttle = createThrottle();
+        }
+        return waitingSaves.isEmpty() ? NO_TIMEOUT : DURABILITY_POLL_MICROS;
+    }
+
+    private void runTask(CheckpointTask task) {
+        CheckpointEvent event = store.runCheckpointTask(
+                task, priority.get() == SnapshotPriority.URGENT ? WritePace.URGENT : new WritePace(false, throttle));
+        if (event != null) {
+            onEvent.accept(event);
+        }
+    }
+
+    private Runnable createThrottle() {
+        return snapshotPacer.createSnapshotThrottle(() -> priority.get() == SnapshotPriority.BACKGROUND);
     }
 }

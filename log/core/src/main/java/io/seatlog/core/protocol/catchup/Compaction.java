@@ -1,6 +1,7 @@
 package io.seatlog.core.protocol.catchup;
 
-import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
@@ -10,6 +11,8 @@ import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Bounds memory and disk: drops executed instances, and saves the snapshots that let the log be truncated. */
 public final class Compaction {
@@ -24,14 +27,18 @@ public final class Compaction {
     private final CoreConfig config;
     private final InstanceStore store;
     private final ExecutorFeed feed;
+    private final CheckpointTracker tracker;
     private final SnapshotSender snapshotSender;
     private final PullRetention pullRetention;
     private final ClusterClock clock;
     private final Outbox outbox;
 
+    /** In the order of their saves, and of their watermarks. */
+    private final List<Checkpoint> savingCheckpoints = new ArrayList<>();
+
     private boolean isCapturing;
-    private int savingCount;
-    private long highestSavedWatermark;
+    private boolean needsRepair;
+    private long savedWatermark;
     private long capturedAt;
     private long capturedCommandCount;
     private long capturedPosition;
@@ -40,6 +47,7 @@ public final class Compaction {
             CoreConfig config,
             InstanceStore store,
             ExecutorFeed feed,
+            CheckpointTracker tracker,
             SnapshotSender snapshotSender,
             FailureDetector detector,
             ClusterClock clock,
@@ -47,6 +55,7 @@ public final class Compaction {
         this.config = config;
         this.store = store;
         this.feed = feed;
+        this.tracker = tracker;
         this.snapshotSender = snapshotSender;
         pullRetention = new PullRetention(detector, clock);
         this.clock = clock;
@@ -58,7 +67,7 @@ public final class Compaction {
      * some replica replays the last seconds for the change feed.
      */
     public void start(long snapshotWatermark) {
-        highestSavedWatermark = snapshotWatermark;
+        savedWatermark = snapshotWatermark;
         capturedAt = clock.getMonotonicMicros()
                 - config.snapshotIntervalMicros() * config.self() / (config.getReplicaCount() + 1);
     }
@@ -69,41 +78,66 @@ public final class Compaction {
         long commandCount = feed.getProgress().executedCommandCount();
         long elapsedMicros = Math.max(
                 now - capturedAt, (commandCount - capturedCommandCount) * 1000 / MAX_INTERVAL_COMMANDS_PER_MILLI);
-        if (isCapturing || savingCount > 0 || elapsedMicros < config.snapshotIntervalMicros()) {
+        if (isCapturing
+                || !savingCheckpoints.isEmpty()
+                || (elapsedMicros < config.snapshotIntervalMicros() && !needsRepair)) {
             return;
         }
         // An idle interval also ends here. Otherwise the next command would make all replicas capture at once.
         capturedAt = now;
-        if (commandCount > capturedCommandCount || outbox.getPosition() - capturedPosition > IDLE_RECORD_COUNT) {
+        if (needsRepair
+                || commandCount > capturedCommandCount
+                || outbox.getPosition() - capturedPosition > IDLE_RECORD_COUNT) {
             isCapturing = true;
             capturedCommandCount = commandCount;
             capturedPosition = outbox.getPosition();
-            snapshotSender.requestCapture();
+            needsRepair = false;
+            tracker.requestCapture();
         }
     }
 
-    public void onSnapshotCaptured(Snapshot snapshot) {
+    public void onSealed(Checkpoint checkpoint) {
         if (isCapturing) {
             isCapturing = false;
-            saveSnapshot(snapshot);
+            saveCheckpoint(checkpoint, false);
         }
+        pinCheckpoints();
     }
 
-    /** Returns false for a snapshot older than the one on disk, since the log no longer reaches back to it. */
-    public boolean saveSnapshot(Snapshot snapshot) {
-        if (snapshot.watermark() < highestSavedWatermark) {
+    /** Returns false for a checkpoint older than the one on disk, since the log no longer reaches back to it. */
+    public boolean saveCheckpoint(Checkpoint checkpoint, boolean isFromPeer) {
+        if (checkpoint.getWatermark()
+                < (savingCheckpoints.isEmpty()
+                        ? savedWatermark
+                        : savingCheckpoints.getLast().getWatermark())) {
             return false;
         }
-        highestSavedWatermark = snapshot.watermark();
-        savingCount++;
-        outbox.saveSnapshot(snapshot);
+        savingCheckpoints.add(checkpoint);
+        pinCheckpoints();
+        outbox.addCheckpointTask(new CheckpointTask.Save(checkpoint, isFromPeer));
         return true;
     }
 
-    public void onSnapshotSaved(Snapshot snapshot) {
-        savingCount--;
-        outbox.appendRecord(new SnapshotSaved(snapshot.watermark()), 0);
-        outbox.truncateLog(snapshot.watermark() - Proposal.STALENESS_BOUND_MICROS);
+    public void onSaved() {
+        savedWatermark = savingCheckpoints.removeFirst().getWatermark();
+        outbox.appendRecord(new SnapshotSaved(savedWatermark), 0);
+        outbox.truncateLog(savedWatermark - Proposal.STALENESS_BOUND_MICROS);
+    }
+
+    public void onNotSaved() {
+        savingCheckpoints.removeFirst();
+    }
+
+    /** The chunk may belong to the saved checkpoint, which the next start could then not read. */
+    public void onChunkDamaged() {
+        tracker.onChunkDamaged();
+        needsRepair = true;
+    }
+
+    private void pinCheckpoints() {
+        List<Checkpoint> checkpoints = new ArrayList<>(savingCheckpoints);
+        checkpoints.addAll(snapshotSender.listCheckpoints());
+        tracker.pinCheckpoints(checkpoints);
     }
 
     private void truncateStore() {

@@ -1,14 +1,21 @@
 package io.seatlog.core.protocol.catchup;
 
-import io.seatlog.core.execution.Snapshot;
+import io.seatlog.command.Metric;
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.ChunkPacks;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
+import io.seatlog.core.protocol.results.ExecutorFeed;
+import io.seatlog.core.protocol.runtime.Counters;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +25,10 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Receives a peer's snapshot, with a window of outstanding requests for its parts. */
+/**
+ * Receives a peer's checkpoint, with a window of outstanding requests: first its manifest, and then the chunks that this replica
+ * lacks. They go to the disk, where a later transfer from any source finds them.
+ */
 public final class SnapshotFetcher {
     /** The window doubles per round trip, since a new flow starts slowly. */
     private static final int MIN_WINDOW_PARTS = 4;
@@ -34,13 +44,16 @@ public final class SnapshotFetcher {
     /** A source that sends nothing for this long is replaced. */
     private static final long TRANSFER_TIMEOUT = 1_200_000;
 
-    /** A transfer that has received fewer bytes loses almost nothing by restarting at another source. */
+    /** A transfer with fewer bytes, up to the end of its next pack, loses almost nothing by restarting at another source. */
     private static final long CHEAP_RESTART_BYTES = 64 << 10;
 
     /** Parts this small cannot fill a queue, so a silence means that all outstanding ones are lost. */
     private static final int SMALL_PART_BYTES = 16 << 10;
 
-    /** Replacing a source discards its parts, so they extend the timeout up to here, while it is in contact. */
+    /** A snapshot with more parts has large packs, even if its manifest is small. */
+    private static final int MAX_SMALL_PART_COUNT = 2 * ChunkPacks.MIN_PACK_COUNT;
+
+    /** Replacing a source costs a capture and the parts in flight, so its parts extend the timeout up to here, while it is in contact. */
     private static final long MAX_TRANSFER_TIMEOUT = 8_000_000;
 
     private static final long MAX_TIMEOUT_PER_PART = 250_000;
@@ -54,11 +67,20 @@ public final class SnapshotFetcher {
     /** Allows 19 s for the first pack. A link that needs longer has hardly the bandwidth for heartbeats. */
     private static final long MAX_TIMEOUT_FACTOR = 16;
 
+    /** A restart of this replica loses the parts of about this long. */
+    private static final long COMMIT_INTERVAL = 1_000_000;
+
     private final HeapBudget heap;
+    private final CheckpointTracker tracker;
+    private final ExecutorFeed feed;
+    private final Counters counters;
     private final FailureDetector detector;
     private final ClusterClock clock;
     private final Outbox outbox;
-    private final NavigableMap<Integer, List<byte[]>> parts = new TreeMap<>();
+    private final NavigableMap<Integer, byte[]> manifestPieces = new TreeMap<>();
+
+    /** The parts to request. */
+    private final BitSet missingParts = new BitSet();
 
     /** The outstanding requests, in the order of sending. */
     private final SequencedMap<Integer, Long> requestTimes = new LinkedHashMap<>();
@@ -68,8 +90,20 @@ public final class SnapshotFetcher {
 
     private int source = -1;
     private long snapshotId;
-    private int nextIndex;
+    private int pieceCount;
     private int partCount;
+    private int receivedPartCount;
+
+    /** Null until the manifest has been compared with the stored chunks. */
+    private @Nullable Checkpoint plan;
+
+    /** What has been received, but not yet written. */
+    private long unwrittenBytes;
+
+    /** The mean size of the packs to fetch, or 0. */
+    private long packBytes;
+
+    private long committedAt;
     private long startedAt;
     private long progressAt;
     private long receivedBytes;
@@ -84,14 +118,24 @@ public final class SnapshotFetcher {
     private boolean hasStalledLocally;
     private boolean isInstalling;
 
-    public SnapshotFetcher(HeapBudget heap, FailureDetector detector, ClusterClock clock, Outbox outbox) {
+    public SnapshotFetcher(
+            HeapBudget heap,
+            CheckpointTracker tracker,
+            ExecutorFeed feed,
+            FailureDetector detector,
+            ClusterClock clock,
+            Outbox outbox,
+            Counters counters) {
+        this.tracker = tracker;
+        this.feed = feed;
+        this.counters = counters;
         this.heap = heap;
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
     }
 
-    boolean isActive() {
+    public boolean isActive() {
         return source >= 0 || isInstalling;
     }
 
@@ -100,8 +144,8 @@ public final class SnapshotFetcher {
         return isActive() ? watermark : 0;
     }
 
-    /** Returns the size of the snapshot that is arriving or being installed, or 0. */
-    public long getRetainedBytes() {
+    /** Returns what has been received of the snapshot that is arriving or being installed, or 0. */
+    public long getReceivedBytes() {
         return isActive() ? receivedBytes : 0;
     }
 
@@ -111,7 +155,9 @@ public final class SnapshotFetcher {
 
     /** Returns the share of the current transfer's parts that have arrived, or 0. */
     double getReceivedRatio() {
-        return parts.isEmpty() ? 0 : (double) parts.size() / partCount;
+        return plan == null
+                ? 0
+                : (double) receivedPartCount / (receivedPartCount + requestTimes.size() + missingParts.cardinality());
     }
 
     /**
@@ -127,7 +173,7 @@ public final class SnapshotFetcher {
 
     /** Ends a transfer whose source no longer has the instances above {@code after}, which must follow the snapshot. */
     void cancelIfSourceTruncated(long after) {
-        if (!parts.isEmpty() && detector.getPeer(source).truncatedThrough > after) {
+        if (plan != null && detector.getPeer(source).truncatedThrough > after) {
             endTransfer();
         }
     }
@@ -150,12 +196,14 @@ public final class SnapshotFetcher {
                 .orElseThrow()
                 .index;
         snapshotId = 0;
-        nextIndex = 1;
+        receivedPartCount = 0;
+        packBytes = 0;
         receivedBytes = 0;
         watermark = 0;
         hasStalledLocally = false;
         startedAt = clock.getMonotonicMicros();
         progressAt = startedAt;
+        committedAt = startedAt;
         requestPart(0);
     }
 
@@ -165,7 +213,11 @@ public final class SnapshotFetcher {
      * If all sources are merely slow, all soon count as failed, and the full timeout applies.
      */
     void replaceOverdueSource(int candidateMask) {
-        if (source < 0 || hasStalledLocally || timeoutFactor > 1 || receivedBytes >= CHEAP_RESTART_BYTES) {
+        if (source < 0
+                || requestTimes.isEmpty()
+                || hasStalledLocally
+                || timeoutFactor > 1
+                || receivedBytes + packBytes >= CHEAP_RESTART_BYTES) {
             return;
         }
         // A local stall that delays the answer must be detected before the source is blamed.
@@ -183,8 +235,8 @@ public final class SnapshotFetcher {
         }
     }
 
-    /** Returns the snapshot once it is complete. No other transfer starts until {@link #finishInstallation}. */
-    public @Nullable Snapshot onPart(int sender, SnapshotPart part) {
+    /** Returns the checkpoint once it is complete. No other transfer starts until {@link #finishInstallation}. */
+    public @Nullable Checkpoint onPart(int sender, SnapshotPart part) {
         if (part.partIndex() == SnapshotSender.UNKNOWN_SNAPSHOT_INDEX) {
             if (sender == source && part.snapshotId() == snapshotId) {
                 abandonTransfer();
@@ -193,7 +245,7 @@ public final class SnapshotFetcher {
         }
         // On a slow link, the parts of an ended transfer delay those of the next. Restarting again would only add to
         // them.
-        if (part.data().length >= SMALL_PART_BYTES) {
+        if (part.data().length >= SMALL_PART_BYTES || part.partCount() > MAX_SMALL_PART_COUNT) {
             progressAt = clock.getMonotonicMicros();
             if ((timedOutMask >> sender & 1) != 0) {
                 timedOutMask = 0;
@@ -215,28 +267,85 @@ public final class SnapshotFetcher {
         snapshotId = part.snapshotId();
         partCount = part.partCount();
         progressAt = clock.getMonotonicMicros();
-        parts.put(part.partIndex(), SnapshotPacks.decodePack(part.data()));
-        if (part.partIndex() == 0) {
-            watermark = Snapshot.decodeParts(parts.firstEntry().getValue()).watermark();
+        receivedPartCount++;
+        counters.add(Metric.SNAPSHOT_RECEIVED_BYTES_TOTAL, part.data().length);
+        if (plan == null) {
+            addManifestPiece(part);
+        } else {
+            storePack(part.data());
         }
-        // The window must fit into the source's send queue, whose limit follows its heap.
-        long windowBytes = Math.min(MAX_WINDOW_BYTES, heap.getMaxSendQueueBytes() / 2);
-        long maxWindow = Math.min(MAX_WINDOW_PARTS, windowBytes * parts.size() / receivedBytes);
-        long window = Math.clamp(maxWindow, 1, MIN_WINDOW_PARTS + parts.size());
-        while (nextIndex < part.partCount() && requestTimes.size() < window) {
-            requestPart(nextIndex++);
-        }
-        if (!requestTimes.isEmpty()) {
+        fillWindow();
+        if (plan == null || !requestTimes.isEmpty() || !missingParts.isEmpty()) {
             return null;
         }
-        var snapshot = Snapshot.decodeParts(
-                parts.values().stream().flatMap(List::stream).toList());
+        Checkpoint checkpoint = plan.withHeader(plan.header().recordTransfer(source));
         endTransfer();
         failureTimes.clear();
         timeoutFactor = 1;
         timedOutMask = 0;
         isInstalling = true;
-        return snapshot;
+        return checkpoint;
+    }
+
+    public void onDownloadPlanned(CheckpointEvent.DownloadPlanned planned) {
+        if (source < 0 || planned.snapshotId() != snapshotId || plan != null || manifestPieces.size() < pieceCount) {
+            return;
+        }
+        plan = planned.plan();
+        watermark = plan.getWatermark();
+        planned.missingPacks().stream().forEach(packIndex -> missingParts.set(pieceCount + packIndex));
+        // This request tells the source that the next transfer needs a new snapshot.
+        missingParts.set(partCount - 1);
+        packBytes = planned.missingBytes() / missingParts.cardinality();
+        resumeRequests();
+    }
+
+    public void onPackStored(CheckpointEvent.PackStored stored) {
+        unwrittenBytes -= stored.byteCount();
+        if (source >= 0 && plan != null) {
+            resumeRequests();
+        }
+    }
+
+    private void addManifestPiece(SnapshotPart part) {
+        if (part.partIndex() == 0) {
+            pieceCount = ChunkPacks.readPieceCount(part.data());
+            missingParts.set(1, pieceCount);
+        }
+        manifestPieces.put(part.partIndex(), part.data());
+        if (manifestPieces.size() == pieceCount) {
+            outbox.addCheckpointTask(new CheckpointTask.PlanDownload(
+                    snapshotId,
+                    List.copyOf(manifestPieces.values()),
+                    tracker.getBase(),
+                    feed.getProgress().resultSums()));
+        }
+    }
+
+    private void storePack(byte[] pack) {
+        boolean commitsDownload = progressAt - committedAt >= COMMIT_INTERVAL;
+        committedAt = commitsDownload ? progressAt : committedAt;
+        unwrittenBytes += pack.length;
+        outbox.addCheckpointTask(new CheckpointTask.StorePack(pack, commitsDownload));
+    }
+
+    /** The wait for this replica's disk does not count against the source. */
+    private void resumeRequests() {
+        progressAt = requestTimes.isEmpty() ? clock.getMonotonicMicros() : progressAt;
+        fillWindow();
+    }
+
+    private void fillWindow() {
+        // The window must fit into the source's send queue, whose limit follows its heap.
+        long windowBytes = Math.min(MAX_WINDOW_BYTES, heap.getMaxSendQueueBytes() / 2);
+        long maxWindow = Math.min(MAX_WINDOW_PARTS, windowBytes / Math.max(packBytes, ChunkPacks.PACK_BYTES));
+        long window = Math.clamp(maxWindow, 1, MIN_WINDOW_PARTS + receivedPartCount);
+        for (int index = missingParts.nextSetBit(0);
+                index >= 0 && requestTimes.size() < window && unwrittenBytes < windowBytes;
+                index = missingParts.nextSetBit(index)) {
+            missingParts.clear(index);
+            requestPart(index);
+        }
     }
 
     public void finishInstallation() {
@@ -244,12 +353,13 @@ public final class SnapshotFetcher {
     }
 
     public void runChecks() {
-        if (source < 0) {
+        if (requestTimes.isEmpty()) {
             return;
         }
         long now = clock.getMonotonicMicros();
         hasStalledLocally |= detector.getPeerMask(peer -> now - peer.heartbeatReceivedAt < LOCAL_STALL) == 0;
-        long extension = Math.min(Timeouts.TRANSFER_PER_BYTE * receivedBytes, MAX_TIMEOUT_PER_PART * parts.size());
+        long extension = Math.min(
+                Timeouts.TRANSFER_PER_BYTE * (receivedBytes + packBytes), MAX_TIMEOUT_PER_PART * receivedPartCount);
         long timeout = detector.getPeer(source).isInContact(now)
                 ? Math.min(TRANSFER_TIMEOUT + extension, MAX_TRANSFER_TIMEOUT) * timeoutFactor
                         + 2 * detector.getSyncDelayMicros()
@@ -264,7 +374,7 @@ public final class SnapshotFetcher {
         // doubling the queue.
         Map.Entry<Integer, Long> last = requestTimes.lastEntry();
         if (snapshotId != 0 && now - progressAt > PART_TIMEOUT / 2 && now - last.getValue() > PART_TIMEOUT) {
-            boolean isSmall = receivedBytes < (long) SMALL_PART_BYTES * parts.size();
+            boolean isSmall = plan != null && packBytes < SMALL_PART_BYTES;
             (isSmall ? List.copyOf(requestTimes.keySet()) : List.of(last.getKey())).forEach(this::requestPart);
         }
     }
@@ -295,7 +405,9 @@ public final class SnapshotFetcher {
 
     private void endTransfer() {
         source = -1;
-        parts.clear();
+        plan = null;
+        manifestPieces.clear();
+        missingParts.clear();
         requestTimes.clear();
     }
 }

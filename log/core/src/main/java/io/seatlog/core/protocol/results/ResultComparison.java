@@ -4,6 +4,7 @@ import static io.seatlog.core.model.ResultSums.NO_CHECKPOINT;
 
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.core.execution.CapturePlan;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Message.Disputes;
@@ -227,7 +228,7 @@ public final class ResultComparison {
             var record = new Diverged(checkpoint, quorumMask);
             outbox.appendRecord(record, 0);
             // The operator compares this final state with the quorum's.
-            outbox.sendToExecutor(new ExecutorInput.CaptureSnapshot());
+            outbox.sendToExecutor(new ExecutorInput.StartCapture(CapturePlan.FINAL));
             markDiverged(record);
         }
     }

@@ -2,8 +2,8 @@ package io.seatlog.core.protocol.runtime;
 
 import static io.seatlog.core.message.MessageSizes.ENVELOPE_BYTES;
 
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.ExecutorInput;
-import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.MessageSizes;
@@ -32,7 +32,7 @@ public final class Outbox {
     private final Queue<Header> unsyncedHeaders = new ArrayDeque<>();
     private Header syncedHeader = new Header(0, 0, 0, 0);
     private List<ExecutorInput> executorInputs = new ArrayList<>();
-    private List<Snapshot> snapshots = new ArrayList<>();
+    private List<CheckpointTask> checkpointTasks = new ArrayList<>();
     private long position;
     private long retainUntil;
     private long logTruncatedThrough;
@@ -91,8 +91,8 @@ public final class Outbox {
         executorInputs.add(input);
     }
 
-    public void saveSnapshot(Snapshot snapshot) {
-        snapshots.add(snapshot);
+    public void addCheckpointTask(CheckpointTask task) {
+        checkpointTasks.add(task);
     }
 
     /** The caller must append the state records in the same step, since their last copies may be deleted. */
@@ -162,11 +162,11 @@ public final class Outbox {
                 transmissions,
                 takeEarlyTransmissions(openMask),
                 executorInputs,
-                snapshots,
+                checkpointTasks,
                 isTruncationPending ? logTruncatedThrough : 0);
         records.clear();
         executorInputs = new ArrayList<>();
-        snapshots = new ArrayList<>();
+        checkpointTasks = new ArrayList<>();
         retainUntil = 0;
         isTruncationPending = false;
         return output;

@@ -1,7 +1,7 @@
 package io.seatlog.core.protocol.runtime;
 
+import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.ExecutorInput;
-import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.protocol.ReplicaCore;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param marker if not null, the new value of the position marker, to be released first
  * @param earlyTransmissions the exception: they depend on no unsynced record, and are to be sent at once
- * @param snapshots to be saved in order, each followed by {@link ReplicaCore#onSnapshotSaved}
+ * @param checkpointTasks to be run in order, with each outcome passed to {@link ReplicaCore#onCheckpointEvent}
  * @param truncateLogThrough if positive, the log's leading records with at most this {@code retainUntil} may be deleted
  */
 public record Output(
@@ -23,7 +23,7 @@ public record Output(
         List<Transmission> transmissions,
         List<Transmission> earlyTransmissions,
         List<ExecutorInput> executorInputs,
-        List<Snapshot> snapshots,
+        List<CheckpointTask> checkpointTasks,
         long truncateLogThrough) {
     public record LogRecord(Envelope envelope, long retainUntil) {}
 
@@ -32,7 +32,7 @@ public record Output(
 
     /** Has the effect of message loss. */
     public Output dropTransmissions() {
-        return new Output(records, marker, List.of(), List.of(), executorInputs, snapshots, truncateLogThrough);
+        return new Output(records, marker, List.of(), List.of(), executorInputs, checkpointTasks, truncateLogThrough);
     }
 
     public boolean isEmpty() {
@@ -40,7 +40,7 @@ public record Output(
                 && transmissions.isEmpty()
                 && earlyTransmissions.isEmpty()
                 && executorInputs.isEmpty()
-                && snapshots.isEmpty()
+                && checkpointTasks.isEmpty()
                 && truncateLogThrough == 0;
     }
 }

@@ -1,0 +1,90 @@
+package io.seatlog.core.checkpoint;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.chunk.Chunk;
+import io.seatlog.command.chunk.ChunkContents;
+import io.seatlog.command.chunk.ChunkReader;
+import io.seatlog.core.execution.Snapshot;
+import java.util.List;
+
+/**
+ * A snapshot whose content is in stored chunks.
+ *
+ * @param header a snapshot without parts
+ * @param parts the applier's: its header, the parts of a state machine that is not incremental, and the deduplication table
+ */
+public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts) {
+    /** No header of a {@link Snapshot} starts with this byte. */
+    private static final int MANIFEST_TAG = 0;
+
+    private static final int FORMAT_VERSION = 1;
+
+    public Checkpoint {
+        header = header.withParts(List.of());
+    }
+
+    /**
+     * Reads what {@link CheckpointStore} has committed, or what {@link Snapshot#encodeParts} returns, as in earlier releases.
+     *
+     * @throws IllegalArgumentException if the first chunk is malformed or has an unknown version
+     */
+    public static Checkpoint readRoot(List<Chunk> root, ChunkReader reader) {
+        checkArgument(!root.isEmpty(), "snapshot has no header");
+        byte[] first = new ChunkContents(root.subList(0, 1), reader).getFirst();
+        return first.length > 0 && first[0] == MANIFEST_TAG
+                ? decodeManifest(first)
+                : new Checkpoint(
+                        Snapshot.decodeParts(List.of(first)),
+                        RecordLog.EMPTY,
+                        List.copyOf(root.subList(1, root.size())));
+    }
+
+    public long getWatermark() {
+        return header.watermark();
+    }
+
+    public Checkpoint withHeader(Snapshot newHeader) {
+        return new Checkpoint(newHeader, records, parts);
+    }
+
+    /** The deduplication table comes last, since it expires soonest. */
+    public List<Chunk> listChunks() {
+        List<Chunk> chunks = records.listChunks();
+        chunks.addAll(parts);
+        return chunks;
+    }
+
+    /** Returns a snapshot whose parts one thread can read on demand, as long as the chunks are stored. Reads nothing yet. */
+    public Snapshot loadSnapshot(ChunkReader reader) {
+        var applierParts = new ChunkContents(parts, reader);
+        return header.withParts(
+                records.partitionCount() == 0
+                        ? applierParts
+                        : CommandApplier.joinParts(applierParts, new ChunkContents(records.listChunks(), reader)));
+    }
+
+    public byte[] encodeManifest() {
+        byte[] headerBytes = header.encodeParts().getFirst();
+        var output = new ByteWriter(headerBytes.length + 256);
+        output.writeByte(MANIFEST_TAG);
+        output.writeVarint(FORMAT_VERSION);
+        output.writeVarint(headerBytes.length);
+        output.writeBytes(headerBytes, 0, headerBytes.length);
+        records.encodeLog(output);
+        Chunk.encodeChunks(parts, output);
+        return output.toByteArray();
+    }
+
+    /** @throws IllegalArgumentException if {@code manifest} is malformed or has an unknown version */
+    public static Checkpoint decodeManifest(byte[] manifest) {
+        var input = ByteReader.wrap(manifest);
+        input.expectVarint("the first byte of a checkpoint manifest", MANIFEST_TAG);
+        input.expectVarint("checkpoint manifest format version", FORMAT_VERSION);
+        Snapshot header = Snapshot.decodeParts(List.of(input.readBytes(input.readCount())));
+        return new Checkpoint(header, RecordLog.decodeLog(input), Chunk.decodeChunks(input));
+    }
+}

@@ -1,0 +1,31 @@
+package io.seatlog.core.checkpoint;
+
+import io.seatlog.core.execution.Snapshot;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of a {@link CheckpointTask}. */
+public sealed interface CheckpointEvent {
+    record Appended(long captureId, long byteCount) implements CheckpointEvent {}
+
+    /** All chunks of a capture are readable, but not yet durable. */
+    record Sealed(long captureId, Checkpoint checkpoint) implements CheckpointEvent {}
+
+    /** @param snapshot see {@link Checkpoint#loadSnapshot} */
+    record Saved(Checkpoint checkpoint, Snapshot snapshot) implements CheckpointEvent {}
+
+    /** A chunk of the checkpoint is absent or damaged, so the previous one remains. */
+    record NotSaved(Checkpoint checkpoint) implements CheckpointEvent {}
+
+    /** @param pack null if a chunk is damaged */
+    record PackRead(int peer, long snapshotId, int partIndex, byte @Nullable [] pack) implements CheckpointEvent {}
+
+    /**
+     * @param plan has the state of the source's checkpoint
+     * @param missingPacks the indexes in {@link ChunkPacks#groupChunks} of the source's checkpoint that the plan needs
+     */
+    record DownloadPlanned(long snapshotId, Checkpoint plan, BitSet missingPacks, long missingBytes)
+            implements CheckpointEvent {}
+
+    record PackStored(int byteCount) implements CheckpointEvent {}
+}

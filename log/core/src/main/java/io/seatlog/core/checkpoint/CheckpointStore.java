@@ -1,0 +1,183 @@
+package io.seatlog.core.checkpoint;
+
+import io.seatlog.command.chunk.Chunk;
+import io.seatlog.command.chunk.ChunkStore;
+import io.seatlog.command.chunk.ChunkStore.Roots;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.RecordLog.Delta;
+import io.seatlog.core.checkpoint.RecordLog.Image;
+import io.seatlog.core.execution.CapturedPart;
+import io.seatlog.core.execution.Snapshot;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles, saves, serves and downloads checkpoints, and decides which chunks are kept. Deterministic, and owned by one thread. */
+public final class CheckpointStore {
+    private final ChunkStore chunks;
+    private final int self;
+    private @Nullable List<Chunk> savedRoot;
+    private @Nullable Checkpoint download;
+    private @Nullable Checkpoint lastSealed;
+    private List<Checkpoint> pinned = List.of();
+
+    private long captureId;
+    private final List<Image> capturedImages = new ArrayList<>();
+    private final List<Chunk> capturedChanges = new ArrayList<>();
+
+    /** @param roots those that {@code chunks} was opened with */
+    public CheckpointStore(ChunkStore chunks, Roots roots, int self) {
+        this.chunks = chunks;
+        this.self = self;
+        savedRoot = roots.snapshot();
+        if (!roots.download().isEmpty() && chunks.hasChunk(roots.download().getFirst())) {
+            download = Checkpoint.readRoot(roots.download(), chunks);
+        }
+    }
+
+    /** Returns the checkpoint from which the replica restarts, or null if there is none. */
+    public CheckpointEvent.@Nullable Saved readSavedCheckpoint() {
+        return savedRoot == null ? null : describeSaved(Checkpoint.readRoot(savedRoot, chunks));
+    }
+
+    /** Returns null for a task without an outcome. */
+    public @Nullable CheckpointEvent runTask(CheckpointTask task, WritePace pace) {
+        return switch (task) {
+            case CheckpointTask.Append append -> appendPart(append.part(), append.base(), pace);
+            case CheckpointTask.Save save -> saveCheckpoint(save.checkpoint(), pace);
+            case CheckpointTask.Pin(List<Checkpoint> checkpoints) -> {
+                pinned = checkpoints;
+                yield null;
+            }
+            case CheckpointTask.ReadPack read -> {
+                List<byte[]> contents = chunks.readChunks(read.chunks());
+                yield new CheckpointEvent.PackRead(
+                        read.peer(),
+                        read.snapshotId(),
+                        read.partIndex(),
+                        contents == null ? null : ChunkPacks.encodePack(contents));
+            }
+            case CheckpointTask.PlanDownload plan -> planDownload(plan);
+            case CheckpointTask.StorePack store -> {
+                // A chunk that was corrupted on its way gets another name, so the save finds that it is absent.
+                chunks.writeChunks(ChunkPacks.decodePack(store.pack()), pace);
+                if (store.commitsDownload()) {
+                    commitRoots(pace);
+                }
+                yield new CheckpointEvent.PackStored(store.pack().length);
+            }
+        };
+    }
+
+    private CheckpointEvent appendPart(CapturedPart part, @Nullable Checkpoint base, WritePace pace) {
+        if (part.captureId() != captureId) {
+            captureId = part.captureId();
+            clearCapture();
+        }
+        List<Chunk> written = chunks.writeChunks(part.chunks(), pace);
+        switch (part) {
+            case CapturedPart.Image image ->
+                capturedImages.add(new Image(
+                        image.firstPartition(), image.endPartition(), image.watermark(), image.horizon(), written));
+            case CapturedPart.Changes _ -> capturedChanges.addAll(written);
+            case CapturedPart.Cut cut -> {
+                lastSealed = new Checkpoint(cut.snapshot(), assembleRecords(cut, base), written);
+                clearCapture();
+                return new CheckpointEvent.Sealed(captureId, lastSealed);
+            }
+        }
+        return new CheckpointEvent.Appended(captureId, Chunk.sumBytes(written));
+    }
+
+    private RecordLog assembleRecords(CapturedPart.Cut cut, @Nullable Checkpoint base) {
+        if (cut.partitionCount() == 0) {
+            return RecordLog.EMPTY;
+        }
+        List<Image> images = new ArrayList<>();
+        List<Delta> deltas = new ArrayList<>();
+        long startHorizon = cut.startHorizon();
+        if (!cut.isFull()) {
+            images.addAll(Objects.requireNonNull(base).records().images());
+            deltas.addAll(base.records().deltas());
+            startHorizon = base.header().getHorizon();
+        }
+        Snapshot snapshot = cut.snapshot();
+        images.addAll(capturedImages);
+        deltas.add(new Delta(startHorizon, snapshot.watermark(), snapshot.getHorizon(), List.copyOf(capturedChanges)));
+        return RecordLog.createPruned(cut.partitionCount(), images, deltas);
+    }
+
+    private void clearCapture() {
+        capturedImages.clear();
+        capturedChanges.clear();
+    }
+
+    private CheckpointEvent saveCheckpoint(Checkpoint checkpoint, WritePace pace) {
+        if (!checkpoint.listChunks().stream().allMatch(chunks::hasChunk)) {
+            return new CheckpointEvent.NotSaved(checkpoint);
+        }
+        if (download != null && download.getWatermark() <= checkpoint.getWatermark()) {
+            download = null;
+        }
+        savedRoot = writeRoot(checkpoint, pace);
+        commitRoots(pace);
+        return describeSaved(checkpoint);
+    }
+
+    private CheckpointEvent.Saved describeSaved(Checkpoint checkpoint) {
+        return new CheckpointEvent.Saved(checkpoint, checkpoint.loadSnapshot(chunks));
+    }
+
+    private CheckpointEvent planDownload(CheckpointTask.PlanDownload task) {
+        Checkpoint source = ChunkPacks.joinManifest(task.manifestPieces());
+        var planner = new DownloadPlanner(source, self, chunks::hasChunk);
+        Checkpoint base = task.base();
+        if (base != null) {
+            // The executor's sums are later, but only once it has restored the base.
+            planner.considerReuse(
+                    base.records(),
+                    task.ownSums().through() > base.header().resultSums().through()
+                            ? task.ownSums()
+                            : base.header().resultSums());
+        }
+        if (download != null) {
+            planner.considerReuse(download.records(), download.header().resultSums());
+        }
+        Checkpoint plan = planner.getPlan();
+        download = plan;
+        Set<Chunk> missing = new HashSet<>(plan.listChunks());
+        missing.removeIf(chunks::hasChunk);
+        long missingBytes = Chunk.sumBytes(missing);
+        List<List<Chunk>> packs = ChunkPacks.groupChunks(source);
+        var missingPacks = new BitSet();
+        for (int index = 0; index < packs.size(); index++) {
+            for (Chunk chunk : packs.get(index)) {
+                if (missing.remove(chunk)) {
+                    missingPacks.set(index);
+                }
+            }
+        }
+        return new CheckpointEvent.DownloadPlanned(task.snapshotId(), plan, missingPacks, missingBytes);
+    }
+
+    /** Returns the manifest's chunk, and then those of the checkpoint that are stored. */
+    private List<Chunk> writeRoot(Checkpoint checkpoint, WritePace pace) {
+        List<Chunk> root = new ArrayList<>(chunks.writeChunks(List.of(checkpoint.encodeManifest()), pace));
+        checkpoint.listChunks().stream().filter(chunks::hasChunk).forEach(root::add);
+        return root;
+    }
+
+    private void commitRoots(WritePace pace) {
+        List<Chunk> kept = new ArrayList<>(capturedChanges);
+        capturedImages.forEach(image -> kept.addAll(image.chunks()));
+        if (lastSealed != null) {
+            kept.addAll(lastSealed.listChunks());
+        }
+        pinned.forEach(checkpoint -> kept.addAll(checkpoint.listChunks()));
+        chunks.commitRoots(new Roots(savedRoot, download == null ? List.of() : writeRoot(download, pace)), kept, pace);
+    }
+}

@@ -1,0 +1,19 @@
+package io.seatlog.core.execution;
+
+/**
+ * What the next checkpoint needs from an {@link io.seatlog.command.IncrementalStateMachine}.
+ *
+ * @param captureId is repeated in each {@link CapturedPart}
+ * @param partitionCount that of the checkpoint to continue. Unless the state has as many partitions, all of them are captured.
+ * @param firstPartition the one with the oldest image
+ * @param imageBytes the size of the images to renew, beside all changes
+ * @param stateBytes the size of all images of the checkpoint to continue
+ */
+public record CapturePlan(long captureId, int partitionCount, int firstPartition, long imageBytes, long stateBytes) {
+    /** For the state of a replica that has diverged, as it is in memory. */
+    public static final CapturePlan FINAL = createFull(-1, 0);
+
+    public static CapturePlan createFull(long captureId, long stateBytes) {
+        return new CapturePlan(captureId, 0, 0, 0, stateBytes);
+    }
+}

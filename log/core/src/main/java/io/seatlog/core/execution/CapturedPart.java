@@ -1,0 +1,34 @@
+package io.seatlog.core.execution;
+
+import java.util.List;
+
+/** One capture yields any number of images and changes, and then its cut. */
+public sealed interface CapturedPart {
+    long captureId();
+
+    List<byte[]> chunks();
+
+    default long countBytes() {
+        return chunks().stream().mapToLong(chunk -> chunk.length).sum();
+    }
+
+    /** All records of some partitions, in a state with every command through {@code watermark} and none above {@code horizon}. */
+    record Image(
+            long captureId, int firstPartition, int endPartition, long watermark, long horizon, List<byte[]> chunks)
+            implements CapturedPart {}
+
+    record Changes(long captureId, List<byte[]> chunks) implements CapturedPart {}
+
+    /**
+     * @param snapshot has the state machine's parts only if {@code partitionCount} is 0
+     * @param isFull whether the capture has an image of each partition, and needs no earlier checkpoint
+     * @param startHorizon the horizon at the start of the capture
+     */
+    record Cut(long captureId, Snapshot snapshot, int partitionCount, boolean isFull, long startHorizon)
+            implements CapturedPart {
+        @Override
+        public List<byte[]> chunks() {
+            return snapshot.applierParts();
+        }
+    }
+}

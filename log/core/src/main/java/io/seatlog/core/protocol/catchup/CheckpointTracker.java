@@ -1,0 +1,102 @@
+package io.seatlog.core.protocol.catchup;
+
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.RecordLog;
+import io.seatlog.core.execution.CapturePlan;
+import io.seatlog.core.execution.CapturedPart;
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.protocol.results.ExecutorFeed;
+import io.seatlog.core.protocol.runtime.Outbox;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one capture at a time for all who need a checkpoint, and knows which checkpoint the executor's state continues. */
+public final class CheckpointTracker {
+    private final ExecutorFeed feed;
+    private final Outbox outbox;
+
+    /** The executor has marked every change since this checkpoint, which need not be the saved one. */
+    private @Nullable Checkpoint base;
+
+    private long captureId;
+    private boolean isCapturing;
+    private boolean hasDamagedChunk;
+    private long capturedCommandCount;
+
+    /** @param seed distinguishes the captures from those of an earlier tracker of the same executor */
+    public CheckpointTracker(ExecutorFeed feed, Outbox outbox, long seed) {
+        captureId = seed >>> 2;
+        this.feed = feed;
+        this.outbox = outbox;
+    }
+
+    public @Nullable Checkpoint getBase() {
+        return base;
+    }
+
+    /** A capture in progress will do, since its cut is usually still to come. */
+    public void requestCapture() {
+        if (!isCapturing) {
+            startCapture();
+        }
+    }
+
+    /** The state in memory is intact, so the next capture repairs the disk. */
+    public void onChunkDamaged() {
+        hasDamagedChunk = true;
+    }
+
+    public void onPartCaptured(CapturedPart part) {
+        if (isCurrent(part.captureId())) {
+            outbox.addCheckpointTask(new CheckpointTask.Append(part, base));
+        }
+    }
+
+    public void onPartAppended(CheckpointEvent.Appended appended) {
+        outbox.sendToExecutor(new ExecutorInput.ContinueCapture(appended.captureId(), appended.byteCount()));
+    }
+
+    /** Returns false for a capture of a state that a peer's checkpoint has replaced since. */
+    public boolean onSealed(CheckpointEvent.Sealed sealed) {
+        if (!isCurrent(sealed.captureId())) {
+            return false;
+        }
+        isCapturing = false;
+        base = sealed.checkpoint();
+        return true;
+    }
+
+    public void restoreCheckpoint(CheckpointEvent.Saved saved) {
+        base = saved.checkpoint();
+        feed.restoreSnapshot(saved.snapshot());
+        if (isCapturing) {
+            startCapture();
+        }
+    }
+
+    /** Keeps the chunks of the base and of {@code others} through the following tasks. */
+    public void pinCheckpoints(List<Checkpoint> others) {
+        List<Checkpoint> checkpoints = new ArrayList<>(others);
+        if (base != null) {
+            checkpoints.add(base);
+        }
+        outbox.addCheckpointTask(new CheckpointTask.Pin(checkpoints));
+    }
+
+    private void startCapture() {
+        long commandCount = feed.getProgress().executedCommandCount();
+        RecordLog records = base == null || hasDamagedChunk ? RecordLog.EMPTY : base.records();
+        outbox.sendToExecutor(
+                new ExecutorInput.StartCapture(records.planCapture(++captureId, commandCount - capturedCommandCount)));
+        capturedCommandCount = commandCount;
+        hasDamagedChunk = false;
+        isCapturing = true;
+    }
+
+    private boolean isCurrent(long id) {
+        return id == captureId || id == CapturePlan.FINAL.captureId();
+    }
+}
