@@ -145,7 +145,7 @@ public final class CommandApplier {
             } catch (RuntimeException | Error cause) {
                 future.completeExceptionally(cause);
             }
-        };
+        });
         return future;
     }
 
@@ -270,7 +270,7 @@ public final class CommandApplier {
             } else {
                 EntryChunks.verifyChunk(parts.get(partIndex));
             }
-        });
+        };
     }
 
     /** Returns the state without the table, whose bytes differ between replicas. */

@@ -177,7 +177,8 @@ class BitFlipTest {
     void rejectsZeroedPageAlsoAfterWriteToAnotherSeat() {
         var replica = new Replica();
         replica.applyBatch(createHold(0), 0);
-        Arrays.fill(replica.applier.captureSnapshot().get(2), 0, 20, (byte) 0);
+        var pages = (byte[][]) MemoryFaults.readField(MemoryFaults.readField(replica.inventory, "pages"), "pages");
+        Arrays.fill(pages[0], 0, 20, (byte) 0);
 
         replica.applyBatch(createHold(1), 1);
 

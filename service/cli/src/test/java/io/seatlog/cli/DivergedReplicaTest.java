@@ -1,5 +1,15 @@
 package io.seatlog.cli;
 
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.Batch;
+import io.seatlog.seats.SeatCommands;
+import io.seatlog.seats.SeatOperation;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.applier.CommandApplier;
+import io.seatlog.core.checkpoint.CheckpointStore;
+import io.seatlog.core.execution.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,7 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class DivergedReplicaTest {
     private static final int SEAT_COUNT = 11;
-    private static final int SEAT_BYTES = 20;
 
     @TempDir
     Path directory;
@@ -101,22 +110,24 @@ class DivergedReplicaTest {
         }
     }
 
+    /** The check values are correct, as after a wrong computation. */
     private static void sellSeatInSnapshot(Path dataDirectory, int seat, long owner) {
         try (var disk = new FileDisk(dataDirectory)) {
             var store = new SnapshotStore(disk);
-            List<byte[]> parts = Objects.requireNonNull(store.load()).stream()
-                    .map(byte[]::clone)
-                    .toList();
-            // The headers of the executor, the applier and the inventory precede the first page of seats.
-            assertThat(parts.get(3)).hasSize(SEAT_COUNT * SEAT_BYTES);
-            // The check value is correct, as after a wrong computation.
-            long ownership = Long.MIN_VALUE | owner;
-            long state = CheckValues.addWord(CheckValues.addWord(CheckValues.startCheck(seat), ownership), 0);
-            ByteBuffer.wrap(parts.get(3))
-                    .order(ByteOrder.LITTLE_ENDIAN)
-                    .putLong(seat * SEAT_BYTES, ownership)
-                    .putInt(seat * SEAT_BYTES + 2 * Long.BYTES, CheckValues.finishCheck(state));
-            store.save(parts);
+            Snapshot snapshot = Objects.requireNonNull(
+                            new CheckpointStore(store, store.readRoots(), 0).readSavedCheckpoint())
+                    .snapshot();
+            var inventory = new SeatInventory(SEAT_COUNT);
+            var applier = new CommandApplier(inventory, 60_000_000);
+            applier.restoreSnapshot(snapshot.applierParts());
+            var payload = new ByteWriter(16);
+            for (SeatOperation operation : List.of(SeatOperation.HOLD, SeatOperation.PURCHASE)) {
+                SeatCommands.writePayload(payload, operation, owner, 1000);
+                Batch batch = new BatchBuilder().addCommand(0, 0, new long[] {seat}, 1, payload).build();
+                inventory.execute(new BatchReader().load(batch).moveTo(0), 0, new ByteWriter(16));
+            }
+            assertThat(inventory.getStoredSeat(seat).state()).isEqualTo(io.seatlog.seats.SeatState.SOLD);
+            store.save(snapshot.withParts(applier.captureSnapshot()).encodeParts());
         }
     }
 

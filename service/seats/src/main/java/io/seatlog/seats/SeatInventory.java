@@ -7,8 +7,9 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.CorruptedStateException;
-import io.seatlog.command.PartVerifier;
-import io.seatlog.command.StateMachine;
+import io.seatlog.command.IncrementalStateMachine;
+import io.seatlog.command.RecordChunks;
+import io.seatlog.command.RecordTable;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -22,11 +23,12 @@ import java.util.function.Consumer;
  *
  * <p>Each seat has a check value. Whatever reads a damaged seat throws {@link CorruptedStateException}.
  */
-public final class SeatInventory implements StateMachine {
+public final class SeatInventory implements IncrementalStateMachine {
     private static final long NO_EXPIRY = 0;
 
     private final int seatCount;
     private final SeatPages pages;
+    private final List<RecordTable> tables;
     private final SeatPayload payload = new SeatPayload();
     private volatile Consumer<CorruptedStateException> corruptionHandler = _ -> {};
 
@@ -39,6 +41,7 @@ public final class SeatInventory implements StateMachine {
         }
         this.seatCount = seatCount;
         pages = new SeatPages(seatCount);
+        tables = List.of(new SeatTable(pages, seatCount));
     }
 
     public int getSeatCount() {
@@ -52,13 +55,7 @@ public final class SeatInventory implements StateMachine {
 
     @Override
     public OptionalLong getMaxStateBytes() {
-        return OptionalLong.of((long) SeatRecords.SEAT_BYTES * seatCount);
-    }
-
-    /** A page has 20 KiB, and the header one bit per page. */
-    @Override
-    public int getMaxSnapshotPartBytes() {
-        return 32 << 10;
+        return OptionalLong.of((long) SeatRecords.SEAT_BYTES * seatCount + seatCount / Byte.SIZE);
     }
 
     /** Returns a seat without clearing its expired hold. Clients must use {@link SeatOperation#READ} instead. */
@@ -74,6 +71,8 @@ public final class SeatInventory implements StateMachine {
      *
      * <p>Any thread may call this while commands execute. Each seat then has a state that it had during the call, and a
      * command may show on only some of its seats.
+     *
+     * @throws io.seatlog.command.RestoreInProgressException if the call overlaps a restore
      */
     public byte[] packSeatStates(int firstSeat, int count, long nowMillis) {
         try {
@@ -232,18 +231,22 @@ public final class SeatInventory implements StateMachine {
     }
 
     @Override
-    public List<byte[]> captureSnapshot() {
-        return pages.captureSnapshot();
+    public List<RecordTable> getRecordTables() {
+        return tables;
     }
 
     @Override
-    public PartVerifier createSnapshotVerifier(List<byte[]> parts) {
-        return SeatSnapshots.createVerifier(parts, seatCount);
+    public void finishRestore() {
+        pages.finishRestore();
     }
 
-    /** @throws IllegalArgumentException if the snapshot is malformed or has another seat count; nothing changes then */
+    /** @throws IllegalArgumentException if the snapshot is malformed or has another seat count */
     @Override
     public void restoreSnapshot(List<byte[]> parts) {
-        pages.restoreSnapshot(parts);
+        if (RecordChunks.hasRecordFormat(parts)) {
+            IncrementalStateMachine.super.restoreSnapshot(parts);
+        } else {
+            PageSnapshots.restorePages(parts, pages, seatCount);
+        }
     }
 }

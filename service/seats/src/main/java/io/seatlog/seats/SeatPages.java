@@ -3,24 +3,28 @@ package io.seatlog.seats;
 import static io.seatlog.seats.SeatRecords.PAGE_SHIFT;
 import static io.seatlog.seats.SeatRecords.SEATS_PER_PAGE;
 
+import io.seatlog.command.ChangeMarks;
+import io.seatlog.command.RestoreInProgressException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The {@link SeatRecords} in copy-on-write pages. The ownership and the expiry of a seat are initially 0. */
+/** The {@link SeatRecords} in pages. The ownership and the expiry of a seat are initially 0. */
 final class SeatPages {
     /** Has no bytes, since one flipped bit in a shared page of zeros would change many seats. */
-    static final byte[] UNWRITTEN_PAGE = {};
+    private static final byte[] UNWRITTEN_PAGE = {};
 
     private static final VarHandle PAGE_VIEW = MethodHandles.arrayElementVarHandle(byte[][].class);
+
+    /** The seats that {@link #setSeat} has written. */
+    final ChangeMarks marks;
 
     private final int seatCount;
     private final byte[][] pages;
 
-    /** Equals {@link #pages} where no snapshot has the page. A flag could flip, and let a write change a snapshot. */
-    private byte[][] writablePages;
+    /** Odd during a restore, whose intermediate states no other thread may report. */
+    private final AtomicLong restoreSequence = new AtomicLong();
 
     /** A sequence lock, odd during a write. With it, another thread tells a torn read from a damaged record. */
     private final AtomicLong writeSequence = new AtomicLong();
@@ -28,7 +32,7 @@ final class SeatPages {
     SeatPages(int seatCount) {
         this.seatCount = seatCount;
         pages = new byte[Math.ceilDiv(seatCount, SEATS_PER_PAGE)][];
-        writablePages = new byte[pages.length][];
+        marks = new ChangeMarks(seatCount);
         Arrays.fill(pages, UNWRITTEN_PAGE);
     }
 
@@ -56,14 +60,17 @@ final class SeatPages {
         return page.length == 0 ? 0 : SeatRecords.readOwnership(page, seat) + SeatRecords.readCheck(page, seat);
     }
 
-    void setSeat(int seat, long ownership, long expiry) {
-        int pageIndex = seat >>> PAGE_SHIFT;
-        byte[] page = pages[pageIndex];
-        if (page != writablePages[pageIndex]) {
-            page = page.length == 0 ? SeatRecords.createPage(pageIndex, seatCount) : page.clone();
-            PAGE_VIEW.setRelease(pages, pageIndex, page);
-            writablePages[pageIndex] = page;
+    /** Returns the first seat from {@code seat} on whose page is allocated, or at least {@code endSeat}. */
+    int findWrittenSeat(int seat, int endSeat) {
+        while (seat < endSeat && pages[seat >>> PAGE_SHIFT].length == 0) {
+            seat = (seat | (SEATS_PER_PAGE - 1)) + 1;
         }
+        return seat;
+    }
+
+    void setSeat(int seat, long ownership, long expiry) {
+        byte[] page = getOrCreatePage(seat);
+        marks.markIndex(seat);
         long sequence = writeSequence.getPlain();
         writeSequence.setOpaque(sequence | 1);
         VarHandle.storeStoreFence();
@@ -73,6 +80,7 @@ final class SeatPages {
 
     /** Implements {@link SeatInventory#packSeatStates}, on any thread. */
     byte[] packStates(int firstSeat, int count, long nowMillis) {
+        long sequence = restoreSequence.get();
         byte[] states = new byte[Math.ceilDiv(count, 4)];
         for (int index = 0; index < count; ) {
             byte[] page = (byte[]) PAGE_VIEW.getAcquire(pages, (firstSeat + index) >>> PAGE_SHIFT);
@@ -80,6 +88,10 @@ final class SeatPages {
             for (index = page.length == 0 ? endIndex : index; index < endIndex; index++) {
                 states[index >>> 2] |= (byte) (readState(page, firstSeat + index, nowMillis) << (2 * (index & 3)));
             }
+        }
+        VarHandle.loadLoadFence();
+        if (sequence % 2 != 0 || sequence != restoreSequence.get()) {
+            throw new RestoreInProgressException();
         }
         return states;
     }
@@ -95,6 +107,9 @@ final class SeatPages {
     private long readStateBetweenWrites(byte[] page, int seat, long nowMillis) {
         while (true) {
             long sequence = writeSequence.getAcquire();
+            if (restoreSequence.get() % 2 != 0) {
+                throw new RestoreInProgressException();
+            }
             long ownership = SeatRecords.readOwnership(page, seat);
             long expiry = SeatRecords.readExpiry(page, seat);
             if (SeatRecords.readCheck(page, seat) == SeatRecords.computeCheck(seat, ownership, expiry)) {
@@ -114,16 +129,32 @@ final class SeatPages {
         return heldFlag | ((ownership >>> 63) << 1);
     }
 
-    List<byte[]> captureSnapshot() {
-        writablePages = new byte[pages.length][];
-        return SeatSnapshots.encodePages(pages, seatCount);
+    /** Frees all seats. Keeps their pages, since the heap has no room for a second set beside the garbage. */
+    void startRestore() {
+        restoreSequence.updateAndGet(sequence -> sequence | 1);
+        writeSequence.updateAndGet(sequence -> sequence | 1);
+        marks.clearMarks();
+        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
+            SeatRecords.clearPage(pages[pageIndex], pageIndex);
+        }
     }
 
-    void restoreSnapshot(List<byte[]> parts) {
-        byte[][] restoredPages = SeatSnapshots.decodePages(parts, seatCount);
-        for (int pageIndex = 0; pageIndex < pages.length; pageIndex++) {
-            PAGE_VIEW.setRelease(pages, pageIndex, restoredPages[pageIndex]);
+    void restoreSeat(int seat, long ownership, long expiry) {
+        SeatRecords.writeRecord(getOrCreatePage(seat), seat, ownership, expiry);
+    }
+
+    void finishRestore() {
+        writeSequence.updateAndGet(sequence -> (sequence | 1) + 1);
+        restoreSequence.updateAndGet(sequence -> (sequence | 1) + 1);
+    }
+
+    private byte[] getOrCreatePage(int seat) {
+        int pageIndex = seat >>> PAGE_SHIFT;
+        byte[] page = pages[pageIndex];
+        if (page.length == 0) {
+            page = SeatRecords.createPage(pageIndex, seatCount);
+            PAGE_VIEW.setRelease(pages, pageIndex, page);
         }
-        writablePages = new byte[pages.length][];
+        return page;
     }
 }

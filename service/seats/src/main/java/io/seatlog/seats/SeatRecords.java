@@ -9,7 +9,7 @@ import java.nio.ByteOrder;
 /** The records in a page: the ownership (8 bytes), the expiry (8) and the check value (4), all little-endian. */
 final class SeatRecords {
     static final int SEAT_BYTES = 2 * Long.BYTES + Integer.BYTES;
-    // A page fills five disk blocks. Small pages spread the copying after a snapshot; see journal/seat-pages.md.
+    // A page is allocated at its first write, which a small one delays little.
     static final int PAGE_SHIFT = 10;
     static final int SEATS_PER_PAGE = 1 << PAGE_SHIFT;
 
@@ -58,18 +58,21 @@ final class SeatRecords {
         return new CorruptedStateException("seat " + seat);
     }
 
-    static int countPageSeats(int pageIndex, int seatCount) {
+    private static int countPageSeats(int pageIndex, int seatCount) {
         return Math.min(SEATS_PER_PAGE, seatCount - (pageIndex << PAGE_SHIFT));
     }
 
     /** Returns a page of free seats. */
     static byte[] createPage(int pageIndex, int seatCount) {
-        int pageSeatCount = countPageSeats(pageIndex, seatCount);
-        byte[] page = new byte[pageSeatCount * SEAT_BYTES];
-        for (int index = 0; index < pageSeatCount; index++) {
+        byte[] page = new byte[countPageSeats(pageIndex, seatCount) * SEAT_BYTES];
+        clearPage(page, pageIndex);
+        return page;
+    }
+
+    static void clearPage(byte[] page, int pageIndex) {
+        for (int index = 0; index < page.length / SEAT_BYTES; index++) {
             writeRecord(page, (pageIndex << PAGE_SHIFT) + index, 0, 0);
         }
-        return page;
     }
 
     private static int getOffset(int seat) {

@@ -2,9 +2,14 @@ package io.seatlog.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.RecordChunks;
+import io.seatlog.command.RecordTable;
+import io.seatlog.command.RestoreInProgressException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -51,9 +56,7 @@ class SeatFormatTest {
     @Test
     void writesGoldenSnapshot() {
         assertThat(createDriver(2).inventory().captureSnapshot().stream().map(HEX::formatHex))
-                .containsExactly(
-                        "020201" + "a479effb",
-                        "00".repeat(16) + "c18f5a71" + "2a00000000000000" + "0001000000000000" + "3c722324");
+                .containsExactly("0001" + "0005" + "02" + "0e548004" + "f87fd389");
     }
 
     @Test
@@ -73,23 +76,49 @@ class SeatFormatTest {
     }
 
     @Test
-    void sharesUnchangedPagesAndOmitsUnwrittenOnes() {
+    void writesOnlyChangedSeatsAndRestoresThemOverAnEarlierImage() {
         InventoryDriver driver = createDriver(3_000_000);
-        driver.runCommand(0, SeatOperation.HOLD, 7, 100, 2_999_999);
-        List<byte[]> first = driver.inventory().captureSnapshot();
+        driver.runCommand(0, SeatOperation.HOLD, 7, 100, 5, 2_999_999);
+        List<byte[]> parts = new ArrayList<>(driver.inventory().captureSnapshot());
+        var encoder = new RecordChunks(driver.inventory().getRecordTables());
+        driver.inventory().getRecordTables().forEach(RecordTable::discardChanges);
         driver.runCommand(0, SeatOperation.HOLD, 7, 100, 1);
         driver.runCommand(0, SeatOperation.RELEASE, 7, 0, 2_999_999);
+        driver.runCommand(0, SeatOperation.PURCHASE, 7, 0, 5);
 
-        List<byte[]> second = driver.inventory().captureSnapshot();
+        assertThat(encoder.writeChanges()).isTrue();
+        assertThat(encoder.getByteCount()).isLessThan(16);
+        parts.addAll(encoder.takeChunks());
+        var restored = new SeatInventory(3_000_000);
+        restored.restoreSnapshot(parts);
 
-        assertThat(second).hasSize(3);
-        assertThat(second.get(1)).isSameAs(first.get(1));
-        assertThat(second.get(2)).isNotEqualTo(first.get(2));
+        assertThat(restored.getStoredSeat(2_999_999).state()).isEqualTo(SeatState.FREE);
+        assertThat(restored.captureSnapshot().toArray())
+                .isEqualTo(driver.inventory().captureSnapshot().toArray());
+    }
+
+    @Test
+    void reportsNoSeatMapDuringARestore() {
+        SeatInventory inventory = createDriver(2).inventory();
+        inventory.getRecordTables().forEach(RecordTable::clearRecords);
+        assertThatThrownBy(() -> inventory.packSeatStates(0, 2, 0)).isInstanceOf(RestoreInProgressException.class);
+
+        inventory.finishRestore();
+        assertThat(inventory.packSeatStates(0, 2, 0)).containsExactly(0);
+    }
+
+    @Test
+    void rejectsRecordsOfAnotherSeatCount() {
+        List<byte[]> parts = createDriver(3).inventory().captureSnapshot();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new SeatInventory(2).restoreSnapshot(parts))
+                .withMessageEndingWith("seatCount is 3; expected 2");
     }
 
     @ParameterizedTest
     @CsvSource({
-        "030201, format version is 3; expected 1 to 2",
+        "030201, format version is 3; expected 1",
         "010301, seatCount is 3; expected 2",
         "010201, page count 0; expected 1",
         "010201 00, page length 1; expected 32",

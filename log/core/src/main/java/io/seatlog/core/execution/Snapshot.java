@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
-import io.seatlog.command.CheckedParts;
 import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.ResultSums;

@@ -1,9 +1,7 @@
 package io.seatlog.replica.pipeline;
 
 import com.google.common.base.Ticker;
-import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.Batch;
-import io.seatlog.command.CheckedParts;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;

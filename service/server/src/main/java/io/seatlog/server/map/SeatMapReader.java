@@ -1,5 +1,7 @@
 package io.seatlog.server.map;
 
+import java.util.concurrent.CompletionException;
+import io.seatlog.command.RestoreInProgressException;
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -125,7 +127,13 @@ public final class SeatMapReader implements AutoCloseable {
 
     private PackedSeatMap buildSeatMap(int firstSeat, int seatCount) {
         byteLimiter.acquire(Math.ceilDiv(seatCount, SeatMapCache.SEATS_PER_BYTE));
-        SeatMapCache.Range range = cache.readRange(firstSeat, seatCount, System.nanoTime());
+        SeatMapCache.Range range;
+        try {
+            range = cache.readRange(firstSeat, seatCount, System.nanoTime());
+        } catch (RestoreInProgressException exception) {
+            throw new CompletionException(
+                    Status.UNAVAILABLE.withDescription(exception.getMessage()).asException());
+        }
         long asOfMillis = range.watermarkMicros() / 1000;
         return PackedSeatMap.newBuilder()
                 .setFirstSeat(firstSeat)
