@@ -4,17 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.Batch;
-import io.seatlog.command.CheckedParts;
 import io.seatlog.command.CommandLog;
-import io.seatlog.command.CorruptedStateException;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
-import io.seatlog.command.PartVerifier;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
-import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.runtime.Timeouts;
@@ -261,7 +258,12 @@ public final class Replica implements CommandLog, AutoCloseable {
      * needs a quorum, and fails after {@code timeout}.
      */
     public CompletableFuture<Backup> captureBackup(Duration timeout) {
-        var future = new CompletableFuture<Snapshot>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        return pinBackup(timeout).thenApply(Replica::readAndClose);
+    }
+
+    /** Like {@link #captureBackup}, for a state that the heap cannot hold twice. The caller must close the result. */
+    public CompletableFuture<PinnedBackup> pinBackup(Duration timeout) {
+        var future = new CompletableFuture<Checkpoint>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
         // A request ID from 1970 passes through the log, but never reaches the state machine.
         var barrier = new Request(new UUID(0, UUID.randomUUID().getLeastSignificantBits()), new long[0], new byte[0]);
         var _ = execute(barrier, timeout.dividedBy(2)).thenAccept(reply -> {
@@ -271,7 +273,7 @@ public final class Replica implements CommandLog, AutoCloseable {
                 future.completeExceptionally(new TimeoutException("the barrier command ended with " + reply.outcome()));
             }
         });
-        return future.thenApply(this::createBackup);
+        return createPinnedBackup(future);
     }
 
     /**
@@ -279,12 +281,17 @@ public final class Replica implements CommandLog, AutoCloseable {
      * commands above its watermark. It fails if the disk has lost records, or after {@code timeout} if there is no state.
      */
     public CompletableFuture<Backup> captureLocalBackup(Duration timeout) {
+        return pinLocalBackup(timeout).thenApply(Replica::readAndClose);
+    }
+
+    /** Like {@link #captureLocalBackup} and {@link #pinBackup}. */
+    public CompletableFuture<PinnedBackup> pinLocalBackup(Duration timeout) {
         if (getStatus().metrics().getOrDefault(Metric.DISK_LOST, 0L) != 0) {
             return CompletableFuture.failedFuture(new IllegalStateException("the replica's disk has lost records"));
         }
-        var future = new CompletableFuture<Snapshot>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        var future = new CompletableFuture<Checkpoint>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
         pipeline.requestLocalBackup(future);
-        return future.thenApply(this::createBackup);
+        return createPinnedBackup(future);
     }
 
     @Override
@@ -351,20 +358,18 @@ public final class Replica implements CommandLog, AutoCloseable {
             workers.forEach(Worker::requestStop);
             termination.completeExceptionally(cause);
             pendingSubmissions.abortSubmissions();
+            pipeline.failBackups(cause);
         }
     }
 
-    private Backup createBackup(Snapshot snapshot) {
-        List<byte[]> parts = snapshot.applierParts();
-        PartVerifier verifier = partIndex -> {
-            try {
-                CheckedParts.getVerifier(parts).verifyPart(partIndex);
-            } catch (CorruptedStateException exception) {
-                stopAfterFailure(exception);
-                throw exception;
-            }
-        };
-        verifier.verifyParts(parts.size());
-        return new Backup(snapshot.watermark(), new CheckedParts(parts, verifier));
+    private CompletableFuture<PinnedBackup> createPinnedBackup(CompletableFuture<Checkpoint> future) {
+        return future.thenApply(checkpoint -> new PinnedBackup(
+                checkpoint, storage.snapshotStore(), pipeline::repairCheckpoint, () -> pipeline.releaseBackup(future)));
+    }
+
+    private static Backup readAndClose(PinnedBackup backup) {
+        try (backup) {
+            return backup.readBackup();
+        }
     }
 }

@@ -44,7 +44,7 @@ public final class SavedState {
             CheckpointEvent.Saved saved = readCheckpoint(new SnapshotStore(disk));
             checkArgument(saved != null, "%s holds no snapshot", dataDirectory);
             Snapshot snapshot = saved.snapshot();
-            return new Backup(snapshot.watermark(), snapshot.applierParts());
+            return new Backup(snapshot.watermark(), List.copyOf(snapshot.applierParts()));
         }
     }
 

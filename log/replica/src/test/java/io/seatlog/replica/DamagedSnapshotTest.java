@@ -10,6 +10,7 @@ import io.seatlog.command.Command;
 import io.seatlog.command.CorruptedStateException;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
 import io.seatlog.command.PartVerifier;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.model.CoreConfig;
@@ -19,7 +20,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,14 +109,26 @@ class DamagedSnapshotTest {
     }
 
     @Test
-    void stopsDuringDownloadOfBackup() throws Exception {
+    void servesNoPartOfABackupThatIsDamagedOnDiskAndRepairsIt() throws Exception {
         startCluster(NO_SNAPSHOTS);
-        Backup backup = replicas.getFirst().captureLocalBackup(TIMEOUT).get();
+        Path dataFile = directory.resolve("replica-0/snapshot-data");
 
-        backup.readVerifiedPart(1)[0] ^= 1;
+        try (PinnedBackup backup = replicas.getFirst().pinLocalBackup(TIMEOUT).get()) {
+            Files.write(dataFile, new byte[(int) Files.size(dataFile)], StandardOpenOption.WRITE);
+            for (int index = 0; index < backup.getPartCount(); index++) {
+                int partIndex = index;
+                assertThatThrownBy(() -> backup.readPart(partIndex)).hasMessageContaining("is damaged");
+            }
+        }
 
-        assertThatThrownBy(() -> backup.readVerifiedPart(1)).isInstanceOf(CorruptedStateException.class);
-        checkStopped(replicas.getFirst());
+        while (replicas.getFirst().getStatus().metrics().get(Metric.SNAPSHOTS_SAVED_TOTAL) == 0) {
+            Thread.sleep(20);
+        }
+        replicas.getFirst().close();
+        assertThat(SavedState.loadSnapshot(directory.resolve("replica-0"))
+                        .parts()
+                        .get(1))
+                .isEqualTo(new CheckedRecord().part);
     }
 
     @Test

@@ -2,21 +2,26 @@ package io.seatlog.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterators;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
+import io.seatlog.api.backup.BackupChunk;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.FileErrors;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.backup.BackupFile;
+import io.seatlog.server.backup.BackupParts;
 import io.seatlog.server.backup.OfflineBackup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -34,6 +39,13 @@ final class BackupCommand extends ClientCommand {
 
     @Parameters(paramLabel = "FILE", description = "The file to create.")
     private Path file;
+
+    @Option(
+            names = "--base",
+            paramLabel = "OLD",
+            description =
+                    "An earlier backup. Only the parts that it lacks are downloaded; FILE is complete without it.")
+    private @Nullable Path baseFile;
 
     @Option(
             names = "--allow-stale",
@@ -56,13 +68,17 @@ final class BackupCommand extends ClientCommand {
                             + " majority of the replicas are given and intact.")
     private boolean assumesIdlePeers;
 
+    private long downloadedBytes;
+
     @Override
     public Integer call() throws IOException {
         checkOutputFile(file);
         if (!dataDirectories.isEmpty()) {
+            checkArgument(baseFile == null, "--base has no effect with --data-dir");
             return writeOfflineBackup();
         }
         checkArgument(!assumesIdlePeers, "--assume-idle-peers requires --data-dir");
+        BackupParts base = baseFile == null ? null : new BackupParts(baseFile);
         ClientCredentials credentials = connection.loadCredentials();
         List<ReplicaProbe> probes = new ArrayList<>();
         for (ReplicaConfig replica : connection.loadReplicas()) {
@@ -73,7 +89,7 @@ final class BackupCommand extends ClientCommand {
                 continue;
             }
             try {
-                printSummary(downloadBackup(replica, credentials), replica);
+                printSummary(downloadBackup(replica, credentials, base), replica);
                 return ExitCode.OK;
             } catch (StatusRuntimeException exception) {
                 printFailure(replica, ReplicaProbe.describeFailure(exception.getStatus()));
@@ -109,18 +125,24 @@ final class BackupCommand extends ClientCommand {
         checkArgument(Files.isDirectory(directory), "%s is not a directory", directory);
     }
 
-    private BackupFile downloadBackup(ReplicaConfig replica, ClientCredentials credentials) throws IOException {
+    private BackupFile downloadBackup(ReplicaConfig replica, ClientCredentials credentials, @Nullable BackupParts base)
+            throws IOException {
         ManagedChannel channel = credentials
                 .createChannelBuilder(replica.host(), replica.grpcPort())
                 .keepAliveTime(KEEP_ALIVE_SECONDS, TimeUnit.SECONDS)
                 .build();
         try {
-            return BackupFile.writeFile(
-                    file,
-                    BackupsGrpc.newBlockingStub(channel)
-                            .download(DownloadRequest.newBuilder()
-                                    .setAllowStale(allowStale)
-                                    .build()));
+            var request = DownloadRequest.newBuilder()
+                    .setAllowStale(allowStale)
+                    .addAllKnownParts(base == null ? List.of() : base.listKnownParts())
+                    .build();
+            downloadedBytes = 0;
+            Iterator<BackupChunk> download =
+                    Iterators.transform(BackupsGrpc.newBlockingStub(channel).download(request), chunk -> {
+                        downloadedBytes += chunk.getSerializedSize();
+                        return chunk;
+                    });
+            return BackupFile.writeFile(file, base == null ? download : base.completeDownload(download));
         } catch (IOException exception) {
             throw FileErrors.addPath(exception, file);
         } finally {
@@ -131,6 +153,8 @@ final class BackupCommand extends ClientCommand {
     private void printSummary(BackupFile backup, ReplicaConfig replica) throws IOException {
         output.printResult(
                 "Wrote %s from %s: %s".formatted(file, replica.name(), VerifyBackupCommand.formatText(backup)),
-                VerifyBackupCommand.formatJson(backup).put("replica", replica.name()));
+                VerifyBackupCommand.formatJson(backup)
+                        .put("replica", replica.name())
+                        .put("downloadedBytes", downloadedBytes));
     }
 }

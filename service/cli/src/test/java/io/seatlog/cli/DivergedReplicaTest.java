@@ -1,15 +1,5 @@
 package io.seatlog.cli;
 
-import io.seatlog.command.ByteWriter;
-import io.seatlog.command.BatchReader;
-import io.seatlog.command.BatchBuilder;
-import io.seatlog.command.Batch;
-import io.seatlog.seats.SeatCommands;
-import io.seatlog.seats.SeatOperation;
-import io.seatlog.seats.SeatInventory;
-import io.seatlog.applier.CommandApplier;
-import io.seatlog.core.checkpoint.CheckpointStore;
-import io.seatlog.core.execution.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,16 +9,23 @@ import io.grpc.ManagedChannel;
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFeedGrpc;
 import io.seatlog.api.WatchRequest;
+import io.seatlog.applier.CommandApplier;
 import io.seatlog.client.SeatResult;
-import io.seatlog.command.CheckValues;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.ByteWriter;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.core.checkpoint.CheckpointStore;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.seats.SeatCommands;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.seats.SeatOperation;
 import io.seatlog.storage.FileDisk;
 import io.seatlog.storage.SnapshotStore;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,7 +120,9 @@ class DivergedReplicaTest {
             var payload = new ByteWriter(16);
             for (SeatOperation operation : List.of(SeatOperation.HOLD, SeatOperation.PURCHASE)) {
                 SeatCommands.writePayload(payload, operation, owner, 1000);
-                Batch batch = new BatchBuilder().addCommand(0, 0, new long[] {seat}, 1, payload).build();
+                Batch batch = new BatchBuilder()
+                        .addCommand(0, 0, new long[] {seat}, 1, payload)
+                        .build();
                 inventory.execute(new BatchReader().load(batch).moveTo(0), 0, new ByteWriter(16));
             }
             assertThat(inventory.getStoredSeat(seat).state()).isEqualTo(io.seatlog.seats.SeatState.SOLD);

@@ -8,7 +8,7 @@ import java.util.Locale;
  * saving and validation follow from it. Its key is its name in lower case.
  */
 public enum Setting {
-    SEAT_COUNT(3_000_000, 1, 100_000_000, true, "Seats are numbered from 0 to seat_count - 1."),
+    SEAT_COUNT(3_000_000, 1, 1_000_000_000, true, "Seats are numbered from 0 to seat_count - 1."),
     CATALOG_SEATS(10_000_000, 1, 4_000_000_000L, true, "The most seats of all unarchived events together."),
     RETRY_WINDOW_MS(60_000, 1_000, 3_600_000, true, "How long a request ID is deduplicated."),
     MAX_BATCH_COMMANDS(8192, 1, 65_536, false, "The most commands that a replica proposes as one batch."),

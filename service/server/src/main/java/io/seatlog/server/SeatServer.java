@@ -138,8 +138,8 @@ public final class SeatServer implements AutoCloseable {
                                     network.orElseThrow(),
                                     replica.getFaults()),
                             Access.allowScopes(Scope.ADMIN))));
-            var backups = new BackupService(config, replica);
-            services.add(GrpcService.create(backups, Access.allowScopes(Scope.BACKUP)));
+            services.add(GrpcService.create(new BackupService(config, replica), Access.allowScopes(Scope.BACKUP))
+                    .withMaxRequestBytes(BackupService.MAX_REQUEST_BYTES));
             ReplicaConfig self = config.getReplica(name);
             var options = new FrontEndOptions(
                     name,
@@ -153,8 +153,7 @@ public final class SeatServer implements AutoCloseable {
             var warmup = new Warmup(replica, config, dataDirectory, SeatServer::startNewServer);
             FrontEnd frontEnd = FrontEnd.start(readSide.guardLog(warmup.getGatedLog()), options, readSide.listRoutes());
             warmup.start(replica::announceWarm);
-            return new SeatServer(
-                    replica, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus, backups));
+            return new SeatServer(replica, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus));
         } catch (IOException | RuntimeException exception) {
             replica.close();
             readSide.close();

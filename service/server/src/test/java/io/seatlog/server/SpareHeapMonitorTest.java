@@ -5,29 +5,20 @@ import static io.seatlog.server.FrontEndFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterators;
 import com.google.common.io.Closer;
 import io.grpc.ManagedChannel;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.grpc.health.v1.HealthGrpc;
 import io.grpc.netty.NettyChannelBuilder;
-import io.seatlog.api.Operation;
-import io.seatlog.api.SeatLogGrpc;
-import io.seatlog.api.backup.BackupChunk;
-import io.seatlog.api.backup.BackupsGrpc;
-import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.Replica;
 import io.seatlog.replica.ReplicaOptions;
 import io.seatlog.seats.SeatInventory;
-import io.seatlog.server.access.Access;
-import io.seatlog.server.backup.BackupService;
 import io.seatlog.server.connection.FrontEndOptions;
 import io.seatlog.server.connection.MemoryBudget;
-import io.seatlog.server.grpc.GrpcService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -46,7 +37,6 @@ class SpareHeapMonitorTest {
 
     private final Closer closer = Closer.create();
     private volatile Map<Metric, Long> metrics = Map.of();
-    private BackupService backups;
     private int grpcPort;
 
     @BeforeEach
@@ -56,48 +46,20 @@ class SpareHeapMonitorTest {
         Replica.initializeDataDirectory(options);
         Replica replica = Replica.start(options, new SeatInventory(SEAT_COUNT), List.of(ANY_PORT), null);
         closer.register(replica::close);
-        backups = new BackupService(config, replica);
         FrontEnd frontEnd = FrontEnd.start(
                 replica,
                 new FrontEndOptions(
-                        "sydney",
-                        List.of("sydney"),
-                        SEAT_COUNT,
-                        ANY_PORT,
-                        ANY_PORT,
-                        List.of(GrpcService.create(backups, Access.ANY_TOKEN)),
-                        null,
-                        null));
+                        "sydney", List.of("sydney"), SEAT_COUNT, ANY_PORT, ANY_PORT, List.of(), null, null));
         closer.register(frontEnd::close);
         grpcPort = frontEnd.getGrpcPort();
         closer.register(new SpareHeapMonitor(
-                () -> new LogStatus(LogStatus.State.SERVING, List.of(), metrics, List.of()), backups)::close);
+                () -> new LogStatus(LogStatus.State.SERVING, List.of(), metrics, List.of()))::close);
         waitUntil(() -> replica.getStatus().state() == LogStatus.State.SERVING);
     }
 
     @AfterEach
     void stopServer() throws IOException {
         closer.close();
-    }
-
-    @Test
-    void abortsBackupThatDoesNotFitBesideSnapshotTransfer() throws Exception {
-        Iterator<BackupChunk> chunks = startStalledDownload();
-
-        metrics = Map.of(Metric.SPARE_HEAP_BYTES, 0L, Metric.SNAPSHOT_TRANSFER_BYTES, 1L);
-
-        waitUntil(() -> backups.getRetainedBytes() == 0);
-        assertThatThrownBy(() -> Iterators.size(chunks)).hasMessageContainingAll("UNAVAILABLE", "snapshot transfer");
-    }
-
-    @Test
-    void keepsBackupWithoutSnapshotTransfer() throws Exception {
-        Iterator<BackupChunk> chunks = startStalledDownload();
-
-        metrics = Map.of(Metric.SPARE_HEAP_BYTES, 0L);
-
-        waitUntil(() -> MemoryBudget.REQUESTS.getLimitBytes() == 64 << 20);
-        assertThat(Iterators.size(chunks)).isGreaterThan(100);
     }
 
     @Test
@@ -115,17 +77,6 @@ class SpareHeapMonitorTest {
 
         assertThatThrownBy(() -> watches.getFirst().next()).hasMessageStartingWith("UNAVAILABLE");
         assertThat(MemoryBudget.REQUESTS.getLimitBytes()).isEqualTo(72 << 20);
-    }
-
-    private Iterator<BackupChunk> startStalledDownload() throws InterruptedException {
-        var seatStub = SeatLogGrpc.newBlockingStub(openChannel());
-        for (int seat = 0; seat < SEAT_COUNT; seat += 512) {
-            var _ = seatStub.submit(GrpcUnaryTest.createCommand(Operation.HOLD, 1, seat));
-        }
-        Iterator<BackupChunk> chunks =
-                BackupsGrpc.newBlockingStub(openChannel()).download(DownloadRequest.getDefaultInstance());
-        waitUntil(() -> backups.getRetainedBytes() > 0);
-        return chunks;
     }
 
     private ManagedChannel openChannel() {

@@ -9,6 +9,7 @@ import io.seatlog.command.chunk.Chunk;
 import io.seatlog.command.chunk.ChunkContents;
 import io.seatlog.command.chunk.ChunkReader;
 import io.seatlog.core.execution.Snapshot;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -55,6 +56,13 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts) 
     public List<Chunk> listChunks() {
         List<Chunk> chunks = records.listChunks();
         chunks.addAll(parts);
+        return chunks;
+    }
+
+    /** Returns the chunk of each part of {@link #loadSnapshot}. Only the first part can differ from its chunk. */
+    public List<Chunk> listSnapshotChunks() {
+        List<Chunk> chunks = new ArrayList<>(parts);
+        chunks.addAll(1, records.listChunks());
         return chunks;
     }
 

@@ -129,8 +129,6 @@ public final class Executor {
                 queueJoiner.addAttempt(
                         new RetryJoiner.Attempt(sequence, commands, timestamp, () -> sequence < firstQueuedSequence));
             case ExecutorInput.RetriesDequeued(long firstSequence) -> firstQueuedSequence = firstSequence;
-            case ExecutorInput.CaptureSnapshot _ ->
-                output.accept(new ExecutorOutput.SnapshotCaptured(createSnapshot(applier.captureSnapshot())));
             case ExecutorInput.StartCapture(CapturePlan plan) -> startCapture(plan);
             case ExecutorInput.ContinueCapture(long captureId, long byteCount) -> {
                 if (capture != null) {

@@ -38,9 +38,6 @@ public sealed interface ExecutorInput {
     /** No {@link RetryQueued} below {@code firstSequence} waits any longer. */
     record RetriesDequeued(long firstSequence) implements ExecutorInput {}
 
-    /** Requests a copy of the whole state at once. */
-    record CaptureSnapshot() implements ExecutorInput {}
-
     /** Requests the {@link CapturedPart}s of a checkpoint. Ends an earlier capture, as {@link RestoreSnapshot} does. */
     record StartCapture(CapturePlan plan) implements ExecutorInput {}
 

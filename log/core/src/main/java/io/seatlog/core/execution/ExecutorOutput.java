@@ -34,6 +34,4 @@ public sealed interface ExecutorOutput {
     record Flushed() implements ExecutorOutput {}
 
     record PartCaptured(CapturedPart part) implements ExecutorOutput {}
-
-    record SnapshotCaptured(Snapshot snapshot) implements ExecutorOutput {}
 }

@@ -8,7 +8,7 @@ import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.RetainedSums;
-import java.util.ArrayList;
+import java.util.AbstractList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
@@ -103,9 +103,19 @@ public record Snapshot(
         });
         retainedSums.encodeRanges(header);
         epochState.encodeSeals(header);
-        List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
-        parts.addAll(applierParts);
-        return parts;
+        byte[] headerBytes = header.toByteArray();
+        // The parts may be read from disk on demand.
+        return new AbstractList<>() {
+            @Override
+            public byte[] get(int index) {
+                return index == 0 ? headerBytes : applierParts.get(index - 1);
+            }
+
+            @Override
+            public int size() {
+                return 1 + applierParts.size();
+            }
+        };
     }
 
     /** @throws IllegalArgumentException if the header is malformed or has an unknown version */

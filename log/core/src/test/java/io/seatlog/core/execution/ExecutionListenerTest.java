@@ -63,9 +63,9 @@ class ExecutionListenerTest implements ExecutionListener {
     @Test
     void reportsTheLatestTimestampOfARestoredSnapshot() {
         executeInstances(9, 4);
-        executor.addInput(new ExecutorInput.CaptureSnapshot());
-        executor.addInput(
-                new ExecutorInput.RestoreSnapshot(((ExecutorOutput.SnapshotCaptured) outputs.getLast()).snapshot()));
+        executor.addInput(new ExecutorInput.StartCapture(CapturePlan.FINAL));
+        executor.addInput(new ExecutorInput.RestoreSnapshot(
+                ((CapturedPart.Cut) ((ExecutorOutput.PartCaptured) outputs.getLast()).part()).snapshot()));
         assertThat(restoredBounds).containsExactly(4L, 9L);
     }
 }

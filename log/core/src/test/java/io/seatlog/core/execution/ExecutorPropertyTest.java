@@ -149,8 +149,9 @@ class ExecutorPropertyTest {
         }
 
         Checkpoint captureSnapshot() {
-            executor.addInput(new ExecutorInput.CaptureSnapshot());
-            Snapshot snapshot = ((ExecutorOutput.SnapshotCaptured) outputs.getLast()).snapshot();
+            executor.addInput(new ExecutorInput.StartCapture(CapturePlan.FINAL));
+            Snapshot snapshot =
+                    ((CapturedPart.Cut) ((ExecutorOutput.PartCaptured) outputs.getLast()).part()).snapshot();
             return new Checkpoint(
                     Snapshot.decodeParts(snapshot.encodeParts()),
                     Set.copyOf(appliedCommands),

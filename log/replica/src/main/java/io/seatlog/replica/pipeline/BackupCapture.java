@@ -1,80 +1,132 @@
 package io.seatlog.replica.pipeline;
 
 import io.seatlog.command.LogStatus;
-import io.seatlog.core.execution.Executor;
-import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.execution.CapturedPart;
 import io.seatlog.core.execution.ExecutorOutput;
-import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.model.Proposal;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Takes backups on the executor thread, unseen by the protocol.
+ * Finds the first checkpoint that is recent enough for each backup, and pins it. Thread-safe.
  *
  * <p>An instance executes only when all instances more than the staleness bound before it are known. So a command that
  * was acknowledged before a barrier command existed has a timestamp of at most the barrier's plus that bound, whatever
- * the clocks say. A snapshot at such a watermark contains it.
+ * the clocks say. A checkpoint at such a watermark contains it.
  */
 final class BackupCapture {
-    private record PendingBackup(long minWatermarkMicros, boolean isLocal, CompletableFuture<Snapshot> future) {}
+    private static final class PendingBackup {
+        final long minWatermarkMicros;
+        final boolean isLocal;
+        final CompletableFuture<Checkpoint> future;
+        volatile boolean isDue;
 
-    private final Queue<PendingBackup> pendingBackups = new ConcurrentLinkedQueue<>();
-    private final Supplier<LogStatus> status;
-    private volatile long highestOwnTimestampMicros;
-    private long watermarkMicros;
-    private @Nullable CompletableFuture<Snapshot> capturingFuture;
+        /** That of the last cut since this became due. */
+        volatile OptionalLong captureId = OptionalLong.empty();
 
-    BackupCapture(Supplier<LogStatus> status) {
-        this.status = status;
+        PendingBackup(long minWatermarkMicros, boolean isLocal, CompletableFuture<Checkpoint> future) {
+            this.minWatermarkMicros = minWatermarkMicros;
+            this.isLocal = isLocal;
+            this.future = future;
+        }
     }
 
-    /** Call this, from any thread, once the barrier command has executed. Completing {@code future} cancels it. */
-    void requestBackup(CompletableFuture<Snapshot> future) {
+    private final Queue<PendingBackup> pendingBackups = new ConcurrentLinkedQueue<>();
+    private final Map<CompletableFuture<Checkpoint>, Checkpoint> pinnedCheckpoints = new ConcurrentHashMap<>();
+    private final Supplier<LogStatus> status;
+    private final Runnable onBackupDue;
+    private volatile long highestOwnTimestampMicros;
+
+    BackupCapture(Supplier<LogStatus> status, Runnable onBackupDue) {
+        this.status = status;
+        this.onBackupDue = onBackupDue;
+    }
+
+    /** Call this once the barrier command has executed. Completing {@code future} cancels it. */
+    void requestBackup(CompletableFuture<Checkpoint> future) {
         pendingBackups.add(
                 new PendingBackup(highestOwnTimestampMicros + Proposal.STALENESS_BOUND_MICROS, false, future));
     }
 
-    /** Requests the state as it is, at the executor's next turn with any state. */
-    void requestLocalBackup(CompletableFuture<Snapshot> future) {
+    /** Requests the state as it is, from the executor's next turn with any state. */
+    void requestLocalBackup(CompletableFuture<Checkpoint> future) {
         pendingBackups.add(new PendingBackup(Proposal.STALENESS_BOUND_MICROS + 1, true, future));
     }
 
-    /** Returns true if {@code output} is a backup's snapshot, which the protocol must not receive. */
-    boolean interceptOutput(ExecutorOutput output) {
-        if (output instanceof ExecutorOutput.Executed executed) {
-            highestOwnTimestampMicros = Math.max(highestOwnTimestampMicros, executed.timestamp());
-        } else if (output instanceof ExecutorOutput.Progress progress) {
-            watermarkMicros = progress.watermark();
-        } else if (output instanceof ExecutorOutput.SnapshotCaptured(Snapshot snapshot) && capturingFuture != null) {
-            var _ = capturingFuture.completeAsync(() -> snapshot);
-            capturingFuture = null;
-            return true;
-        }
-        return false;
+    void releaseBackup(CompletableFuture<Checkpoint> future) {
+        pinnedCheckpoints.remove(future);
     }
 
-    void captureDueBackups(Executor executor) {
-        if (pendingBackups.isEmpty()) {
-            return;
+    void failBackups(Throwable cause) {
+        pendingBackups.forEach(pending -> failBackup(pending, cause));
+    }
+
+    boolean hasDueBackup() {
+        return pendingBackups.stream().anyMatch(pending -> pending.isDue && !pending.future.isDone());
+    }
+
+    List<Checkpoint> listPinnedCheckpoints() {
+        return List.copyOf(pinnedCheckpoints.values());
+    }
+
+    /** Only the executor's thread may call this. */
+    void observeOutput(ExecutorOutput output) {
+        if (output instanceof ExecutorOutput.Executed executed) {
+            highestOwnTimestampMicros = Math.max(highestOwnTimestampMicros, executed.timestamp());
+        } else if (output instanceof ExecutorOutput.Progress progress && !pendingBackups.isEmpty()) {
+            pendingBackups.removeIf(pending -> pending.future.isDone());
+            pendingBackups.forEach(pending -> checkBackup(pending, progress.watermark()));
+        } else if (output instanceof ExecutorOutput.PartCaptured(CapturedPart.Cut cut)) {
+            pendingBackups.stream()
+                    .filter(pending -> pending.isDue)
+                    .forEach(pending -> pending.captureId = OptionalLong.of(cut.captureId()));
         }
+    }
+
+    /** Must be called before the snapshot stage's next task. */
+    void onSealed(CheckpointEvent.Sealed sealed) {
         pendingBackups.removeIf(pending -> {
-            // The operator compares the sides of a dispute with local backups.
-            if (pending.isLocal ? status.get().hasDiverged() : status.get().hasDisputedResults()) {
-                var _ = pending.future().completeAsync(() -> {
-                    throw new IllegalStateException("the replica has diverged, or its results are disputed");
-                });
-                return true;
+            if (!pending.captureId.equals(OptionalLong.of(sealed.captureId())) || failIfUntrusted(pending)) {
+                return false;
             }
-            boolean isDue = watermarkMicros >= pending.minWatermarkMicros();
-            if (isDue && !pending.future().isDone()) {
-                capturingFuture = pending.future();
-                executor.addInput(new ExecutorInput.CaptureSnapshot());
-            }
-            return isDue || pending.future().isDone();
+            pinnedCheckpoints.put(pending.future, sealed.checkpoint());
+            var _ = CompletableFuture.runAsync(() -> {
+                if (!pending.future.complete(sealed.checkpoint())) {
+                    releaseBackup(pending.future);
+                }
+            });
+            return true;
         });
+    }
+
+    private void checkBackup(PendingBackup pending, long watermarkMicros) {
+        if (!failIfUntrusted(pending) && !pending.isDue && watermarkMicros >= pending.minWatermarkMicros) {
+            pending.isDue = true;
+            onBackupDue.run();
+        }
+    }
+
+    private boolean failIfUntrusted(PendingBackup pending) {
+        // The operator compares the sides of a dispute with local backups.
+        boolean isUntrusted =
+                pending.isLocal ? status.get().hasDiverged() : status.get().hasDisputedResults();
+        if (isUntrusted) {
+            failBackup(pending, new IllegalStateException("the replica has diverged, or its results are disputed"));
+        }
+        return isUntrusted;
+    }
+
+    private void failBackup(PendingBackup pending, Throwable cause) {
+        pending.isDue = false;
+        pendingBackups.remove(pending);
+        var _ = CompletableFuture.runAsync(() -> pending.future.completeExceptionally(cause));
     }
 }

@@ -13,13 +13,11 @@ final class ExecutorStage implements Stage<List<ExecutorInput>> {
     private static final long CAPTURE_PAUSE_MICROS = 1_000;
 
     private final Executor executor;
-    private final BackupCapture backupCapture;
     private final AtomicLong backlogBytes;
     private final MonitoredStage<List<ExecutorInput>> queue;
 
-    ExecutorStage(Environment environment, Executor executor, BackupCapture backupCapture, AtomicLong backlogBytes) {
+    ExecutorStage(Environment environment, Executor executor, AtomicLong backlogBytes) {
         this.executor = executor;
-        this.backupCapture = backupCapture;
         this.backlogBytes = backlogBytes;
         queue = new MonitoredStage<>(environment, this);
     }
@@ -57,7 +55,6 @@ final class ExecutorStage implements Stage<List<ExecutorInput>> {
             backlogBytes.addAndGet(-countBytes(inputs));
         }
         executor.executeReadyInstances();
-        backupCapture.captureDueBackups(executor);
         return executor.continueCapture() ? CAPTURE_PAUSE_MICROS : NO_TIMEOUT;
     }
 

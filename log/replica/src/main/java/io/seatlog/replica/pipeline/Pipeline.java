@@ -8,10 +8,11 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
+import io.seatlog.core.checkpoint.Checkpoint;
+import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.execution.ExecutorOutput;
-import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.StageDelay;
@@ -58,19 +59,20 @@ public final class Pipeline implements CommandLog {
                 config.heap().maxQueuedBytes(),
                 this::onOutput);
         log = new LogStage(environment, store, snapshotPacer, backlogBytes, this::onOutputDurable);
-        backupCapture = new BackupCapture(this::getStatus);
+        backupCapture = new BackupCapture(this::getStatus, () -> protocol.addAction(this::captureIfBackupDue));
         var coreExecutor = new Executor(
                 config, stateMachine, listener, this::onExecutorOutput, environment.createDeduplicationExecutor());
         coreExecutor.setStoredThrough(protocol.getStatus().metrics().getOrDefault(Metric.DECIDED_WATERMARK_MICROS, 0L));
-        executor = new ExecutorStage(environment, coreExecutor, backupCapture, backlogBytes);
+        executor = new ExecutorStage(environment, coreExecutor, backlogBytes);
         // Only a peer's or a final snapshot is urgent. A congested disk also ends SERVING, and large steps would
         // prolong that.
         snapshots = environment.scheduleStage(new SnapshotStage(
                 store,
                 snapshotPacer,
+                backupCapture,
                 () -> isStopping ? SnapshotPriority.URGENT : protocol.getSnapshotPriority(),
                 snapshot -> snapshot.getHorizon() <= listener.getDurableMicros(),
-                event -> protocol.addAction(currentCore -> currentCore.onCheckpointEvent(event))));
+                this::onCheckpointEvent));
     }
 
     @Override
@@ -140,14 +142,28 @@ public final class Pipeline implements CommandLog {
     }
 
     /** Captures a state with every command that was acknowledged before this replica's latest executed one existed. */
-    public void requestBackup(CompletableFuture<Snapshot> future) {
+    public void requestBackup(CompletableFuture<Checkpoint> future) {
         backupCapture.requestBackup(future);
     }
 
     /** Captures the state as it is, once there is any. */
-    public void requestLocalBackup(CompletableFuture<Snapshot> future) {
+    public void requestLocalBackup(CompletableFuture<Checkpoint> future) {
         backupCapture.requestLocalBackup(future);
         executor.requestStep();
+    }
+
+    /** Unpins the checkpoint with which a request for a backup has completed {@code future}. */
+    public void releaseBackup(CompletableFuture<Checkpoint> future) {
+        backupCapture.releaseBackup(future);
+    }
+
+    public void failBackups(Throwable cause) {
+        backupCapture.failBackups(cause);
+    }
+
+    /** See {@link ReplicaCore#repairCheckpoint}. */
+    public void repairCheckpoint() {
+        protocol.addAction(ReplicaCore::repairCheckpoint);
     }
 
     /** See {@link ReplicaCore#announceWarm}. */
@@ -188,8 +204,20 @@ public final class Pipeline implements CommandLog {
     }
 
     private void onExecutorOutput(ExecutorOutput output) {
-        if (!backupCapture.interceptOutput(output)) {
-            protocol.addExecutorOutput(output);
+        backupCapture.observeOutput(output);
+        protocol.addExecutorOutput(output);
+    }
+
+    private void onCheckpointEvent(CheckpointEvent event) {
+        protocol.addAction(core -> {
+            core.onCheckpointEvent(event);
+            captureIfBackupDue(core);
+        });
+    }
+
+    private void captureIfBackupDue(ReplicaCore core) {
+        if (backupCapture.hasDueBackup()) {
+            core.requestCheckpoint();
         }
     }
 }

@@ -29,7 +29,7 @@ class LogStageTest implements Environment, PositionMarker {
     private final AtomicLong backlogBytes = new AtomicLong();
     private final LogStage stage = new LogStage(
             this,
-            new ReplicaStorage(null, WriteAheadLog.open(disk, 1 << 16, _ -> {}), null, this),
+            new ReplicaStorage(null, WriteAheadLog.open(disk, 1 << 16, _ -> {}), null, null, this),
             new SnapshotPacer(Ticker.systemTicker()),
             backlogBytes,
             releasedEffects::add);

@@ -3,6 +3,7 @@ package io.seatlog.replica.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
+import io.seatlog.command.LogStatus;
 import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
@@ -14,6 +15,7 @@ import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.core.protocol.runtime.SnapshotPriority;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,7 @@ class SnapshotStageTest implements DurableStore {
     private final SnapshotStage stage = new SnapshotStage(
             this,
             new SnapshotPacer(Ticker.systemTicker()),
+            new BackupCapture(() -> new LogStatus(LogStatus.State.SERVING, List.of(), Map.of()), () -> {}),
             () -> SnapshotPriority.BACKGROUND,
             snapshot -> snapshot.getHorizon() <= durableMicros,
             reportedEvents::add);

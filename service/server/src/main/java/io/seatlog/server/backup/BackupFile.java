@@ -8,6 +8,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.hash.HashingOutputStream;
+import com.google.common.io.CountingInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.seatlog.api.backup.BackupChunk;
@@ -26,13 +27,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.List;
 import java.util.UUID;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A verified backup on disk: a line with the format version, the length-delimited {@link BackupChunk}s, and the SHA-256
@@ -45,13 +43,15 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
     private static final byte[] FIRST_LINE = (MAGIC + "\n").getBytes(US_ASCII);
 
     static Iterator<BackupChunk> createChunks(ClusterConfig config, Backup backup) {
-        var header = BackupHeader.newBuilder()
+        return createChunks(createHeader(config).build(), backup);
+    }
+
+    static BackupHeader.Builder createHeader(ClusterConfig config) {
+        return BackupHeader.newBuilder()
                 .setClusterId(config.clusterId().toString())
                 .setSeatCount(config.getSeatCount())
                 .setCatalogSeats(config.getCatalogSeats())
-                .setRetryWindowMs(config.getRetryWindow().toMillis())
-                .build();
-        return createChunks(header, backup);
+                .setRetryWindowMs(config.getRetryWindow().toMillis());
     }
 
     /** Returns {@code header} with the watermark and the part count of {@code backup}, and then the parts. */
@@ -63,9 +63,9 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
                 Iterators.singletonIterator(
                         BackupChunk.newBuilder().setHeader(completeHeader).build()),
                 Iterators.transform(
-                        IntStream.range(0, backup.parts().size()).iterator(),
-                        partIndex -> BackupChunk.newBuilder()
-                                .setPart(UnsafeByteOperations.unsafeWrap(backup.readVerifiedPart(partIndex)))
+                        backup.parts().iterator(),
+                        part -> BackupChunk.newBuilder()
+                                .setPart(UnsafeByteOperations.unsafeWrap(part))
                                 .build()));
     }
 
@@ -102,7 +102,7 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
 
     /** @throws IllegalArgumentException if the file is not a backup, or is damaged or truncated */
     public static BackupFile verifyFile(Path path) throws IOException {
-        return readFile(path, _ -> {});
+        return readFile(path, (_, _) -> {});
     }
 
     /** Returns the cursor of the source cluster's change feed after which follows every command that this file lacks. */
@@ -124,8 +124,8 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
 
     /** @throws IllegalArgumentException unless {@code config} is that of a new cluster that starts from this file */
     public static Backup loadBackup(Path path, ClusterConfig config) throws IOException {
-        List<byte[]> parts = new ArrayList<>();
-        BackupFile file = readFile(path, chunk -> parts.add(chunk.getPart().toByteArray()));
+        var parts = new BackupParts(path);
+        BackupFile file = parts.getFile();
         checkArgument(
                 !file.header.getClusterId().equals(config.clusterId().toString()),
                 "cluster_id = \"%s\" is that of the backup: expected a new cluster from 'seatlog configure --backup'",
@@ -140,9 +140,10 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
         return new Backup(file.header.getWatermarkMicros(), parts);
     }
 
-    static BackupFile readFile(Path path, Consumer<BackupChunk> partConsumer) throws IOException {
+    /** @param partConsumer also receives the offset in the file at which the part ends */
+    static BackupFile readFile(Path path, ObjLongConsumer<BackupChunk> partConsumer) throws IOException {
         checkArgument(!Files.isDirectory(path), "%s is a directory, expected a backup file", path);
-        try (var input = new BufferedInputStream(Files.newInputStream(path))) {
+        try (var input = new CountingInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
             var hashedInput = new HashingInputStream(Hashing.sha256(), input);
             checkArgument(
                     Arrays.equals(hashedInput.readNBytes(FIRST_LINE.length), FIRST_LINE),
@@ -151,7 +152,7 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
                     MAGIC);
             BackupHeader header = readChunk(path, hashedInput).getHeader();
             for (int index = 0; index < header.getPartCount(); index++) {
-                partConsumer.accept(readChunk(path, hashedInput));
+                partConsumer.accept(readChunk(path, hashedInput), input.getCount());
             }
             HashCode checksum = hashedInput.hash();
             checkArgument(

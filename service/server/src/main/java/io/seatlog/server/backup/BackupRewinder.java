@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Moves a backup from the future to the present. A log cannot reuse timestamps, but a new cluster can. */
@@ -33,10 +32,9 @@ public final class BackupRewinder {
      */
     public static RewoundBackup rewindBackup(Path source, Path target, Instant now, boolean trustsClients)
             throws IOException {
-        List<byte[]> parts = new ArrayList<>();
-        BackupHeader header = BackupFile.readFile(
-                        source, chunk -> parts.add(chunk.getPart().toByteArray()))
-                .header();
+        var parts = new BackupParts(source);
+        BackupHeader header =
+                parts.getFile().header().toBuilder().clearHorizonMicros().build();
         Instant backupTime = Instant.ofEpochMilli(header.getWatermarkMicros() / 1000);
         checkArgument(
                 backupTime.isAfter(now),

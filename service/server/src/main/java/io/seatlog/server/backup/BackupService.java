@@ -1,50 +1,41 @@
 package io.seatlog.server.backup;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.backup.BackupChunk;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
+import io.seatlog.api.backup.KnownPart;
 import io.seatlog.command.LogStatus;
+import io.seatlog.command.chunk.Chunk;
 import io.seatlog.config.ClusterConfig;
-import io.seatlog.replica.Backup;
+import io.seatlog.replica.PinnedBackup;
 import io.seatlog.replica.Replica;
 import io.seatlog.server.connection.ResponseStream;
 import io.seatlog.server.connection.TransferLimiter;
+import io.seatlog.storage.StorageException;
 import java.time.Duration;
-import java.util.Iterator;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Semaphore;
 
-/** The gRPC service {@code Backups}. It serves one download at a time, because each keeps a snapshot in memory. */
+/** The gRPC service {@code Backups}. It serves one download at a time, because each keeps a checkpoint on disk. */
 public final class BackupService extends BackupsGrpc.BackupsImplBase {
+    public static final int MAX_REQUEST_BYTES = 4 << 20;
+
     private static final Duration CAPTURE_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterConfig config;
     private final Replica replica;
     private final TransferLimiter downloads = new TransferLimiter("a backup", 1, 1);
 
-    private volatile @Nullable Download latestDownload;
-
     public BackupService(ClusterConfig config, Replica replica) {
         this.config = config;
         this.replica = replica;
-    }
-
-    /** Returns the size of the backup that is being sent, or 0. */
-    public long getRetainedBytes() {
-        Download download = latestDownload;
-        return download == null ? 0 : download.getRetainedBytes();
-    }
-
-    /** Releases the backup that is being sent, and fails its call with UNAVAILABLE. */
-    public void abortDownload(String reason) {
-        Download download = latestDownload;
-        if (download != null) {
-            download.abortSending(reason);
-        }
     }
 
     @Override
@@ -57,21 +48,20 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
             return;
         }
         var call = (ServerCallStreamObserver<BackupChunk>) responses;
-        var download = new Download(call, request.getAllowStale());
-        latestDownload = download;
+        var download = new Download(call, request);
         // gRPC calls exactly one of these two handlers.
         call.setOnCloseHandler(permit::releasePermit);
         call.setOnCancelHandler(() -> {
-            download.releaseChunks();
+            download.wakeups.release();
             permit.releasePermit();
         });
-        call.setOnReadyHandler(download::sendChunks);
-        CompletableFuture<Backup> capture = request.getAllowStale()
-                ? replica.captureLocalBackup(CAPTURE_TIMEOUT)
-                : replica.captureBackup(CAPTURE_TIMEOUT);
+        call.setOnReadyHandler(download.wakeups::release);
+        CompletableFuture<PinnedBackup> capture =
+                request.getAllowStale() ? replica.pinLocalBackup(CAPTURE_TIMEOUT) : replica.pinBackup(CAPTURE_TIMEOUT);
         var _ = capture.whenComplete((backup, failure) -> {
             if (failure == null) {
-                download.startSending(backup);
+                // The disk reads must not block an event loop.
+                Thread.ofPlatform().daemon().name("backup").start(() -> download.sendBackup(backup));
             } else {
                 call.onError(Status.UNAVAILABLE
                         .withDescription("no backup in state "
@@ -82,55 +72,66 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
     }
 
     private final class Download {
+        final Semaphore wakeups = new Semaphore(0);
         private final ServerCallStreamObserver<BackupChunk> call;
-        private final boolean allowsStale;
-        private @Nullable Iterator<BackupChunk> chunks;
-        private long byteCount;
-        private boolean isReleased;
+        private final DownloadRequest request;
 
-        Download(ServerCallStreamObserver<BackupChunk> call, boolean allowsStale) {
+        Download(ServerCallStreamObserver<BackupChunk> call, DownloadRequest request) {
             this.call = call;
-            this.allowsStale = allowsStale;
+            this.request = request;
         }
 
-        synchronized void startSending(Backup backup) {
-            if (!isReleased) {
-                chunks = BackupFile.createChunks(config, backup);
-                byteCount =
-                        backup.parts().stream().mapToLong(part -> part.length).sum();
-                sendChunks();
-            }
-        }
-
-        synchronized long getRetainedBytes() {
-            return chunks == null ? 0 : byteCount;
-        }
-
-        synchronized void releaseChunks() {
-            isReleased = true;
-            chunks = null;
-        }
-
-        synchronized void abortSending(String reason) {
-            if (chunks != null) {
-                releaseChunks();
-                call.onError(Status.UNAVAILABLE.withDescription(reason).asException());
-            }
-        }
-
-        synchronized void sendChunks() {
-            while (chunks != null && call.isReady()) {
-                LogStatus status = replica.getStatus();
-                if (allowsStale ? status.hasDiverged() : status.hasDisputedResults()) {
-                    abortSending("the replica has diverged, or its results are disputed");
-                    return;
+        void sendBackup(PinnedBackup backup) {
+            try (backup) {
+                Set<Long> knownParts = new HashSet<>(request.getKnownPartsList());
+                for (int index = -1; index < backup.getPartCount(); index++) {
+                    if (!waitUntilReady()) {
+                        return;
+                    }
+                    LogStatus status = replica.getStatus();
+                    if (request.getAllowStale() ? status.hasDiverged() : status.hasDisputedResults()) {
+                        throw new IllegalStateException("the replica has diverged, or its results are disputed");
+                    }
+                    call.onNext(index < 0 ? createHeaderChunk(backup) : createPartChunk(backup, index, knownParts));
                 }
-                call.onNext(chunks.next());
-                if (!chunks.hasNext()) {
-                    chunks = null;
-                    call.onCompleted();
-                }
+                call.onCompleted();
+            } catch (IllegalStateException | StorageException exception) {
+                call.onError(Status.UNAVAILABLE
+                        .withDescription(exception.getMessage())
+                        .asException());
             }
         }
+
+        /** Returns false if the call is cancelled. */
+        private boolean waitUntilReady() {
+            while (!call.isReady() && !call.isCancelled()) {
+                wakeups.acquireUninterruptibly();
+            }
+            return !call.isCancelled();
+        }
+    }
+
+    private BackupChunk createHeaderChunk(PinnedBackup backup) {
+        return BackupChunk.newBuilder()
+                .setHeader(BackupFile.createHeader(config)
+                        .setWatermarkMicros(backup.getWatermarkMicros())
+                        .setHorizonMicros(backup.getHorizonMicros())
+                        .setPartCount(backup.getPartCount()))
+                .build();
+    }
+
+    private static BackupChunk createPartChunk(PinnedBackup backup, int index, Set<Long> knownParts) {
+        Chunk name = backup.getPartName(index);
+        if (name == null || !knownParts.contains(name.hashHigh())) {
+            return BackupChunk.newBuilder()
+                    .setPart(UnsafeByteOperations.unsafeWrap(backup.readPart(index)))
+                    .build();
+        }
+        return BackupChunk.newBuilder()
+                .setKnownPart(KnownPart.newBuilder()
+                        .setHashHigh(name.hashHigh())
+                        .setHashLow(name.hashLow())
+                        .setByteCount(name.byteCount()))
+                .build();
     }
 }

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Lists the held and sold seats of a backup with their owners, which the seat map lacks. */
@@ -23,10 +22,8 @@ public final class SeatExport {
 
     /** Writes nothing unless the whole file is intact. As in a seat map, a hold that expired by the watermark is free. */
     public static void writeCsv(Path backupFile, Writer output) throws IOException {
-        List<byte[]> parts = new ArrayList<>();
-        var header = BackupFile.readFile(
-                        backupFile, chunk -> parts.add(chunk.getPart().toByteArray()))
-                .header();
+        var parts = new BackupParts(backupFile);
+        var header = parts.getFile().header();
         writeCsv(
                 new Backup(header.getWatermarkMicros(), parts),
                 header.getSeatCount(),

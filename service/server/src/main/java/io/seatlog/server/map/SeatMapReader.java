@@ -1,13 +1,12 @@
 package io.seatlog.server.map;
 
-import java.util.concurrent.CompletionException;
-import io.seatlog.command.RestoreInProgressException;
 import com.google.common.util.concurrent.RateLimiter;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.PackedSeatMap;
 import io.seatlog.command.LogStatus;
+import io.seatlog.command.RestoreInProgressException;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.catalog.ReplicaStateClock;
 import io.seatlog.server.connection.MemoryBudget;
@@ -17,6 +16,7 @@ import io.seatlog.server.feed.CursorCodec;
 import io.seatlog.server.submission.InvalidInputException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;

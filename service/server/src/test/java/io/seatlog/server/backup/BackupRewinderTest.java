@@ -189,7 +189,7 @@ class BackupRewinderTest {
     private Instant restoreBackup(Path file) throws IOException {
         List<byte[]> parts = new ArrayList<>();
         BackupHeader header = BackupFile.readFile(
-                        file, chunk -> parts.add(chunk.getPart().toByteArray()))
+                        file, (chunk, _) -> parts.add(chunk.getPart().toByteArray()))
                 .header();
         applier.restoreSnapshot(parts);
         return Instant.ofEpochMilli(header.getWatermarkMicros() / 1000 + 1);

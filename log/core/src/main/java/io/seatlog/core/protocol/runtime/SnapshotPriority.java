@@ -5,7 +5,7 @@ public enum SnapshotPriority {
     /** They pause while log syncs are slow. */
     BACKGROUND,
 
-    /** A peer or a backup waits for them, or for the reads behind them, so they do not pause. */
+    /** A peer waits for them, or for the reads behind them, so they do not pause. */
     AWAITED,
 
     /** This replica waits for a peer's checkpoint, or saves its last one, so they also take larger steps. */
