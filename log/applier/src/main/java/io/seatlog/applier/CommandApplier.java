@@ -3,7 +3,6 @@ package io.seatlog.applier;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CheckedParts;
 import io.seatlog.command.IncrementalStateMachine;
-import io.seatlog.command.PartVerifier;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import java.util.AbstractList;
@@ -253,24 +252,6 @@ public final class CommandApplier {
         parts.addAll(stateMachineParts);
         table.captureChunks(parts);
         return new CheckedParts(parts, new LazyVerifier(stateMachine, parts));
-    }
-
-    /** Returns the verifier for a result of {@link #captureSnapshot}. Any thread may call this. */
-    static PartVerifier createSnapshotVerifier(StateMachine stateMachine, List<byte[]> parts) {
-        SnapshotHeader header = SnapshotHeader.decodeHeader(parts);
-        if (header.isUnchecked()) {
-            return PartVerifier.NONE;
-        }
-        PartVerifier stateVerifier = stateMachine.createSnapshotVerifier(parts.subList(1, header.firstChunkIndex()));
-        return partIndex -> {
-            if (partIndex == 0) {
-                SnapshotHeader.verifyHeader(parts.getFirst());
-            } else if (partIndex < header.firstChunkIndex()) {
-                stateVerifier.verifyPart(partIndex - 1);
-            } else {
-                EntryChunks.verifyChunk(parts.get(partIndex));
-            }
-        };
     }
 
     /** Returns the state without the table, whose bytes differ between replicas. */

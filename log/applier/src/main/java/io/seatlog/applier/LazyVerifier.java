@@ -25,7 +25,7 @@ final class LazyVerifier implements PartVerifier {
     private synchronized PartVerifier getDelegate() {
         if (delegate == null) {
             try {
-                delegate = CommandApplier.createSnapshotVerifier(stateMachine, parts);
+                delegate = createDelegate();
             } catch (IllegalArgumentException exception) {
                 // This process wrote the headers, so only damage makes one malformed.
                 var corruption = new CorruptedStateException("a header of a snapshot");
@@ -34,5 +34,22 @@ final class LazyVerifier implements PartVerifier {
             }
         }
         return delegate;
+    }
+
+    private PartVerifier createDelegate() {
+        SnapshotHeader header = SnapshotHeader.decodeHeader(parts);
+        if (header.isUnchecked()) {
+            return PartVerifier.NONE;
+        }
+        PartVerifier stateVerifier = stateMachine.createSnapshotVerifier(parts.subList(1, header.firstChunkIndex()));
+        return partIndex -> {
+            if (partIndex == 0) {
+                SnapshotHeader.verifyHeader(parts.getFirst());
+            } else if (partIndex < header.firstChunkIndex()) {
+                stateVerifier.verifyPart(partIndex - 1);
+            } else {
+                EntryChunks.verifyChunk(parts.get(partIndex));
+            }
+        };
     }
 }

@@ -111,6 +111,7 @@ class DamagedSnapshotTest {
     @Test
     void servesNoPartOfABackupThatIsDamagedOnDiskAndRepairsIt() throws Exception {
         startCluster(NO_SNAPSHOTS);
+        long savedCount = countSavedSnapshots();
         Path dataFile = directory.resolve("replica-0/snapshot-data");
 
         try (PinnedBackup backup = replicas.getFirst().pinLocalBackup(TIMEOUT).get()) {
@@ -121,7 +122,7 @@ class DamagedSnapshotTest {
             }
         }
 
-        while (replicas.getFirst().getStatus().metrics().get(Metric.SNAPSHOTS_SAVED_TOTAL) == 0) {
+        while (countSavedSnapshots() == savedCount) {
             Thread.sleep(20);
         }
         replicas.getFirst().close();
@@ -144,6 +145,10 @@ class DamagedSnapshotTest {
         }
         assertThat(replicas.getLast().getStatus().state()).isNotEqualTo(LogStatus.State.STOPPING);
         checkStopped(replicas.get(replicas.getFirst().getStatus().state() == LogStatus.State.STOPPING ? 0 : 1));
+    }
+
+    private long countSavedSnapshots() {
+        return replicas.getFirst().getStatus().metrics().get(Metric.SNAPSHOTS_SAVED_TOTAL);
     }
 
     private static void checkStopped(Replica replica) {

@@ -119,7 +119,6 @@ final class SeatPages {
             if (sequence % 2 == 0 && sequence == writeSequence.getOpaque()) {
                 throw SeatRecords.describeCorruption(seat);
             }
-            Thread.onSpinWait();
         }
     }
 
