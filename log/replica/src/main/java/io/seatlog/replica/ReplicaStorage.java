@@ -183,6 +183,10 @@ public record ReplicaStorage(
                     exception.getMessage(),
                     prefix);
             replayed = replayFiles(disk, marker, config, seed, List.of(), maxStoreBytes);
+            replayed.storage.startWriting(segmentBytes);
+            var damagedStore = new SnapshotStore(Quarantine.viewDamagedFiles(disk, prefix), config.identity());
+            replayed.storage.checkpoints.salvageChunks(damagedStore.listSalvageableChunks(), damagedStore);
+            return replayed;
         } catch (WrongOwnerException exception) {
             if (!UnusedStorage.deleteIfUnused(disk, config.getReplicaCount())) {
                 throw exception;

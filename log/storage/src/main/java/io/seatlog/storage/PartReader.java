@@ -1,5 +1,7 @@
 package io.seatlog.storage;
 
+import static io.seatlog.storage.StorageFiles.SNAPSHOT_DATA;
+
 import io.seatlog.storage.StoredPart.Extent;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +22,7 @@ final class PartReader {
     private PartReader() {}
 
     /** Returns the content of each of {@code storedParts}, or null for one that is unreadable or has a wrong checksum. */
-    static List<byte @Nullable []> readParts(Disk disk, String fileName, List<StoredPart> storedParts) {
+    static List<byte @Nullable []> readParts(Disk disk, List<StoredPart> storedParts) {
         List<byte[]> parts = new ArrayList<>();
         List<Target> targets = new ArrayList<>();
         long byteCount = 0;
@@ -35,12 +37,12 @@ final class PartReader {
             byteCount += part.length;
         }
         if (!targets.isEmpty()) {
-            long fileBytes = disk.getSize(fileName);
+            long fileBytes = disk.getSize(SNAPSHOT_DATA);
             targets.removeIf(target -> target.extent.getEnd() > fileBytes);
         }
         List<List<Target>> spans = groupIntoSpans(targets);
         Stream<List<Target>> spanStream = byteCount >= MIN_PARALLEL_BYTES ? spans.parallelStream() : spans.stream();
-        spanStream.forEach(span -> readSpan(disk, fileName, span));
+        spanStream.forEach(span -> readSpan(disk, span));
         List<byte @Nullable []> verifiedParts = new ArrayList<>();
         for (int index = 0; index < parts.size(); index++) {
             boolean isIntact = StoredPart.computeChecksum(parts.get(index))
@@ -68,16 +70,16 @@ final class PartReader {
         return spans;
     }
 
-    private static void readSpan(Disk disk, String fileName, List<Target> span) {
+    private static void readSpan(Disk disk, List<Target> span) {
         Target first = span.getFirst();
         long offset = first.extent.offset();
         try {
             if (span.size() == 1) {
-                disk.read(fileName, offset, first.part, first.partOffset, first.extent.length());
+                disk.read(SNAPSHOT_DATA, offset, first.part, first.partOffset, first.extent.length());
                 return;
             }
             byte[] buffer = new byte[(int) (span.getLast().extent.getEnd() - offset)];
-            disk.read(fileName, offset, buffer, 0, buffer.length);
+            disk.read(SNAPSHOT_DATA, offset, buffer, 0, buffer.length);
             for (Target target : span) {
                 int bufferOffset = (int) (target.extent.offset() - offset);
                 System.arraycopy(buffer, bufferOffset, target.part, target.partOffset, target.extent.length());

@@ -35,6 +35,11 @@ public final class Quarantine {
         return prefix;
     }
 
+    /** Returns the files that {@link #moveFilesAside} has given {@code prefix}, under their earlier names and read-only. */
+    public static Disk viewDamagedFiles(Disk disk, String prefix) {
+        return new DamagedFiles(disk, prefix);
+    }
+
     /** Whether {@link #moveFilesAside} has renamed any file that still exists. */
     public static boolean hasDamagedFiles(Disk disk) {
         return disk.listFiles().stream().anyMatch(DAMAGED_NAME.asMatchPredicate());

@@ -82,6 +82,25 @@ public final class SnapshotStore implements ChunkStore {
         return openRoots((_, _) -> {});
     }
 
+    /**
+     * Returns the chunks of the snapshot without verifying them, so that the intact ones of a damaged directory can be read.
+     * Returns none if the manifest is unusable.
+     */
+    public List<Chunk> listSalvageableChunks() {
+        try {
+            ByteBuffer content = manifest.readContent();
+            if (manifest.getVersion() < ChunkIndex.FIRST_FORMAT_VERSION
+                    || !disk.listFiles().contains(SNAPSHOT_DATA)) {
+                return List.of();
+            }
+            ChunkIndex index = ChunkIndex.decodeIndex(content);
+            locations.putAll(index.locations());
+            return Objects.requireNonNullElse(index.roots().snapshot(), List.of());
+        } catch (CorruptedStorageException | WrongOwnerException | UnsupportedFormatException _) {
+            return List.of();
+        }
+    }
+
     /** Like {@link #readRoots}, but returns the contents of the snapshot's chunks, or null if there is no snapshot. */
     public @Nullable List<byte[]> read() {
         Map<Chunk, byte[]> contents = new HashMap<>();
@@ -271,7 +290,7 @@ public final class SnapshotStore implements ChunkStore {
             for (long byteCount = 0; end < parts.size() && byteCount < BATCH_BYTES; end++) {
                 byteCount += parts.get(end).getLength();
             }
-            List<byte @Nullable []> contents = PartReader.readParts(disk, SNAPSHOT_DATA, parts.subList(start, end));
+            List<byte @Nullable []> contents = PartReader.readParts(disk, parts.subList(start, end));
             for (int index = start; index < end; index++) {
                 consumer.acceptPart(index, contents.get(index - start));
             }

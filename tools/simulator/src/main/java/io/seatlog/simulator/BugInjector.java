@@ -6,6 +6,7 @@ import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
 import io.seatlog.command.StateMachine;
+import io.seatlog.core.checkpoint.RecordLog;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
@@ -100,6 +101,15 @@ final class BugInjector {
 
     StateMachine wrapStateMachine(StateMachine stateMachine) {
         return MistimedStateMachine.plantBug(bug, stateMachine);
+    }
+
+    RecordLog rewriteRecords(RecordLog records) {
+        return bug == PlantedBug.LOST_DELTA && records.deltas().size() > 1
+                ? new RecordLog(
+                        records.partitionCount(),
+                        records.images(),
+                        records.deltas().subList(0, records.deltas().size() - 1))
+                : records;
     }
 
     Snapshot rewriteSnapshot(Snapshot snapshot) {

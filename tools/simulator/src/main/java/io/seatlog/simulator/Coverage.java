@@ -28,7 +28,11 @@ final class Coverage {
         /** Two histories fitted the disks, and the cluster waited for the operator. */
         AMBIGUOUS_HISTORY,
         /** A sample in which a replica's instance store had reached its limit. */
-        FULL_STORE
+        FULL_STORE,
+        /** A saved checkpoint that continues an earlier one with a delta. */
+        INCREMENTAL_CHECKPOINT,
+        /** A download that combines records from this replica or an earlier source with those of its source. */
+        MIXED_CHECKPOINT
     }
 
     private static final List<Metric> METRICS = List.of(

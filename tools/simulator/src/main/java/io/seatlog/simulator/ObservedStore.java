@@ -4,6 +4,8 @@ import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.ChunkPacks;
+import io.seatlog.core.checkpoint.RecordLog;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.model.LogPosition;
@@ -61,9 +63,22 @@ final class ObservedStore implements DurableStore {
     public @Nullable CheckpointEvent runCheckpointTask(CheckpointTask task, WritePace pace) {
         var unthrottled = new WritePace(pace.isUrgent(), () -> {});
         if (!(task instanceof CheckpointTask.Save(Checkpoint checkpoint, boolean isForced))) {
-            return store.runCheckpointTask(task, unthrottled);
+            CheckpointEvent event = store.runCheckpointTask(task, unthrottled);
+            if (task instanceof CheckpointTask.PlanDownload plan
+                    && event instanceof CheckpointEvent.DownloadPlanned planned
+                    && !planned.plan()
+                            .records()
+                            .equals(ChunkPacks.joinManifest(plan.manifestPieces())
+                                    .records())) {
+                checkers.coverage.addCount(Coverage.Event.MIXED_CHECKPOINT, 1);
+            }
+            return event;
         }
-        var rewritten = new CheckpointTask.Save(checkpoint.withHeader(rewriteSnapshot(checkpoint.header())), isForced);
+        RecordLog records = checkers.bugInjector.rewriteRecords(checkpoint.records());
+        checkers.coverage.addCount(
+                Coverage.Event.INCREMENTAL_CHECKPOINT, records.deltas().size() > 1 ? 1 : 0);
+        var rewritten = new CheckpointTask.Save(
+                new Checkpoint(rewriteSnapshot(checkpoint.header()), records, checkpoint.parts()), isForced);
         return store.runCheckpointTask(rewritten, unthrottled) instanceof CheckpointEvent.Saved saved
                 ? new CheckpointEvent.Saved(
                         checkpoint,

@@ -15,6 +15,8 @@ enum PlantedBug {
     JOIN_BY_ID_ALONE,
     /** A saved snapshot lacks the result sums of the commands after its last checkpoint. */
     LOST_PARTIAL_SUMS,
+    /** A saved checkpoint lacks its last delta. */
+    LOST_DELTA,
     /** A replica announces a lookahead lease that its proposals do not honor. */
     BROKEN_LEASE,
     /** A TTL counts from the command's timestamp, even if the request ID is later. */

@@ -55,6 +55,11 @@ class PlantedBugTest {
     }
 
     @Test
+    void lostDeltaChangesResultsAfterARestart() {
+        assertFound(PlantedBug.LOST_DELTA, Property.SEQUENTIAL_REPLAY, scenario -> scenario.seatCount() >= 30);
+    }
+
+    @Test
     void joinByIdAloneBreaksAcknowledgment() {
         assertFound(PlantedBug.JOIN_BY_ID_ALONE, Property.ACKNOWLEDGMENT, _ -> true);
     }

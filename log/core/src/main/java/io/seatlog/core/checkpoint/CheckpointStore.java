@@ -1,6 +1,7 @@
 package io.seatlog.core.checkpoint;
 
 import io.seatlog.command.chunk.Chunk;
+import io.seatlog.command.chunk.ChunkReader;
 import io.seatlog.command.chunk.ChunkStore;
 import io.seatlog.command.chunk.ChunkStore.Roots;
 import io.seatlog.command.chunk.ChunkStore.WritePace;
@@ -42,6 +43,23 @@ public final class CheckpointStore {
     /** Returns the checkpoint from which the replica restarts, or null if there is none. */
     public CheckpointEvent.@Nullable Saved readSavedCheckpoint() {
         return savedRoot == null ? null : describeSaved(Checkpoint.readRoot(savedRoot, chunks));
+    }
+
+    /**
+     * Copies the intact chunks of a damaged directory as if they were downloaded, so that a peer supplies only the others.
+     *
+     * @param root the chunks of that directory's snapshot
+     */
+    public void salvageChunks(List<Chunk> root, ChunkReader reader) {
+        if (root.isEmpty() || reader.readChunks(root.subList(0, 1)) == null) {
+            return;
+        }
+        download = Checkpoint.readRoot(root, reader);
+        for (Chunk chunk : download.listChunks()) {
+            chunks.writeChunks(
+                    Objects.requireNonNullElse(reader.readChunks(List.of(chunk)), List.of()), WritePace.URGENT);
+        }
+        commitRoots(WritePace.URGENT);
     }
 
     /** Returns null for a task without an outcome. */

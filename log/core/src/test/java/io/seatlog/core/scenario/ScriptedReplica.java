@@ -7,6 +7,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.chunk.ChunkStore.Roots;
 import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.checkpoint.CheckpointTask;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A real core and executor on an in-memory disk. Each step is synced before its effects are released. */
@@ -51,6 +53,7 @@ final class ScriptedReplica {
     long monotonicOffsetMicros;
     long connectMicros;
     int captureCount;
+    Supplier<HistoryStateMachine> createStateMachine = HistoryStateMachine::new;
     HistoryStateMachine stateMachine = new HistoryStateMachine();
 
     /** While set, outputs wait for their sync. A restart loses them. */
@@ -103,7 +106,7 @@ final class ScriptedReplica {
         unsavedSnapshots.clear();
         isDiskStalled = false;
         checker.recordHistories(stateMachine);
-        stateMachine = new HistoryStateMachine();
+        stateMachine = createStateMachine.get();
         chunks = chunks.copyCommitted();
         checkpoints = new CheckpointStore(chunks, chunks.getRoots(), config.self());
         core = new ReplicaCore(config, checkpoints.readSavedCheckpoint(), 100L * ++startCount + config.self());
@@ -202,11 +205,22 @@ final class ScriptedReplica {
         }
     }
 
+    CheckpointEvent.@Nullable Saved readSavedCheckpoint() {
+        MemoryChunkStore committed = chunks.copyCommitted();
+        return new CheckpointStore(committed, committed.getRoots(), 0).readSavedCheckpoint();
+    }
+
     @Nullable
     Snapshot getSavedSnapshot() {
-        MemoryChunkStore committed = chunks.copyCommitted();
-        CheckpointEvent.Saved saved = new CheckpointStore(committed, committed.getRoots(), 0).readSavedCheckpoint();
+        CheckpointEvent.Saved saved = readSavedCheckpoint();
         return saved == null ? null : saved.snapshot();
+    }
+
+    /** Makes the results of a stopped process's saved checkpoint unknown. */
+    void removeSavedSums() {
+        Checkpoint saved = readSavedCheckpoint().checkpoint();
+        var header = new Snapshot(saved.getWatermark(), saved.header().executedCommands(), List.of());
+        checkpoints.runTask(new CheckpointTask.Save(saved.withHeader(header), true), WritePace.URGENT);
     }
 
     /** Replaces the saved snapshot of a stopped process. */

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Keeps the executions on each key. The result of a {@link Request} is its index in the history of its last key. */
-public final class HistoryStateMachine implements StateMachine {
+public class HistoryStateMachine implements StateMachine {
     public record Execution(String name, long timestamp) {}
 
     private final Map<Long, List<Execution>> histories = new TreeMap<>();
@@ -48,31 +48,34 @@ public final class HistoryStateMachine implements StateMachine {
 
     @Override
     public List<byte[]> captureSnapshot() {
-        List<byte[]> parts = new ArrayList<>();
-        histories.forEach((key, history) -> {
-            var part = new ByteWriter(64);
-            part.writeVarint(key);
-            for (Execution execution : history) {
-                byte[] name = execution.name.getBytes(StandardCharsets.UTF_8);
-                part.writeVarint(name.length);
-                part.writeBytes(name, 0, name.length);
-                part.writeVarint(execution.timestamp);
-            }
-            parts.add(part.toByteArray());
-        });
-        return parts;
+        return histories.keySet().stream()
+                .map(key -> encodeHistory(key).toByteArray())
+                .toList();
     }
 
     @Override
     public void restoreSnapshot(List<byte[]> parts) {
         histories.clear();
-        for (byte[] part : parts) {
-            var input = ByteReader.wrap(part);
-            List<Execution> history = new ArrayList<>();
-            histories.put(input.readVarint(), history);
-            while (input.getRemaining() > 0) {
-                history.add(new Execution(Request.readName(input), input.readVarint()));
-            }
+        parts.forEach(part -> restoreHistory(ByteReader.wrap(part)));
+    }
+
+    ByteWriter encodeHistory(long key) {
+        var output = new ByteWriter(64);
+        output.writeVarint(key);
+        for (Execution execution : histories.get(key)) {
+            byte[] name = execution.name.getBytes(StandardCharsets.UTF_8);
+            output.writeVarint(name.length);
+            output.writeBytes(name, 0, name.length);
+            output.writeVarint(execution.timestamp);
+        }
+        return output;
+    }
+
+    void restoreHistory(ByteReader input) {
+        List<Execution> history = new ArrayList<>();
+        histories.put(input.readVarint(), history);
+        while (input.getRemaining() > 0) {
+            history.add(new Execution(Request.readName(input), input.readVarint()));
         }
     }
 }

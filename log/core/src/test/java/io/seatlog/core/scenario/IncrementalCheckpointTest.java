@@ -1,0 +1,232 @@
+package io.seatlog.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.chunk.Chunk;
+import io.seatlog.core.checkpoint.RecordLog;
+import io.seatlog.core.message.Message.SnapshotPart;
+import io.seatlog.core.message.Message.SnapshotRequest;
+import io.seatlog.core.testing.HistoryStateMachine.Execution;
+import io.seatlog.core.testing.IncrementalHistories;
+import io.seatlog.core.testing.Request;
+import io.seatlog.core.testing.Settings;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The state has 8 MB in 4,096 records. The load changes 10 random ones per second, and the replicas retain no instances. */
+class IncrementalCheckpointTest extends Scenario {
+    private static final int RECORD_COUNT = 4096;
+    private static final int RECORD_BYTES = 2_000;
+    private static final long STATE_BYTES = (long) RECORD_COUNT * RECORD_BYTES;
+    private static final long FIRST_KEY = 1024;
+    private static final long COMMAND_INTERVAL = 100 * MILLISECOND;
+    private static final Predicate<Packet> IS_PACK =
+            packet -> packet.message() instanceof SnapshotPart part && part.partIndex() > 0 && part.data().length > 0;
+
+    private final Random random = new Random(1);
+    private int commandCount;
+    private long deliveredBytes;
+
+    @BeforeEach
+    void fillState() {
+        startCluster(new Settings()
+                .enableEagerCompaction()
+                .setSnapshotIntervalMicros(2 * SECOND)
+                .setMaxStoreBytes(200_000));
+        cluster.replicas.forEach(replica -> replica.createStateMachine = IncrementalHistories::new);
+        restartReplicas(R0, R1, R2, R3, R4);
+        runUntilServing(R0, R1, R2, R3, R4);
+        for (long key = FIRST_KEY; key < FIRST_KEY + RECORD_COUNT; key += 512) {
+            submitRequest(
+                    R0,
+                    createRequest(
+                            key + "-".repeat(RECORD_BYTES),
+                            LongStream.range(key, key + 512).toArray()));
+            runFor(COMMAND_INTERVAL);
+        }
+        runLoad(10 * SECOND, _ -> false);
+    }
+
+    @Test
+    void writesTwiceTheChangedRecordsAndKeepsTwiceTheState() {
+        long initialBytes = getReplica(R0).chunks.getWrittenBytes();
+        int initialCount = commandCount;
+
+        for (int step = 0; step < 60; step++) {
+            submitRequest(R1, createRequest("wide" + step, drawKeys(100)));
+            runLoad(SECOND, _ -> false);
+            assertThat(getReplica(R0).chunks.countStoredBytes()).isLessThan(STATE_BYTES * 5 / 2);
+        }
+
+        long changedBytes = (60L * 100 + commandCount - initialCount) * RECORD_BYTES;
+        assertThat(changedBytes).isGreaterThan(STATE_BYTES);
+        assertThat(getReplica(R0).chunks.getWrittenBytes() - initialBytes).isLessThan(changedBytes * 5 / 2);
+        restartReplicas(R0);
+        assertEqualStates(R0);
+    }
+
+    @Test
+    void replicaThatWasDownFetchesOnlyWhatChanged() {
+        crashReplicas(R4);
+        runLoad(20 * SECOND, _ -> false);
+
+        getReplica(R4).startProcess();
+        runUntilServing(R4);
+
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isOne();
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOT_RECEIVED_BYTES_TOTAL))
+                .isBetween(190L * RECORD_BYTES, STATE_BYTES / 8);
+        assertEqualStates(R4);
+    }
+
+    @Test
+    void rebuildKeepsItsChunksThroughItsOwnRestartAndTheLossOfItsSource() {
+        restartWithEmptyDisk(R4);
+        runSlowTransfer(STATE_BYTES / 3);
+        getReplica(R4).startProcess();
+        runSlowTransfer(STATE_BYTES * 2 / 3);
+        int source = findSource();
+        crashReplicas(source);
+        runSlowTransfer(Long.MAX_VALUE);
+
+        assertThat(findSource()).isNotEqualTo(source);
+        assertThat(deliveredBytes).isLessThan(STATE_BYTES * 3 / 2);
+        getReplica(source).startProcess();
+        assertEqualStates(R4);
+    }
+
+    @Test
+    void rebuildThatOutlastsTheRetainedInstancesEndsAfterFurtherRounds() {
+        restartWithEmptyDisk(R4);
+        runSlowTransfer(STATE_BYTES / 8);
+
+        for (int step = 0; step < 1000 && getReplica(R4).getState() != LogStatus.State.SERVING; step++) {
+            // The instance stores hold 2 s of this load.
+            submitRequest(R0, new Request("large" + step, cluster.getTime(), 20_000, drawKeys(1)));
+            deliverOnePack();
+        }
+
+        assertThat(getReplica(R4).getState()).isEqualTo(LogStatus.State.SERVING);
+        assertThat(cluster.sentPackets.stream().filter(IncrementalCheckpointTest::isTransferStart))
+                .hasSizeGreaterThan(2);
+        assertThat(deliveredBytes).isLessThan(2 * STATE_BYTES);
+        assertEqualStates(R4);
+    }
+
+    @Test
+    void sourceServesNoDamagedChunkAndReplacesIt() {
+        List<Integer> sources = List.of(R0, R1, R2, R3);
+        for (int source : sources) {
+            getRecords(source).images().stream()
+                    .skip(getRecords(source).images().size() / 2)
+                    .flatMap(image -> image.chunks().stream())
+                    .limit(1)
+                    .forEach(getReplica(source).chunks::damageChunk);
+        }
+
+        restartWithEmptyDisk(R4);
+        runLoad(10 * SECOND, _ -> false);
+
+        List<Integer> refusingSources = cluster.sentPackets.stream()
+                .filter(packet -> packet.message() instanceof SnapshotPart part && part.partCount() == 0)
+                .map(Packet::sender)
+                .distinct()
+                .toList();
+        assertThat(refusingSources).isNotEmpty();
+        for (int source : refusingSources) {
+            List<Chunk> chunks = getRecords(source).listChunks();
+            assertThat(getReplica(source).chunks.readChunks(chunks)).isNotNull();
+        }
+        assertEqualStates(R4);
+    }
+
+    @Test
+    void laggardReusesNoRecordThatThePeersSumsDoNotConfirm() {
+        long wrongKey = 7;
+        cluster.checker.ignoreKey(wrongKey);
+        submitRequest(R0, createRequest("first", wrongKey));
+        runFor(200 * MILLISECOND);
+        getReplica(R4).stateMachine.getHistories().get(wrongKey).add(new Execution("corruption", 0));
+        runLoad(5 * SECOND, _ -> false);
+        crashReplicas(R4);
+        getReplica(R4).removeSavedSums();
+        runLoad(5 * SECOND, _ -> false);
+
+        getReplica(R4).startProcess();
+        runUntilServing(R4);
+
+        assertThat(getReplica(R4).stateMachine.listNames(wrongKey)).containsExactly("first");
+    }
+
+    private RecordLog getRecords(int replica) {
+        return getReplica(replica).readSavedCheckpoint().checkpoint().records();
+    }
+
+    private long[] drawKeys(int keyCount) {
+        return random.longs(FIRST_KEY, FIRST_KEY + RECORD_COUNT)
+                .distinct()
+                .limit(keyCount)
+                .sorted()
+                .toArray();
+    }
+
+    private void runLoad(long micros, Predicate<Packet> isHeld) {
+        for (long elapsed = 0; elapsed < micros; elapsed += COMMAND_INTERVAL) {
+            submitRequest(getReplica(R0).isRunning() ? R0 : R1, createRequest("x" + commandCount++, drawKeys(1)));
+            runFor(COMMAND_INTERVAL, isHeld);
+        }
+    }
+
+    /** Runs until R4 serves, or has received {@code maxBytes} since the start of the test. */
+    private void runSlowTransfer(long maxBytes) {
+        for (int step = 0; deliveredBytes < maxBytes && getReplica(R4).getState() != LogStatus.State.SERVING; step++) {
+            assertThat(step).isLessThan(1000);
+            deliverOnePack();
+        }
+    }
+
+    /** The link carries five packs per second, and drops those that R4 no longer waits for. */
+    private void deliverOnePack() {
+        runLoad(2 * COMMAND_INTERVAL, IS_PACK);
+        long snapshotId = listSent(SnapshotRequest.class, R4).stream()
+                .reduce(0L, (_, request) -> request.snapshotId(), (_, last) -> last);
+        cluster.heldPackets.removeIf(packet -> IS_PACK.test(packet)
+                && (((SnapshotPart) packet.message()).snapshotId() != snapshotId
+                        || !getReplica(packet.sender()).isRunning()));
+        cluster.heldPackets.stream().filter(IS_PACK).findFirst().ifPresent(packet -> {
+            var part = (SnapshotPart) packet.message();
+            deliveredBytes += part.data().length;
+            cluster.heldPackets.removeIf(
+                    held -> IS_PACK.test(held) && ((SnapshotPart) held.message()).partIndex() == part.partIndex());
+            cluster.deliverPacket(packet);
+        });
+    }
+
+    private int findSource() {
+        return cluster.sentPackets.stream()
+                .filter(packet -> packet.message() instanceof SnapshotRequest request && request.snapshotId() != 0)
+                .toList()
+                .getLast()
+                .receiver();
+    }
+
+    private static boolean isTransferStart(Packet packet) {
+        return packet.message() instanceof SnapshotRequest request && request.snapshotId() == 0;
+    }
+
+    private void assertEqualStates(int replica) {
+        settleCluster();
+        assertThat(getReplica(replica)
+                        .stateMachine
+                        .getHistories()
+                        .equals(getReplica(R2).stateMachine.getHistories()))
+                .as("R%d has the state of R2", replica)
+                .isTrue();
+    }
+}
