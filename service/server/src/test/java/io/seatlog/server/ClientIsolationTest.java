@@ -122,8 +122,13 @@ class ClientIsolationTest {
 
     @Test
     void endsOnlyTheStalledBackupOfASharedConnection() throws Exception {
+        healthyChannel = NettyChannelBuilder.forAddress(replica.host(), replica.grpcPort())
+                .usePlaintext()
+                .flowControlWindow(512)
+                .build();
+        closer.register(healthyChannel::shutdownNow);
         var seats = SeatLogGrpc.newBlockingStub(healthyChannel);
-        // Seats on many pages make the backup larger than the window of its stream.
+        // These seats make the backup larger than the window of its stream.
         for (int index = 0; index < 8; index++) {
             var hold = Command.newBuilder()
                     .setRequestId(FrontEndFixture.createRequestId())
