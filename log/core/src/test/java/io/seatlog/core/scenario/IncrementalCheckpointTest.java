@@ -26,8 +26,6 @@ class IncrementalCheckpointTest extends Scenario {
     private static final long STATE_BYTES = (long) RECORD_COUNT * RECORD_BYTES;
     private static final long FIRST_KEY = 1024;
     private static final long COMMAND_INTERVAL = 100 * MILLISECOND;
-    private static final Predicate<Packet> IS_PACK =
-            packet -> packet.message() instanceof SnapshotPart part && part.partIndex() > 0 && part.data().length > 0;
 
     private final Random random = new Random(1);
     private int commandCount;
@@ -193,19 +191,22 @@ class IncrementalCheckpointTest extends Scenario {
 
     /** The link carries five packs per second, and drops those that R4 no longer waits for. */
     private void deliverOnePack() {
-        runLoad(2 * COMMAND_INTERVAL, IS_PACK);
+        runLoad(2 * COMMAND_INTERVAL, IncrementalCheckpointTest::isPack);
         long snapshotId = listSent(SnapshotRequest.class, R4).stream()
                 .reduce(0L, (_, request) -> request.snapshotId(), (_, last) -> last);
-        cluster.heldPackets.removeIf(packet -> IS_PACK.test(packet)
+        cluster.heldPackets.removeIf(packet -> isPack(packet)
                 && (((SnapshotPart) packet.message()).snapshotId() != snapshotId
                         || !getReplica(packet.sender()).isRunning()));
-        cluster.heldPackets.stream().filter(IS_PACK).findFirst().ifPresent(packet -> {
-            var part = (SnapshotPart) packet.message();
-            deliveredBytes += part.data().length;
-            cluster.heldPackets.removeIf(
-                    held -> IS_PACK.test(held) && ((SnapshotPart) held.message()).partIndex() == part.partIndex());
-            cluster.deliverPacket(packet);
-        });
+        cluster.heldPackets.stream()
+                .filter(IncrementalCheckpointTest::isPack)
+                .findFirst()
+                .ifPresent(packet -> {
+                    var part = (SnapshotPart) packet.message();
+                    deliveredBytes += part.data().length;
+                    cluster.heldPackets.removeIf(
+                            held -> isPack(held) && ((SnapshotPart) held.message()).partIndex() == part.partIndex());
+                    cluster.deliverPacket(packet);
+                });
     }
 
     private int findSource() {
@@ -214,6 +215,10 @@ class IncrementalCheckpointTest extends Scenario {
                 .toList()
                 .getLast()
                 .receiver();
+    }
+
+    private static boolean isPack(Packet packet) {
+        return packet.message() instanceof SnapshotPart part && part.partIndex() > 0 && part.data().length > 0;
     }
 
     private static boolean isTransferStart(Packet packet) {

@@ -7,11 +7,9 @@ import io.seatlog.core.execution.CapturedPart;
 import io.seatlog.core.execution.ExecutorOutput;
 import io.seatlog.core.model.Proposal;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
@@ -39,8 +37,10 @@ final class BackupCapture {
         }
     }
 
+    private record Pin(CompletableFuture<Checkpoint> future, Checkpoint checkpoint) {}
+
     private final Queue<PendingBackup> pendingBackups = new ConcurrentLinkedQueue<>();
-    private final Map<CompletableFuture<Checkpoint>, Checkpoint> pinnedCheckpoints = new ConcurrentHashMap<>();
+    private final Queue<Pin> pins = new ConcurrentLinkedQueue<>();
     private final Supplier<LogStatus> status;
     private final Runnable onBackupDue;
     private volatile long highestOwnTimestampMicros;
@@ -62,7 +62,7 @@ final class BackupCapture {
     }
 
     void releaseBackup(CompletableFuture<Checkpoint> future) {
-        pinnedCheckpoints.remove(future);
+        pins.removeIf(pin -> pin.future == future);
     }
 
     void failBackups(Throwable cause) {
@@ -74,7 +74,7 @@ final class BackupCapture {
     }
 
     List<Checkpoint> listPinnedCheckpoints() {
-        return List.copyOf(pinnedCheckpoints.values());
+        return pins.stream().map(Pin::checkpoint).toList();
     }
 
     /** Only the executor's thread may call this. */
@@ -97,7 +97,7 @@ final class BackupCapture {
             if (!pending.captureId.equals(OptionalLong.of(sealed.captureId())) || failIfUntrusted(pending)) {
                 return false;
             }
-            pinnedCheckpoints.put(pending.future, sealed.checkpoint());
+            pins.add(new Pin(pending.future, sealed.checkpoint()));
             var _ = CompletableFuture.runAsync(() -> {
                 if (!pending.future.complete(sealed.checkpoint())) {
                     releaseBackup(pending.future);
