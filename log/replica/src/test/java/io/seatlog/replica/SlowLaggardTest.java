@@ -16,12 +16,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -57,8 +59,9 @@ class SlowLaggardTest {
     Path directory;
 
     private final UUID clusterId = UUID.randomUUID();
-    private final StateMachine state = new ConstantState(
-            Stream.generate(() -> new byte[64 << 10]).limit(400).toList());
+    private final StateMachine state = new ConstantState(IntStream.range(0, 400)
+            .mapToObj(index -> ByteBuffer.allocate(64 << 10).putInt(index).array())
+            .toList());
     private final List<Replica> replicas = new ArrayList<>();
     private long submittedBytes;
 

@@ -3,41 +3,37 @@ package io.seatlog.catalog.state;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.ResultCodec;
-import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.CorruptedStateException;
 import io.seatlog.command.Epoch;
-import io.seatlog.command.PartVerifier;
-import io.seatlog.command.StateMachine;
+import io.seatlog.command.IncrementalStateMachine;
+import io.seatlog.command.RecordChunks;
+import io.seatlog.command.RecordTable;
 import io.seatlog.seats.SeatInventory;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The state machine that a server runs: the numbered seats and the catalog, whose keys are disjoint.
- *
- * <p>While the catalog is empty, a snapshot is that of the seats. Otherwise a header with the number of the seats' parts
- * precedes them, and the catalog's parts follow.
- */
-public final class Inventory implements StateMachine {
+/** The state machine that a server runs: the numbered seats and the catalog, whose keys are disjoint. */
+public final class Inventory implements IncrementalStateMachine {
     /** The name of the catalog's capacity in {@link Epoch#capacity}. */
     public static final String CAPACITY_KEY = "catalog_seats";
 
-    private static final int HEADER_TAG = 'C';
-
     private final SeatInventory seats;
     private final Catalog catalog;
+    private final List<RecordTable> tables;
     private final long configuredCapacity;
     private @Nullable Function<Command, byte[]> resultSource;
 
     public Inventory(int seatCount, long catalogSeats) {
         seats = new SeatInventory(seatCount);
         catalog = new Catalog(catalogSeats);
+        tables = Stream.concat(seats.getRecordTables().stream(), catalog.getRecordTables().stream())
+                .toList();
         configuredCapacity = catalogSeats;
     }
 
@@ -106,51 +102,25 @@ public final class Inventory implements StateMachine {
     }
 
     @Override
-    public List<byte[]> captureSnapshot() {
-        List<byte[]> seatParts = seats.captureSnapshot();
-        if (catalog.getTotals().eventCount() == 0) {
-            return seatParts;
-        }
-        var header = new ByteWriter(16);
-        header.writeByte(HEADER_TAG);
-        header.writeVarint(seatParts.size());
-        List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
-        parts.addAll(seatParts);
-        parts.addAll(catalog.captureSnapshot());
-        catalog.discardChanges();
-        return parts;
-    }
-
-    private static int findSeatsStart(List<byte[]> parts) {
-        return !parts.isEmpty() && parts.getFirst().length > 0 && parts.getFirst()[0] == HEADER_TAG ? 1 : 0;
-    }
-
-    private static int findSeatsEnd(List<byte[]> parts) {
-        return findSeatsStart(parts) == 0
-                ? parts.size()
-                : 1
-                        + (int) new ByteReader()
-                                .reset(parts.getFirst(), 1, parts.getFirst().length)
-                                .readVarint();
+    public List<RecordTable> getRecordTables() {
+        return tables;
     }
 
     @Override
-    public PartVerifier createSnapshotVerifier(List<byte[]> parts) {
-        int start = findSeatsStart(parts);
-        int end = findSeatsEnd(parts);
-        PartVerifier seatVerifier = seats.createSnapshotVerifier(parts.subList(start, end));
-        return partIndex -> {
-            if (partIndex >= start && partIndex < end) {
-                seatVerifier.verifyPart(partIndex - start);
-            }
-        };
+    public void finishRestore() {
+        seats.finishRestore();
+        catalog.finishRestore();
     }
 
+    /** The snapshots of the releases up to 0.4.0 have only seats. */
     @Override
     public void restoreSnapshot(List<byte[]> parts) {
-        int seatsEnd = findSeatsEnd(parts);
-        seats.restoreSnapshot(parts.subList(findSeatsStart(parts), seatsEnd));
-        catalog.restoreSnapshot(parts.subList(seatsEnd, parts.size()));
+        if (RecordChunks.hasRecordFormat(parts)) {
+            IncrementalStateMachine.super.restoreSnapshot(parts);
+        } else {
+            seats.restoreSnapshot(parts);
+            catalog.restoreSnapshot(List.of());
+        }
     }
 
     @Override
@@ -162,10 +132,5 @@ public final class Inventory implements StateMachine {
     public OptionalLong getMaxStateBytes() {
         return OptionalLong.of(seats.getMaxStateBytes().orElseThrow()
                 + catalog.getMaxStateBytes().orElseThrow());
-    }
-
-    @Override
-    public int getMaxSnapshotPartBytes() {
-        return seats.getMaxSnapshotPartBytes();
     }
 }
