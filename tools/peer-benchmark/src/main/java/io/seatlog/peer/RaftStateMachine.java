@@ -17,6 +17,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.replica.pipeline.SnapshotPacer;
 import io.seatlog.storage.SnapshotStore;
 import java.util.ArrayList;
@@ -149,7 +150,7 @@ final class RaftStateMachine extends StateMachineAdapter {
                 .name("raft-snapshot")
                 .uncaughtExceptionHandler((_, cause) -> onFailure.accept(cause))
                 .start(() -> {
-                    snapshotStore.save(parts, snapshotPacer.createSnapshotThrottle(() -> true));
+                    snapshotStore.save(parts, new WritePace(false, snapshotPacer.createSnapshotThrottle(() -> true)));
                     snapshotCount = newSnapshotCount;
                     done.run(Status.OK());
                 });
