@@ -15,4 +15,4 @@ client avoid the replica.
 **Cost.** On such a stream the status does not name the wrong clock. Unary and HTTP calls still get the error with both times, so a
 program that retries them must not take it as final after an attempt with an unknown outcome. The Node.js example of 0.3.0 does.
 
-**Test.** `StreamSessionTest.futureRequestIdIsInvalidOnlyForCallerThatHasPinged`.
+**Removed in 0.5.0.** The branch served only that client, and hid the wrong clock from every other stream without a ping. All interfaces now give the same error.

@@ -43,26 +43,6 @@ public record ClientOptions(
         checkRange("maxInFlight", maxInFlight, Integer.MAX_VALUE);
     }
 
-    public ClientOptions(
-            List<Endpoint> endpoints,
-            Duration requestTimeout,
-            Duration silenceTimeout,
-            Duration attemptTimeout,
-            int maxAttempts,
-            int maxInFlight,
-            ClientCredentials credentials) {
-        this(
-                endpoints,
-                requestTimeout,
-                silenceTimeout,
-                attemptTimeout,
-                maxAttempts,
-                maxAttempts,
-                maxInFlight,
-                credentials,
-                false);
-    }
-
     /** Creates the default settings for {@code endpoints}, nearest first. */
     public ClientOptions(List<Endpoint> endpoints) {
         this(

@@ -30,8 +30,8 @@ final class FeedLagDetector {
     void recordCursor(ChangeBatch batch, long arrivalNanos) {
         // A replica with a constant lag advances the cursor in real time, so its batches must not count.
         if (TimeUnit.MILLISECONDS.toNanos(batch.getStalenessMs()) < minLimitNanos) {
-            // The advance is unknown for the first batch, and for replicas before 0.4.0.
-            long advanceNanos = cursorMicros == 0 || batch.getCursorMicros() == 0
+            // The advance is unknown for the first batch.
+            long advanceNanos = cursorMicros == 0
                     ? Long.MAX_VALUE
                     : TimeUnit.MICROSECONDS.toNanos(batch.getCursorMicros() - cursorMicros);
             if (advanceNanos < arrivalNanos - coveredNanos) {

@@ -78,11 +78,6 @@ public final class PendingBatch {
         return attemptCounts[index] > refusalCounts[index] + 1;
     }
 
-    /** Returns true if the command's last refusal was OVERLOADED. */
-    boolean isOverloaded(int index) {
-        return overloaded[index];
-    }
-
     /** Returns the final status of a command that has no executed answer. */
     Status getFailureStatus(int index) {
         if (isUnresolved(index)) {

@@ -82,13 +82,6 @@ public abstract class OutcomeDecoder {
                 : null;
     }
 
-    /** Returns the time until the request ID is valid. Requires that the status is INVALID. */
-    final long computeValidityDelayMillis() {
-        return futureRequestId.requestMillis()
-                - futureRequestId.clusterMillis()
-                - FutureRequestId.MAX_LEAD_MICROS / 1000;
-    }
-
     /** Returns the result's detail, the retry delay or the cluster's time, whichever the status has, or 0. */
     public final long getDetail() {
         return switch (status) {

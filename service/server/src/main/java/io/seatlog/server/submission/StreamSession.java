@@ -191,13 +191,9 @@ public final class StreamSession {
             if (format.hasResultBodies()) {
                 codec.addBody(decoder.buildBody());
             }
-        } else if (reportsState) {
+        } else {
             addFailure(sequence, Status.INVALID, decoder.getDetail());
             codec.addError(futureRequestIdError.getProtoMessage());
-        } else {
-            // The client of 0.3.0 sends no ping. It takes INVALID as final, although an earlier attempt can execute
-            // once the ID is valid. A refusal covers only this attempt.
-            addFailure(sequence, Status.OVERLOADED, decoder.computeValidityDelayMillis());
         }
     }
 

@@ -26,6 +26,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamSessionTest {
     private static final long REQUEST_MILLIS = 1_800_000_000_000L;
@@ -54,18 +56,18 @@ class StreamSessionTest {
         assertThat(caller.messages).extracting(ResultBatch::getSequencesCount).containsExactly(2, 1);
     }
 
-    @Test
-    void futureRequestIdIsInvalidOnlyForCallerThatHasPinged() throws Exception {
-        caller.sendBatch(createBatchAt(REQUEST_MILLIS + 15_000));
+    @ParameterizedTest(name = "ping {0}")
+    @ValueSource(longs = {0, 1})
+    void futureRequestIdIsInvalidWithTheClusterTime(long ping) throws Exception {
+        caller.sendBatch(createBatchAt(REQUEST_MILLIS + 15_000).setPing(ping));
         log.executeOldestBatch();
-        assertThat(caller.messages.getLast().getStatusesList()).containsExactly(Status.OVERLOADED);
-        assertThat(caller.messages.getLast().getDetailsList()).containsExactly(5_000L);
-        assertThat(caller.messages.getLast().getErrorsList()).isEmpty();
 
-        caller.sendBatch(createBatchAt(REQUEST_MILLIS + 15_000).setPing(1));
-        log.executeOldestBatch();
         assertThat(caller.messages.getLast().getStatusesList()).containsExactly(Status.INVALID);
         assertThat(caller.messages.getLast().getDetailsList()).containsExactly(REQUEST_MILLIS);
+        assertThat(caller.messages.getLast().getErrorsList())
+                .singleElement()
+                .asString()
+                .contains("request_id");
     }
 
     @Test

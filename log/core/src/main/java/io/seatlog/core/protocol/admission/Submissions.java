@@ -59,7 +59,6 @@ public final class Submissions {
     private long inFlightCommandCount;
     private long proposedCommandCount;
     private long maxProposedCommands = Long.MAX_VALUE;
-    private long executedCommandCount;
 
     public Submissions(int maxBatchCommands, ClusterClock clock, Counters counters) {
         this.maxBatchCommands = maxBatchCommands;
@@ -70,11 +69,6 @@ public final class Submissions {
     /** Returns the number of admitted commands that have not been reported. */
     public long getInFlightCommandCount() {
         return inFlightCommandCount;
-    }
-
-    /** Omits commands past their deadline: they execute in a burst after a stall, which is no measure of capacity. */
-    long getExecutedCommandCount() {
-        return executedCommandCount;
     }
 
     long getQueuedCommandCount() {
@@ -208,9 +202,6 @@ public final class Submissions {
         Flight flight = flightsByTimestamp.get(timestamp);
         if (flight == null) {
             return;
-        }
-        if (clock.getMonotonicMicros() < flight.deadline) {
-            executedCommandCount += results.getCount();
         }
         if (flight.reported.cardinality() + results.getCount() == flight.commandCount) {
             flightsByTimestamp.remove(timestamp);
