@@ -292,3 +292,36 @@ tests:
             exp_annotations:
               summary: The replica reaches a peer only through others.
               runbook: docs/operations.md#cut-link
+
+  - interval: 1m
+    input_series:
+      - {series: 'seatlog_certificate_expiry_timestamp_seconds{job="seatlog", instance="a"}', values: 2500000x10}
+      - {series: 'seatlog_certificate_expiry_timestamp_seconds{job="seatlog", instance="b"}', values: 2700000x10}
+      - {series: 'seatlog_credential_reload_failed{job="seatlog", instance="a"}', values: 0x10}
+      - {series: 'seatlog_credential_reload_failed{job="seatlog", instance="b"}', values: 1x10}
+      - {series: 'seatlog_token_checksum{job="seatlog", instance="a"}', values: 7x10}
+      - {series: 'seatlog_token_checksum{job="seatlog", instance="b"}', values: 7x2 8x7}
+    alert_rule_test:
+      - alertname: SeatlogCertificateExpiring
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: a, severity: warning}
+            exp_annotations:
+              summary: The replica's certificate, or its authority, expires within 30 days.
+              runbook: docs/deployment.md#rotate-credentials
+      - alertname: SeatlogCredentialReloadFailed
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: seatlog, instance: b, severity: critical}
+            exp_annotations:
+              summary: The replica cannot load its changed certificates or tokens. It uses the previous ones, and may fail to restart.
+              runbook: docs/deployment.md#rotate-credentials
+      - alertname: SeatlogTokensDiffer
+        eval_time: 6m
+      - alertname: SeatlogTokensDiffer
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: seatlog, severity: warning}
+            exp_annotations:
+              summary: The replicas accept different tokens, so a revoked one may still work.
+              runbook: docs/deployment.md#tokens

@@ -165,6 +165,32 @@ groups:
           summary: The replica cannot write its change feed, or lacks a part of it.
           runbook: docs/feed.md#disks
 
+      - alert: SeatlogCertificateExpiring
+        expr: seatlog_certificate_expiry_timestamp_seconds{job="seatlog"} - time() < 30 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: The replica's certificate, or its authority, expires within 30 days.
+          runbook: docs/deployment.md#rotate-credentials
+
+      - alert: SeatlogCredentialReloadFailed
+        expr: seatlog_credential_reload_failed{job="seatlog"} == 1
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: The replica cannot load its changed certificates or tokens. It uses the previous ones, and may fail to restart.
+          runbook: docs/deployment.md#rotate-credentials
+
+      - alert: SeatlogTokensDiffer
+        expr: max by (job) (seatlog_token_checksum{job="seatlog"}) != min by (job) (seatlog_token_checksum{job="seatlog"})
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: The replicas accept different tokens, so a revoked one may still work.
+          runbook: docs/deployment.md#tokens
+
       - alert: SeatlogRestarting
         # A start that fails before the port opens, as on a full disk, is never scraped.
         expr: >-

@@ -9,7 +9,7 @@ scrape_configs:
     tls_config:
       ca_file: /etc/seatlog/security/ca.pem
     authorization:
-      # One token only: Prometheus sends the whole file.
+      # seatlog token add prometheus --scopes metrics >/etc/prometheus/seatlog-token
       credentials_file: /etc/prometheus/seatlog-token
     static_configs:
       - targets: ["10.0.0.1:7000", "10.0.0.2:7000", "10.0.0.3:7000", "10.0.0.4:7000", "10.0.0.5:7000"]

@@ -100,6 +100,9 @@ final class NettyTransport implements Transport {
     @Override
     public synchronized void close() {
         links.clear();
+        if (tls != null) {
+            tls.close();
+        }
         if (loops != null) {
             loops.close();
         }

@@ -1,58 +1,78 @@
 package io.seatlog.transport;
 
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.seatlog.transport.datagram.StreamKey;
-import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.ProtocolException;
-import java.nio.file.Files;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLKeyException;
-import org.bouncycastle.asn1.x509.GeneralName;
 
-/** Mutual TLS 1.3. A certificate's URI name, not its host name, proves which replica holds it. */
-final class PeerTls {
+/** Mutual TLS 1.3. A certificate's URI name, not its host name, proves which replica holds it. It reloads changed files, and then closes the connections of peers that it no longer trusts. */
+final class PeerTls implements AutoCloseable {
     private final UUID clusterId;
-    private final SslContext clientContext;
-    private final SslContext serverContext;
+    private final int self;
+    private final PeerCredentials credentials;
+    private final ReloadingValue<PeerContexts> contexts;
+    private final Map<Channel, SslHandler> openHandlers = new ConcurrentHashMap<>();
 
     PeerTls(UUID clusterId, int self, PeerCredentials credentials) {
         this.clusterId = clusterId;
+        this.self = self;
+        this.credentials = credentials;
         credentials.requireReadableFiles();
-        File certificate = credentials.certificate().toFile();
-        File key = credentials.privateKey().toFile();
-        try (InputStream input = Files.newInputStream(credentials.certificate())) {
-            var own = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+        try {
+            contexts = new ReloadingValue<>(
+                    "the certificates of the peer port", credentials.listFiles(), this::loadContexts);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new IllegalArgumentException("cannot use " + credentials + ": " + e, e);
+        }
+        contexts.startPolling(this::loadReplacement, this::closeUntrustedConnections);
+    }
+
+    private PeerContexts loadContexts() throws IOException {
+        try {
+            X509Certificate own =
+                    PeerCredentials.readCertificates(credentials.certificate()).getFirst();
             own.checkValidity();
             requireIdentity(own, self);
-            clientContext = buildContext(SslContextBuilder.forClient().keyManager(certificate, key), credentials);
-            serverContext = buildContext(
-                    SslContextBuilder.forServer(certificate, key).clientAuth(ClientAuth.REQUIRE), credentials);
+            return new PeerContexts(credentials);
         } catch (CertificateNotYetValidException | CertificateExpiredException e) {
             // Not an invalid argument: the same start succeeds once a wrong clock is corrected.
             throw new IllegalStateException(
                     "%s is not valid at this machine's time %s (%s); correct the clock, or replace the certificate"
                             .formatted(credentials.certificate(), Instant.now(), e.getMessage()),
                     e);
-        } catch (IOException | CertificateException | IllegalArgumentException e) {
-            throw new IllegalArgumentException("cannot use " + credentials + ": " + e, e);
+        } catch (CertificateException e) {
+            throw new IOException(e);
         }
+    }
+
+    private PeerContexts loadReplacement() throws IOException {
+        PeerContexts replacement = loadContexts();
+        replacement.verifyHandshake();
+        return replacement;
+    }
+
+    private void closeUntrustedConnections() {
+        openHandlers.forEach((channel, handler) -> handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()
+                    && !contexts.getValue()
+                            .isTrusted(handler.engine().getSession().getPeerCertificates())) {
+                var _ = channel.close();
+            }
+        }));
     }
 
     static String formatIdentity(UUID clusterId, int replica) {
@@ -60,11 +80,11 @@ final class PeerTls {
     }
 
     SslHandler createClientHandler(Channel channel) {
-        return configureHandler(clientContext.newHandler(channel.alloc()));
+        return createHandler(channel, contexts.getValue().clientContext);
     }
 
     SslHandler createServerHandler(Channel channel) {
-        return configureHandler(serverContext.newHandler(channel.alloc()));
+        return createHandler(channel, contexts.getValue().serverContext);
     }
 
     /** Checks, after the TLS handshake, that the other end of {@code channel} is {@code replica}. */
@@ -89,28 +109,24 @@ final class PeerTls {
 
     private void requireIdentity(X509Certificate certificate, int replica)
             throws ProtocolException, CertificateException {
-        List<String> identities =
-                Objects.requireNonNullElse(certificate.getSubjectAlternativeNames(), List.<List<?>>of()).stream()
-                        .filter(name -> name.get(0).equals(GeneralName.uniformResourceIdentifier))
-                        .map(name -> name.get(1).toString())
-                        .toList();
+        List<String> identities = PeerCredentials.listIdentities(certificate);
         String expected = formatIdentity(clusterId, replica);
         if (!identities.contains(expected)) {
             throw new ProtocolException("the certificate's URI names are " + identities + ", expected " + expected);
         }
     }
 
-    private static SslContext buildContext(SslContextBuilder builder, PeerCredentials credentials) throws IOException {
-        return builder.sslProvider(SslProvider.JDK)
-                .protocols("TLSv1.3")
-                .endpointIdentificationAlgorithm(null)
-                .trustManager(credentials.certificateAuthority().toFile())
-                .build();
+    private SslHandler createHandler(Channel channel, SslContext context) {
+        SslHandler handler = context.newHandler(channel.alloc());
+        // Without this timeout, closing waits 3 s for a peer that no longer reads.
+        handler.setCloseNotifyFlushTimeoutMillis(1);
+        openHandlers.put(channel, handler);
+        channel.closeFuture().addListener(_ -> openHandlers.remove(channel));
+        return handler;
     }
 
-    /** Without this timeout, closing waits 3 s for a peer that no longer reads. */
-    private static SslHandler configureHandler(SslHandler handler) {
-        handler.setCloseNotifyFlushTimeoutMillis(1);
-        return handler;
+    @Override
+    public void close() {
+        contexts.close();
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.seatlog.api.backup.BackupChunk;
 import io.seatlog.api.backup.BackupsGrpc;
@@ -92,6 +93,9 @@ final class BackupCommand extends ClientCommand {
                 printSummary(downloadBackup(replica, credentials, base), replica);
                 return ExitCode.OK;
             } catch (StatusRuntimeException exception) {
+                if (exception.getStatus().getCode() == Status.Code.PERMISSION_DENIED) {
+                    throw exception;
+                }
                 printFailure(replica, ReplicaProbe.describeFailure(exception.getStatus()));
             }
         }

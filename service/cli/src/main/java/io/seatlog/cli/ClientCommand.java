@@ -29,7 +29,8 @@ abstract class ClientCommand implements Callable<Integer> {
             return ExitCode.OK;
         } catch (CompletionException exception) {
             if (!(exception.getCause() instanceof StatusRuntimeException failure)
-                    || failure.getStatus().getCode() == Status.Code.UNAUTHENTICATED) {
+                    || failure.getStatus().getCode() == Status.Code.UNAUTHENTICATED
+                    || failure.getStatus().getCode() == Status.Code.PERMISSION_DENIED) {
                 throw exception;
             }
             if (failure.getStatus().getCode() == Status.Code.NOT_FOUND) {

@@ -53,6 +53,10 @@ final class ConnectionOptions {
     }
 
     ClusterConfig loadConfig() throws IOException {
+        return loadRequiredConfig(configPath);
+    }
+
+    static ClusterConfig loadRequiredConfig(@Nullable Path configPath) throws IOException {
         if (configPath == null) {
             throw new IllegalArgumentException(
                     "no cluster is given: pass --config with the path of its cluster.toml, or set SEATLOG_CONFIG");

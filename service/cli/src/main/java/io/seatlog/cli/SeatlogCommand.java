@@ -46,6 +46,7 @@ public final class SeatlogCommand {
             ExportBackupCommand.class,
             RewindBackupCommand.class,
             ExportSnapshotCommand.class,
+            TokenCommand.class,
             RenewCommand.class,
             BenchCommand.class,
             AutoComplete.GenerateCompletion.class,

@@ -236,9 +236,10 @@ class DocumentedExamplesTest {
     void metricsAndAlertRulesPassPromtool() throws Exception {
         requirePrograms("curl", "promtool");
         String scrape =
-                "curl -sf 127.0.0.1:" + plaintext.config.getReplica("sydney").httpPort() + "/metrics";
-        String metrics = runScript(plaintext, scrape);
-        runScript(plaintext, scrape + " | promtool check metrics");
+                "curl -sf --cacert security/ca.pem --oauth2-bearer $(cat security/client-token) https://127.0.0.1:"
+                        + secure.config.getReplica("sydney").httpPort() + "/metrics";
+        String metrics = runScript(secure, scrape);
+        runScript(secure, scrape + " | promtool check metrics");
         runScript(
                 plaintext,
                 "cd '" + ROOT

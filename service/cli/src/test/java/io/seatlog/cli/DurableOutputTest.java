@@ -42,6 +42,7 @@ class DurableOutputTest {
             Path data = root.resolve("lib/data");
             runCommand("configure", "--output-dir", config, "sydney=127.0.0.1");
             runCommand("renew", "--config", config, "--output-dir", root.resolve("other/renewed"));
+            runCommand("token", "add", "checkout", "--scopes", "sell", "--config", config);
             runCommand("init", "--config", config, "--name", "sydney", "--data-dir", data);
             runCommand("backup", root.resolve("tour.backup"), "--config", root.getParent());
             SecurityFiles.preparePeerCredentials(ConfigFile.loadConfig(root.resolve("emulated.toml")), "sydney");
@@ -87,7 +88,7 @@ class DurableOutputTest {
             }
         }
 
-        assertThat(commands).containsExactly("configure", "renew", "init", "backup", "peer-tls");
+        assertThat(commands).containsExactly("configure", "renew", "token", "init", "backup", "peer-tls");
         assertThat(createdPaths)
                 .map(path -> path.getFileName().toString())
                 .contains("ca-key.pem", "sydney.pem", "client-token", "replica-0-key.pem");

@@ -42,7 +42,7 @@ public final class ClientCredentials {
 
     /**
      * @param authorityFile the cluster's {@code ca.pem}, the only certificates that the client trusts
-     * @param token a line of the cluster's {@code client-token} file; surrounding white space is ignored
+     * @param token a named token, or a line of the cluster's {@code client-token} file; surrounding white space is ignored
      */
     public static ClientCredentials create(Path authorityFile, String token) throws IOException {
         // gRPC would log a header value with other characters.
@@ -62,7 +62,7 @@ public final class ClientCredentials {
         return new ClientCredentials(tlsContext, token, expectedClusterId);
     }
 
-    /** Returns true if {@code status} means that the replica rejected the token, or has no trusted certificate. */
+    /** Returns true if {@code status} means that the replica rejected the token or its scopes, or has no trusted certificate. */
     public static boolean isCredentialFailure(Status status) {
         for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
             // A replica that is paused or shuts down also causes an SSLException.
@@ -70,7 +70,7 @@ public final class ClientCredentials {
                 return true;
             }
         }
-        return status.getCode() == Status.Code.UNAUTHENTICATED;
+        return status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
     }
 
     /** Describes a {@code status} for which {@link #isCredentialFailure} holds. */

@@ -5,7 +5,7 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.SecurityConfig;
 import java.io.IOException;
 
-/** Reads the client credentials to which a cluster's configuration refers. */
+/** Reads the client credentials to which a cluster's configuration refers. SEATLOG_TOKEN replaces the token file. */
 public final class ClusterCredentials {
     private ClusterCredentials() {}
 
@@ -14,8 +14,10 @@ public final class ClusterCredentials {
             return ClientCredentials.PLAINTEXT.withClusterId(config.clusterId());
         }
         SecurityConfig security = config.security().get();
+        String token = System.getenv("SEATLOG_TOKEN");
         return ClientCredentials.create(
-                        security.getAuthorityFile(), security.readTokens().getFirst())
+                        security.getAuthorityFile(),
+                        token == null ? security.readTokens().getFirst() : token)
                 .withClusterId(config.clusterId());
     }
 }

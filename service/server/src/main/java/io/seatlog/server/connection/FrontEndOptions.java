@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaNames the names of all replicas, by index
  * @param grpcAddress port 0 selects a free port, as it does for {@code httpAddress}
  * @param extraServices served next to the seat service; their methods run on an event loop and must not block
- * @param security null for plaintext without authentication, which requires loopback addresses
+ * @param security null for plaintext without authentication, which requires loopback addresses; the front end closes it
  * @param clusterId what a gRPC call's {@code seatlog-cluster-id} must be, if it has one; null accepts any
  */
 public record FrontEndOptions(

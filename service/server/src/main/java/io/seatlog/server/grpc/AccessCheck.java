@@ -39,9 +39,8 @@ public final class AccessCheck implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        Caller caller = security == null
-                ? Caller.UNRESTRICTED
-                : security.authenticateBearer(headers.get(ClientSecurity.AUTHORIZATION));
+        String authorization = headers.get(ClientSecurity.AUTHORIZATION);
+        Caller caller = security == null ? Caller.UNRESTRICTED : security.authenticateBearer(authorization);
         String methodName = call.getMethodDescriptor().getFullMethodName();
         Access access = accessByFullMethodName.get(methodName);
         try {
@@ -57,6 +56,11 @@ public final class AccessCheck implements ServerInterceptor {
         } catch (StatusException exception) {
             call.close(exception.getStatus(), new Metadata());
             return new ServerCall.Listener<>() {};
+        }
+        ResponseStream stream = ResponseStream.CURRENT_CALL.get();
+        if (security != null && stream != null && !access.isPublic()) {
+            // A unary call can also stay open, since it executes only when the client half-closes.
+            security.abortOnRevocation(stream, authorization, caller);
         }
         return Contexts.interceptCall(caller.createContext(), call, headers, next);
     }

@@ -44,14 +44,14 @@ public final class GrpcSeatService {
     }
 
     public GrpcService createService() {
-        Access commandAccess = Access.allowScopes(Scope.SELL, Scope.REFUND);
         return GrpcService.create(
                 this::createDefinition,
                 Map.of(
                         "Submit",
-                        commandAccess,
+                        Access.allowScopes(Scope.SELL, Scope.REFUND),
+                        // A client that only reads also opens one, to measure its round trips.
                         "SubmitStream",
-                        commandAccess,
+                        Access.allowScopes(Scope.SELL, Scope.REFUND, Scope.READ),
                         "GetSeat",
                         Access.allowScopes(Scope.READ),
                         "GetStatus",
