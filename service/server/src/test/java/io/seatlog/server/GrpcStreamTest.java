@@ -153,7 +153,8 @@ class GrpcStreamTest extends FrontEndFixture {
         log.deferResults();
         var call = openStream();
         call.write(createHolds(0, 4096).build());
-        waitUntil(() -> log.getSubmittedCount() > 0);
+        // The batch is submitted in slices.
+        waitUntil(() -> log.getSubmittedCount() == 4096);
         assertThat(MemoryBudget.REQUESTS.getUsedBytes()).isGreaterThanOrEqualTo(24 * 4096);
         log.releaseResults();
         assertThat(readResults(call, 4096)).hasSize(4096);

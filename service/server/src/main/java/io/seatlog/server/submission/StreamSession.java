@@ -150,6 +150,7 @@ public final class StreamSession {
         int validCount = batch.getCommandCount();
         if (validCount > 0) {
             pendingCommandCount += validCount;
+            transport.onPendingCountChanged(validCount);
             long startNanos = clockNanos.getAsLong();
             log.submitBatch(
                     batch.build(),
@@ -159,7 +160,6 @@ public final class StreamSession {
         if (validCount < end - start) {
             sendMessage(0);
         }
-        transport.onPendingCountChanged(validCount);
     }
 
     private void sendResults(Results results, long firstSequence, int[] messageIndexes, long startNanos) {
