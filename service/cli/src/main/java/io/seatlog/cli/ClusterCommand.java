@@ -50,8 +50,11 @@ final class ClusterCommand implements Callable<Integer> {
             description = "Replica i serves HTTP on P+i, gRPC on P+100+i and peers on P+200+i. Default: free ports.")
     private @Nullable Integer basePort;
 
-    @Option(names = "--seats", paramLabel = "N", description = "The number of seats. Default: 3000000.")
+    @Option(names = "--seats", paramLabel = "N", description = "The numbered seats. Default: 3000000.")
     private @Nullable Long seatCount;
+
+    @Option(names = "--catalog-seats", paramLabel = "N", description = "The most seats of all events together. Default: 10000000.")
+    private @Nullable Long catalogSeats;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -64,6 +67,9 @@ final class ClusterCommand implements Callable<Integer> {
 
     private LocalClusterOptions createOptions() {
         LocalClusterOptions options = clusterOptions.applyOptions(LocalClusterOptions.DEFAULTS.withBasePort(basePort));
+        if (catalogSeats != null) {
+            options = options.withSetting(Setting.CATALOG_SEATS, catalogSeats);
+        }
         return seatCount == null ? options : options.withSetting(Setting.SEAT_COUNT, seatCount);
     }
 

@@ -16,26 +16,31 @@ final class ImportPacer {
     private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** The lowest of this many latencies shows a standing queue, and hardly any jitter. */
+    private static final int MIN_SAMPLE_COUNT = 16;
+
     /** A pause of this process is made up for only this far, since a burst would delay sales. */
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** The latency without a queue is the lowest of this many rounds, since a failover can raise it for good. */
     private static final int BASE_ROUND_COUNT = 120;
 
-    private static final double INITIAL_GROWTH = 1.5;
-    private static final double LATER_GROWTH = 1.08;
+    private static final double MAX_GROWTH = 1.25;
+    private static final double MIN_GROWTH = 1.03;
+    private static final double GROWTH_STEP = 0.015;
     private static final double REDUCTION = 0.7;
 
     private final double maxRate;
     private final Deque<Long> roundLatencies = new ArrayDeque<>();
     private double rate;
-    private double growth = INITIAL_GROWTH;
+    private double growth = MAX_GROWTH;
     private long baseLatencyNanos = TimeUnit.SECONDS.toNanos(1);
     private long inFlightCartCount;
     private long nextSendNanos;
     private long roundStartNanos;
     private long roundCartCount;
     private long minLatencyNanos = Long.MAX_VALUE;
+    private int sampleCount;
     private boolean hasFailure;
 
     ImportPacer(double maxRate, long nowNanos) {
@@ -78,11 +83,12 @@ final class ImportPacer {
             return;
         }
         hasFailure |= !isExecuted;
-        // Only the second half of a round can show a queue that its rate has built.
+        // The first commands of a round cannot show a queue that its rate builds.
         if (sentNanos - roundStartNanos >= MIN_ROUND_NANOS / 2 && isExecuted) {
             minLatencyNanos = Math.min(minLatencyNanos, nowNanos - sentNanos);
+            sampleCount++;
         }
-        if (sentNanos - roundStartNanos >= MIN_ROUND_NANOS) {
+        if (sentNanos - roundStartNanos >= MIN_ROUND_NANOS && (hasFailure || sampleCount >= MIN_SAMPLE_COUNT)) {
             finishRound(nowNanos);
         }
     }
@@ -98,14 +104,16 @@ final class ImportPacer {
         double sentRate = 1e9 * (double) roundCartCount / (double) (nowNanos - roundStartNanos);
         if (hasFailure || minLatencyNanos - baseLatencyNanos > MAX_QUEUE_DELAY_NANOS) {
             rate = REDUCTION * Math.min(rate, sentRate);
-            growth = LATER_GROWTH;
-        } else if (sentRate > REDUCTION * rate) {
+            growth = MIN_GROWTH;
+        } else if (sentRate > rate / 2) {
             rate *= growth;
+            growth = Math.min(growth + GROWTH_STEP, MAX_GROWTH);
         }
         rate = Math.min(Math.max(rate, MIN_RATE), maxRate);
         roundStartNanos = nowNanos;
         roundCartCount = 0;
         minLatencyNanos = Long.MAX_VALUE;
+        sampleCount = 0;
         hasFailure = false;
     }
 }

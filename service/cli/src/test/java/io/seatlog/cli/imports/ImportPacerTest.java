@@ -1,5 +1,8 @@
 package io.seatlog.cli.imports;
 
+import java.util.PriorityQueue;
+import java.util.Comparator;
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -15,11 +18,13 @@ class ImportPacerTest {
     private static final long STEP_NANOS = 100_000;
     private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    private final Queue<Answer> answers = new ArrayDeque<>();
+    private final Queue<Answer> answers = new PriorityQueue<>(Comparator.comparingLong(Answer::answeredNanos));
+    private final SplittableRandom random = new SplittableRandom(1);
     private ImportPacer pacer = new ImportPacer(Double.MAX_VALUE, 0);
     private long nowNanos;
     private long busyUntilNanos;
     private long maxQueueNanos;
+    private long meanJitterNanos;
     private boolean isRefusing;
 
     @Test
@@ -39,6 +44,17 @@ class ImportPacerTest {
         assertThat(runSeconds(20, 30_000)).isLessThan(30_000);
         runSeconds(30, 300_000);
         assertThat(runSeconds(20, 300_000)).isGreaterThan(220_000);
+    }
+
+    @Test
+    void jitterDoesNotKeepALowRateLow() {
+        isRefusing = true;
+        runSeconds(10, 300_000);
+        isRefusing = false;
+        meanJitterNanos = TimeUnit.MILLISECONDS.toNanos(80);
+        runSeconds(40, 300_000);
+
+        assertThat(runSeconds(60, 300_000)).isGreaterThan(150_000);
     }
 
     @Test
@@ -71,7 +87,7 @@ class ImportPacerTest {
                 cartCount += CARTS_PER_COMMAND;
                 busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + CARTS_PER_COMMAND * 1_000_000_000L / spareRate;
                 maxQueueNanos = Math.max(maxQueueNanos, busyUntilNanos - nowNanos);
-                answers.add(new Answer(nowNanos, busyUntilNanos + ROUND_TRIP_NANOS));
+                answers.add(new Answer(nowNanos, busyUntilNanos + ROUND_TRIP_NANOS + (long) (random.nextExponential() * (double) meanJitterNanos)));
             }
         }
         return (double) cartCount / seconds;

@@ -1,5 +1,7 @@
 package io.seatlog.cli.imports;
 
+import java.time.Instant;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -44,6 +46,14 @@ class ImportPlanTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> checkFile(HEADER + SECTIONS + rows.replace(" / ", "\n")))
                 .withMessageContaining("import.csv " + message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2031-03-01T09:00Z", "2031-03-01 10:00:00+01", "2031-03-01 10:30+0130", "2031-03-01 04:00:00.000-05:00"})
+    void openingTimeMayHaveAnyFormOfOffset(String time) throws IOException {
+        assertThat(checkFile(HEADER + "7,0,general,50,," + time).getEvents())
+                .map(EventDraft::getOpensAtMs)
+                .containsExactly(Instant.parse("2031-03-01T09:00:00Z").toEpochMilli());
     }
 
     @Test
