@@ -53,7 +53,10 @@ final class ClusterCommand implements Callable<Integer> {
     @Option(names = "--seats", paramLabel = "N", description = "The numbered seats. Default: 3000000.")
     private @Nullable Long seatCount;
 
-    @Option(names = "--catalog-seats", paramLabel = "N", description = "The most seats of all events together. Default: 10000000.")
+    @Option(
+            names = "--catalog-seats",
+            paramLabel = "N",
+            description = "The most seats of all events together. Default: 10000000.")
     private @Nullable Long catalogSeats;
 
     @Override

@@ -1,9 +1,14 @@
 package io.seatlog.cli;
 
+import static io.seatlog.client.CatalogValues.createGeneralSection;
+import static io.seatlog.client.CatalogValues.createSeatedSection;
+import static io.seatlog.client.CatalogValues.selectBest;
+import static io.seatlog.client.CatalogValues.selectSeats;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import io.seatlog.client.CatalogClient;
 import java.awt.image.BufferedImage;
 import java.io.File;
 import java.net.InetAddress;
@@ -164,6 +169,24 @@ class LivePageTest {
             assertThat(countPixels(HELD_COLOR)).isGreaterThan(2000);
             assertThat((double) countPixels(SOLD_COLOR) / countPixels(HELD_COLOR))
                     .isBetween(1.8, 2.2);
+
+            try (var catalog = new CatalogClient(cluster.createClientOptions())) {
+                catalog.createEvent(7, createSeatedSection(30, 10), createGeneralSection(70))
+                        .join()
+                        .requireSuccess();
+                catalog.blockSeats(7, 1, "press", selectSeats(7, 0, 0, 10))
+                        .join()
+                        .requireSuccess();
+                catalog.holdCart(1, 1, Duration.ofHours(1), selectBest(7, 1, 30))
+                        .join()
+                        .requireSuccess();
+            }
+            waitForPage(
+                    cluster.createUri("/?event=7"),
+                    ">Event 7: open<",
+                    "id=\"held-count\">30<",
+                    "id=\"free-count\">60<");
+            assertThat(countPixels(HELD_COLOR)).isGreaterThan(3000);
         }
     }
 }

@@ -1,8 +1,5 @@
 package io.seatlog.cli.imports;
 
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
-import java.time.format.ResolverStyle;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
@@ -17,7 +14,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +57,11 @@ final class ImportRows implements Closeable {
             .toList();
     private static final Splitter LIST_SPLITTER =
             Splitter.on(CharMatcher.anyOf(" ;")).omitEmptyStrings();
-    private static final DateTimeFormatter TIME_FORMAT = new DateTimeFormatterBuilder().append(DateTimeFormatter.ISO_LOCAL_DATE_TIME).appendPattern("[XXX][X]").toFormatter(Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
+    private static final DateTimeFormatter TIME_FORMAT = new DateTimeFormatterBuilder()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .appendPattern("[XXX][X]")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
     private static final EventState[] INITIAL_STATES = {EventState.OPEN, EventState.CLOSED};
 
     final Path file;
@@ -150,8 +154,9 @@ final class ImportRows implements Closeable {
     private long getOpeningMillis() {
         String text = reader.getText(Column.OPENS_AT.ordinal());
         try {
-            long unixMillis =
-                    OffsetDateTime.parse(text.replace(' ', 'T'), TIME_FORMAT).toInstant().toEpochMilli();
+            long unixMillis = OffsetDateTime.parse(text.replace(' ', 'T'), TIME_FORMAT)
+                    .toInstant()
+                    .toEpochMilli();
             if (unixMillis > 0 && unixMillis <= CatalogLimits.MAX_TIME_MS) {
                 return unixMillis;
             }

@@ -1,12 +1,11 @@
 package io.seatlog.cli.imports;
 
-import java.util.PriorityQueue;
-import java.util.Comparator;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -87,7 +86,11 @@ class ImportPacerTest {
                 cartCount += CARTS_PER_COMMAND;
                 busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + CARTS_PER_COMMAND * 1_000_000_000L / spareRate;
                 maxQueueNanos = Math.max(maxQueueNanos, busyUntilNanos - nowNanos);
-                answers.add(new Answer(nowNanos, busyUntilNanos + ROUND_TRIP_NANOS + (long) (random.nextExponential() * (double) meanJitterNanos)));
+                answers.add(new Answer(
+                        nowNanos,
+                        busyUntilNanos
+                                + ROUND_TRIP_NANOS
+                                + (long) (random.nextExponential() * (double) meanJitterNanos)));
             }
         }
         return (double) cartCount / seconds;

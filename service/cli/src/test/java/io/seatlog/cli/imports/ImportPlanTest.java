@@ -1,19 +1,19 @@
 package io.seatlog.cli.imports;
 
-import java.time.Instant;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportPlanTest {
     private static final String HEADER = "event,section,kind,capacity,state,opens_at,cart,owner,first_seat,count\n";
@@ -49,7 +49,13 @@ class ImportPlanTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"2031-03-01T09:00Z", "2031-03-01 10:00:00+01", "2031-03-01 10:30+0130", "2031-03-01 04:00:00.000-05:00"})
+    @ValueSource(
+            strings = {
+                "2031-03-01T09:00Z",
+                "2031-03-01 10:00:00+01",
+                "2031-03-01 10:30+0130",
+                "2031-03-01 04:00:00.000-05:00"
+            })
     void openingTimeMayHaveAnyFormOfOffset(String time) throws IOException {
         assertThat(checkFile(HEADER + "7,0,general,50,," + time).getEvents())
                 .map(EventDraft::getOpensAtMs)

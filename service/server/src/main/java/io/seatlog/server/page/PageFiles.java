@@ -38,7 +38,8 @@ public final class PageFiles {
             var response = new Response(HttpResponseStatus.OK, mediaType + "; charset=utf-8", body, HEADERS);
             return Route.createGet(
                     path,
-                    List.of(),
+                    // The page's script reads it.
+                    path.equals("/") ? List.of("event") : List.of(),
                     CachePolicy.REVALIDATE,
                     Access.ANY_TOKEN,
                     _ -> CompletableFuture.completedFuture(response));

@@ -3,7 +3,7 @@
 import { drawChart } from "./chart.js";
 import { formatCompact, formatCount, formatMillis, formatPercent, getRegionColor, getThemeColor } from "./format.js";
 import { renderRegions } from "./regions.js";
-import { describeDots, drawStadium, summarizeSeats } from "./stadium.js";
+import { describeDots, drawStadium, summarizeSeats, summarizeSections } from "./stadium.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10_000;
@@ -12,6 +12,7 @@ const MAX_NORMAL_STALENESS_MS = 3000;
 const MAX_RESPONSE_DELAY_MS = 1500;
 const STATUS_INTERVAL_MS = 500;
 
+const eventId = new URLSearchParams(location.search).get("event");
 const getElement = (id) => document.getElementById(id);
 let overview = null;
 let seats = null;
@@ -53,10 +54,22 @@ async function fetchSeats(seatCount) {
     const requestMs = Date.now();
     const response = await fetchPath(`v1/seat-map?firstSeat=${firstSeat}&seatCount=${count}`);
     states.set(new Uint8Array(await response.arrayBuffer()), firstSeat / 4);
-    const cacheAgeMs = 1000 * Number(response.headers.get("age"));
-    asOfMs = Math.min(asOfMs, requestMs - cacheAgeMs - Number(response.headers.get("seatlog-staleness-ms")));
+    asOfMs = Math.min(asOfMs, computeAsOfMs(requestMs, response));
   }
   return { ...summarizeSeats(states, seatCount), asOfMs };
+}
+
+async function fetchEvent() {
+  const requestMs = Date.now();
+  const response = await fetchPath(`v1/events/${encodeURIComponent(eventId)}`);
+  const event = await response.json();
+  setText("seats-title", `Event ${event.eventId}: ${event.state.toLowerCase()}`);
+  return { ...summarizeSections(event.sections), asOfMs: computeAsOfMs(requestMs, response) };
+}
+
+function computeAsOfMs(requestMs, response) {
+  const cacheAgeMs = 1000 * Number(response.headers.get("age"));
+  return requestMs - cacheAgeMs - Number(response.headers.get("seatlog-staleness-ms"));
 }
 
 function renderOverview() {
@@ -96,7 +109,7 @@ function renderOverview() {
 function renderSeats() {
   setText("sold-count", seats.soldCount, formatCount);
   setText("held-count", seats.heldCount, formatCount);
-  setText("free-count", seats.seatCount - seats.soldCount - seats.heldCount, formatCount);
+  setText("free-count", seats.freeCount, formatCount);
   setText("stadium-caption", describeDots(seats));
   drawStadium(getElement("stadium"), seats);
 }
@@ -137,7 +150,7 @@ async function refreshOverview() {
 
 async function refreshSeats() {
   try {
-    seats = await fetchSeats(overview.seatCount);
+    seats = await (eventId === null ? fetchSeats(overview.seatCount) : fetchEvent());
     seatsError = null;
     renderSeats();
   } catch (error) {

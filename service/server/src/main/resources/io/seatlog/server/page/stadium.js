@@ -8,8 +8,10 @@ const SECTORS_PER_CURVE = 5;
 // Lengths are fractions of the stadium's half height. It is two half circles joined by straight sides.
 const INNER_RADIUS = 0.3;
 const HALF_STRAIGHT = 0.42;
+const FREE = 0;
 const HELD = 1;
 const SOLD = 2;
+const BLOCKED = 3;
 
 /** Returns evenly spaced fractions of a side with this length, leaving an aisle between its sectors. */
 function spreadDots(length, sectorCount, spacing) {
@@ -58,23 +60,42 @@ export function summarizeSeats(states, seatCount) {
   for (let seat = 0; seat < seatCount; seat++) {
     counts[getState(seat)]++;
   }
+  return createSummary(seatCount, counts, getState);
+}
+
+/** Like summarizeSeats, from an event's counts: within a section, the sold seats come first, then the held ones. */
+export function summarizeSections(sections) {
+  const counts = [0, 0, 0, 0];
+  const runs = [];
+  let seatCount = 0;
+  for (const { sold, held, blocked, free } of sections) {
+    for (const [state, count] of [[SOLD, sold], [HELD, held], [BLOCKED, blocked], [FREE, free]]) {
+      counts[state] += count;
+      seatCount += count;
+      runs.push({ state, end: seatCount });
+    }
+  }
+  return { ...createSummary(seatCount, counts, (seat) => runs.find((run) => seat < run.end).state), isGrouped: true };
+}
+
+function createSummary(seatCount, counts, getState) {
   const { spacing, positions } = layOutDots(seatCount);
   const dots = positions.map((position, index) => ({
     position,
     state: getState(Math.floor((index * seatCount) / positions.length)),
   }));
-  return { seatCount, spacing, dots, heldCount: counts[HELD], soldCount: counts[SOLD] };
+  return { seatCount, spacing, dots, freeCount: counts[FREE], heldCount: counts[HELD], soldCount: counts[SOLD] };
 }
 
-export function describeDots({ seatCount, dots }) {
+export function describeDots({ seatCount, dots, isGrouped }) {
   const scale = seatCount === dots.length ? "Every seat" : `A sample of ${formatCount(dots.length)} seats`;
-  return `${scale}, in order from the innermost row outwards.`;
+  return `${scale}, ${isGrouped ? "by section and state" : "in order"} from the innermost row outwards.`;
 }
 
 export function drawStadium(canvas, summary) {
   const { context, width, height } = prepareCanvas(canvas);
   const scale = Math.min(height / 2, width / 2 / (1 + HALF_STRAIGHT));
-  const colors = ["free", "held", "sold"].map(getThemeColor);
+  const colors = ["free", "held", "sold", "muted"].map(getThemeColor);
   context.translate(width / 2, height / 2);
   for (const { position, state } of summary.dots) {
     context.fillStyle = colors[state];
@@ -85,7 +106,7 @@ export function drawStadium(canvas, summary) {
   context.textAlign = "center";
   context.fillStyle = getThemeColor("text");
   context.font = `600 ${0.17 * scale}px system-ui, sans-serif`;
-  context.fillText(formatPercent(summary.soldCount / summary.seatCount), 0, -0.04 * scale);
+  context.fillText(formatPercent(summary.soldCount / (summary.seatCount || 1)), 0, -0.04 * scale);
   context.fillStyle = getThemeColor("muted");
   context.font = `${Math.max(10, 0.058 * scale)}px system-ui, sans-serif`;
   context.fillText(`of ${formatCount(summary.seatCount)} seats sold`, 0, 0.12 * scale);
