@@ -14,6 +14,8 @@
     <!-- These tests run in virtual time and share nothing. In one JVM they take 16 minutes. -->
     <forkCount>4</forkCount>
     <test.concurrent>true</test.concurrent>
+    <!-- The default heap for each of the three threads. -->
+    <test.heap.options>-Xmx9g -Xmn384m</test.heap.options>
   </properties>
 
   <dependencies>
