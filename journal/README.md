@@ -1,0 +1,219 @@
+# Journal
+
+One file per decision or bug: the problem, the options with their numbers, what failed, and why one was chosen.
+An entry describes the code of its time; [docs/](../docs) describes today's.
+
+## Decisions and measurements
+
+- [One admission controller](admission-controller.md)
+- [Admission under overload](admission.md)
+- [Giving up on a silent replica after 40 ms](announcement-deadline.md)
+- [Time per command in the applier](applier-speed.md)
+- [Backup and restore](backup-and-restore.md)
+- [The baseline](baseline.md)
+- [Isolated regions and random faults in the benchmark](bench-faults.md)
+- [Bounded memory beside a slow replica](bounded-memory.md)
+- [The interfaces of the catalog](catalog-api.md)
+- [Catching up](catch-up.md)
+- [Check values for seats and stored results](check-values.md)
+- [The time of CI on two cores](ci-time.md)
+- [Client authentication](client-authentication.md)
+- [Encoding commands in the client](client-encoding.md)
+- [When the client retries](client-failover.md)
+- [The client gave up on working replicas](client-gives-up-on-working-replicas.md)
+- [What a client can make grow](client-limits.md)
+- [Cluster time](cluster-time.md)
+- [The opening second on a cold JVM](cold-start.md)
+- [Start-up time of the client commands](command-startup.md)
+- [Commands got no final status, or got it late](commands-without-final-status.md)
+- [Learning commits: leases or unanimous votes](commit-learning.md)
+- [Conflict detection for votes](conflict-detection.md)
+- [A congested disk](congested-disk.md)
+- [Emulating the WAN on datagrams](datagram-emulation.md)
+- [Layout of the deduplication table](deduplication-table.md)
+- [Sending past a slow sync](early-messages.md)
+- [A feed cursor that works on any replica](feed-cursor.md)
+- [Threads and encoding in the front end](front-end-threading.md)
+- [Hedging and credits in the client](hedging.md)
+- [Checking a whole run online](history-checker.md)
+- [What a TTL counts from](hold-promise.md)
+- [The CPU time of an idle replica](idle-cpu.md)
+- [How an import resumes and yields](import-pacing.md)
+- [Bounding incomplete requests](incomplete-input.md)
+- [A graph over instances, with early execution](instance-graph.md)
+- [Retries that join another attempt](joining.md)
+- [JVM options for replicas and client commands](jvm-options.md)
+- [Latency in virtual time](latency-simulation.md)
+- [The log grows while nothing is decided](log-grows-without-decisions.md)
+- [Lookahead and its policy](lookahead.md)
+- [Monitoring shows stale state as current](monitoring-shows-stale-state.md)
+- [Named tokens, and reloading credentials](named-tokens.md)
+- [Deciding a silent replica's future](nop-ballot.md)
+- [Old disks](old-disks.md)
+- [One client blocks others](one-client-blocks-others.md)
+- [Where commands waited under overload](overload.md)
+- [Peer addresses and the peer port](peer-addresses.md)
+- [Peer links through cuts, pauses and overload](peer-link-outages.md)
+- [Peer transport on a lossy network](peer-transport.md)
+- [One pipeline for the server and the simulator](pipeline.md)
+- [Planted bugs in the core](planted-bugs.md)
+- [The comparison with Raft](raft-comparison.md)
+- [A restart under load, and the first failure](readiness.md)
+- [Who recovers while voters are catching up](recoverer-choice.md)
+- [Recovering 50,000 instances in 2 s](recovery-storm.md)
+- [Relaying around cut links](relaying.md)
+- [Keeping `requestTimeout` under a backlog](request-timeout.md)
+- [Comparing results between replicas](result-comparison.md)
+- [Reading the seat map without the executor](seat-map.md)
+- [Page size of the seat inventory](seat-pages.md)
+- [The whole system on separate machines](separate-machines.md)
+- [Simulator: what makes random schedules find bugs](simulator-design.md)
+- [Bugs that the simulator found in the core](simulator-findings.md)
+- [Bounding the memory of slow clients](slow-clients.md)
+- [How snapshots are laid out and paced](snapshot-layout.md)
+- [The highest rate](throughput.md)
+- [A late replica stamps ahead](timestamp-lead.md)
+- [Three leads on memory](unbounded-queues-and-failure-handler.md)
+- [Unsynced directory entries and file sizes](unsynced-directory-entries.md)
+- [Leads on lost data and wrong answers](untried-leads.md)
+- [How the log writes, rolls over and truncates](wal-sync-latency.md)
+- [Telling a torn tail from damage](wal-torn-tail-detection.md)
+
+## Bugs and their fixes
+
+- [A replica's host or peer port could not change](address-cannot-change.md)
+- [Admitted load ends replicas with OutOfMemoryError](admitted-load-exhausts-heap.md)
+- [A backward step of the monotonic clock stopped a replica](backward-monotonic-step-stops-replica.md)
+- [Admission judged a batch by its first request ID](batch-judged-by-first-request.md)
+- [`bench --config` refused a directory](bench-refuses-config-directory.md)
+- [A replica hung on its log, and stayed ready](blocked-standard-error.md)
+- [A burst is partly refused while all disks are slow (open)](burst-on-slow-disks-is-refused.md)
+- [A feed consumer that worked between polls never left a slow replica](busy-consumer-stays-on-slow-replica.md)
+- [`peer_carrier` could not change on loopback](carrier-cannot-change-on-loopback.md)
+- [A successful purchase exited with 1 on a nearly full disk](class-archive-changes-exit-code.md)
+- [The Java client stayed on a slow link to one replica](client-stays-on-slow-link.md)
+- [With a long `requestTimeout`, the client waited for TCP's backoff](client-waits-for-tcp-backoff.md)
+- [Log lines overwrote the Java heap](closed-standard-streams.md)
+- [The cluster time checker dropped its bounds](cluster-time-checker-dropped-bounds.md)
+- [Commands succeeded against another cluster](commands-reach-another-cluster.md)
+- [`configure` accepted hosts that no client can use](configure-accepts-unusable-hosts.md)
+- [A backlog of multi-seat commands exhausts the heap at every start](conflict-index-exhausts-heap.md)
+- [The pid files of a copied cluster directory named the original's processes](copied-pid-file.md)
+- [Correct clocks, and nothing executes](correct-clocks-and-nothing-executes.md)
+- [Two degraded replicas made the healthy ones refuse commands](degraded-minority-causes-refusals.md)
+- [Heartbeats from the start of a freeze release a retry](delayed-heartbeats-shorten-holds.md)
+- [A correct replica stayed disputed after a long absence](dispute-outlives-its-end.md)
+- [A diverged replica blocked the recovery from a power loss](diverged-replica-blocks-power-loss-recovery.md)
+- [The documented copy of the seats was wrong](documented-seat-copy-is-wrong.md)
+- [A laggard behind an emulated TCP link exited with 1](emulated-tcp-exhausts-direct-memory.md)
+- [Commands exited with 0 although their output was lost](exit-code-without-output.md)
+- [`export-snapshot` cannot read a read-only directory](export-needs-write-access.md)
+- [`export-snapshot` overstated what a lost disk holds](export-overstates-lost-disk.md)
+- [A replica that had a fast clock under 0.3.0 stays CATCHING_UP](fast-clock-before-upgrade-blocks-replica.md)
+- [Late outcomes beside a faulty minority](faulty-minority.md)
+- [Feed consumers lost commands that replicas still had](feed-consumers-lose-retained-commands.md)
+- [`watch` gave up while three replicas served](feed-gives-up-on-serving-cluster.md)
+- [The documented feed loop fell behind and lost its cursor](feed-loop-falls-behind.md)
+- [Feed subscribers exhausted the heap of every replica](feed-subscribers-exhaust-heap.md)
+- [`export-snapshot` omits the difference that stopped a replica](final-snapshot-omits-difference.md)
+- [Another command under a used request ID gets `OK`](fingerprint-collision-hides-conflict.md)
+- [A frozen replica sets cluster time back for good](frozen-replica-sets-cluster-time-back.md)
+- [A full laggard neither pulls nor fetches a snapshot](full-laggard-neither-pulls-nor-fetches.md)
+- [A full deduplication table refused backups](full-table-refuses-backup.md)
+- [Oversized and malformed gRPC messages had the wrong status](grpc-error-statuses.md)
+- [An HTTP half-close loses responses](half-close-loses-responses.md)
+- [Health checks without a token stopped a replica](health-check-exhausts-heap.md)
+- [Health watches without a token stopped a loaded replica](health-watches-exhaust-heap.md)
+- [Hedges saturate a slow client uplink](hedge-storm.md)
+- [The hedge window took delay and jitter for transfer time](hedge-window-jitter.md)
+- [One retransmission paused a hedge window for up to 5 s](hedge-window-retransmission.md)
+- [The Java client guessed whose link was slow](hedge-window.md)
+- [Hedges made a seat map fail on a slow downlink](hedges-starve-seat-map.md)
+- [HTTP requests with unusual but valid forms](http-conformance.md)
+- [A huge TTL threw instead of failing the future](huge-ttl-throws.md)
+- [`init` on an emptied directory sold a seat twice](init-forgets-votes.md)
+- [An interrupted `backup` left its `.partial` file](interrupted-backup-leaves-file.md)
+- [An interrupted restore served the state of another cluster](interrupted-restore-serves-another-backup.md)
+- [Jitter starts relaying on a healthy link](jitter-starts-relaying.md)
+- [Killing one replica during the warm-up stopped all of `cluster`](kill-during-warm-up-stops-cluster.md)
+- [A laggard could hold four copies of its state](laggard-holds-four-states.md)
+- [Two laggards doubled each other's backlog](laggards-exchange-backlogs.md)
+- [Late answers when the load exceeds the CPU](late-answers-in-overload.md)
+- [Late heartbeats block a restarted replica](late-heartbeats-block-restart.md)
+- [Late progress after a restart with wrong clocks](late-progress-after-restart-with-wrong-clocks.md)
+- [Link reports expire on a chain](link-reports-expire-on-chains.md)
+- [An embedded replica with an execution listener could not join](listener-cannot-join.md)
+- [The replay of the log exhausts the heap](log-replay-exhausts-heap.md)
+- [A sale that is in the log cannot be got out](logged-sale-cannot-be-exported.md)
+- [The 5 s promise on long routes](long-routes.md)
+- [A long snapshot transfer restarts at every stall](long-transfer-restarts.md)
+- [Routes stayed on lossy and slow links](lossy-forwarders.md)
+- [A restart with a smaller heap ran out of memory](lowered-heap.md)
+- [A starting replica reported an old seat map as fresh](map-staleness-before-cluster-time.md)
+- [Memory outside the heap budget](memory-outside-the-budget.md)
+- [A merged backup omitted acknowledged sales](merged-backup-omits-sales.md)
+- [The minority check accepted an answer before the commit](minority-check-accepted-early-answers.md)
+- [A minority of clocks sets cluster time](minority-of-clocks-sets-cluster-time.md)
+- [The client and the log gave an application two Netty versions](mixed-netty-versions.md)
+- [A jump of a monotonic clock expires holds early](monotonic-jump-expires-holds-early.md)
+- [The Node.js example failed with TLS to an IP address](node-example-tls-to-ip-address.md)
+- [`backup --data-dir` invents sales](offline-backup-invents-sales.md)
+- [An offline backup lacked commands before its printed time](offline-backup-overstates-its-time.md)
+- [A dead machine that booted again displaced its replacement](old-machine-displaces-replacement.md)
+- [One-way links carry nothing after a restart](one-way-links-after-restart.md)
+- [An outage or a burst stops the cluster on links of finite bandwidth](outage-stops-cluster-on-slow-links.md)
+- [A paused replica extended its limit for slow syncs that had ended](paused-replica-extends-limit.md)
+- [A jump of one peer's clocks lengthens holds](peer-clock-jump-lengthens-holds.md)
+- [The client of 0.3.0 reported "invalid" for a purchase that executed](previous-client-reports-invalid-for-executed-purchase.md)
+- [The promise check hung in its feed decoder](promise-check-hangs-in-feed-decoder.md)
+- [The promise check's model of a hold's expiry](promise-check-hold-expiry.md)
+- [A rejected start overwrote the pid file](rejected-start-overwrites-pid.md)
+- [Rejoins ended healthy embedded replicas](rejoin-exhausts-embedded-heap.md)
+- [A rejoin waits for a peer's extended limit](rejoin-waits-for-extended-limit.md)
+- [A rejoining replica served a seat map while it stopped](rejoining-replica-serves-map-while-stopping.md)
+- [A retry with reordered seats](reordered-retry.md)
+- [The replay of a long log could move the stored time ahead](replay-moves-stored-time-ahead.md)
+- [A restarting majority misses the running replicas](restart-misses-running-replicas.md)
+- [A copy restored over a directory sold a seat twice](restored-copy-sells-seat-twice.md)
+- [A resumed replica steps back to its own earlier time](resumed-replica-steps-back.md)
+- [Retries overran saturated links](retries-overrun-saturated-links.md)
+- [A retry's waits leave nothing of the 5 s bound](retry-waits-exceed-bound.md)
+- [A refund executes twice after `rewind-backup`](rewind-executes-request-twice.md)
+- [After `rewind-backup`, the deduplication table stayed full for the whole lead](rewound-table-never-shrinks.md)
+- [Three scenarios did not check the 5 s promise](scenarios-without-answer-bounds.md)
+- [A laggard got another laggard's stale snapshot](shared-snapshot-is-stale.md)
+- [A refused unary call skipped the token check](shed-call-skips-token-check.md)
+- [The Java client refused its backlog after a short outage](short-outage-refuses-backlog.md)
+- [SIGTERM during a start gave exit code 143](sigterm-during-start.md)
+- [Simultaneous snapshots expired a current feed cursor](simultaneous-snapshots-expire-cursor.md)
+- [One slow clock shortens holds](slow-clock-shortens-holds.md)
+- [Slow disks stop a nearly idle cluster](slow-disks-stop-idle-cluster.md)
+- [In an overload, the Java client left commands on a slow link](slow-link-in-overload.md)
+- [Very slow peer links stay congested after an overload (open)](slow-links-stay-congested.md)
+- [Two slow disks delay the three healthy replicas](slow-minority-delays-recovery.md)
+- [A snapshot overwrote a replica with wrong results](snapshot-overwrites-wrong-replica.md)
+- [A stale backoff delays the unanimous ballot](stale-backoff-delays-unanimous-ballot.md)
+- [After a restart, `backup --allow-stale` omits up to 10 s of sales](stale-backup-stops-at-crash-of-peer.md)
+- [A stale manifest overwrote the current one](stale-manifest-overwrites-current-copy.md)
+- [A stale marker survived the upgrade, and a seat was sold twice](stale-marker-survives-upgrade.md)
+- [A stale position marker validated an old copy](stale-marker-validates-old-copy.md)
+- [The TCP carrier stayed down after a repair](stalled-tcp-connections.md)
+- [A replica that starts with a slow clock stays behind](start-with-slow-clock-stays-behind.md)
+- [Starting replicas execute by their wall clocks](starting-replicas-execute-by-wall-clocks.md)
+- [`status` and the log named a wrong cause or state](status-names-wrong-cause.md)
+- [Storage faults that caused a crash loop instead of a rejoin](storage-crash-loops.md)
+- [Storage errors repeated the path instead of the reason](storage-errors-lack-reason.md)
+- [A full laggard took another laggard's backlog in a recovery](store-exceeds-simulated-bound.md)
+- [The check of the instance store limit kept every exemption](store-limit-check-kept-exemptions.md)
+- [The recovery storm often had fewer than 50,000 commands](storm-size-varies.md)
+- [HTTP retries could not use a full laggard's reserve](unmarked-retries-miss-the-reserve.md)
+- [The upgrade steps expire the cursor of an idle `watch`](upgrade-expires-idle-cursor.md)
+- [The upgrade moves cluster time ahead](upgrade-moves-cluster-time-ahead.md)
+- [Used timestamps are far ahead of cluster time](used-timestamps-ahead-of-cluster-time.md)
+- [The warm-up exhausted a small heap](warm-up-exhausts-heap.md)
+- [The warm-up filled the disk and deleted a user's directory](warm-up-fills-disk.md)
+- [`watch` could not fail over within a short timeout](watch-cannot-fail-over-in-short-timeout.md)
+- [`watch` exited after a pause of its process](watch-exits-after-own-pause.md)
+- [Wrong credentials gave the exit code of an outage](wrong-credentials-exit-with-4.md)
+- [A wrong replica outvotes the correct ones](wrong-replica-outvotes-correct-ones.md)
+- [A wrong `seat_count` gave an unreadable error, and blocked the corrected start](wrong-seat-count.md)
