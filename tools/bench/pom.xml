@@ -29,6 +29,14 @@
       <artifactId>seatlog-seats</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-mapping</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-catalog-model</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
     </dependency>

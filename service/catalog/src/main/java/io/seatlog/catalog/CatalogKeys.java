@@ -52,6 +52,11 @@ public final class CatalogKeys {
         return FIRST_OWNER_KEY - hashId(owner);
     }
 
+    /** Returns whether {@code key} is an event's or the catalog's. Those precede a command's other keys. */
+    public static boolean isEventKey(long key) {
+        return key < 0 && key > FIRST_CART_KEY;
+    }
+
     /** Returns the {@link #hashId} of a cart key, and -1 for any other key. */
     public static int getCartHash(long key) {
         return key <= FIRST_CART_KEY && key > FIRST_OWNER_KEY ? (int) (FIRST_CART_KEY - key) : -1;

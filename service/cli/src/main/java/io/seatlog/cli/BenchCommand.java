@@ -19,6 +19,7 @@ import io.seatlog.bench.report.RequirementResult;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
 import io.seatlog.bench.workload.GeneratedWorkload;
+import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.ClusterOrigin;
 import io.seatlog.cluster.FaultSchedule;
@@ -55,6 +56,8 @@ final class BenchCommand implements Callable<Integer> {
     private static final int DEFAULT_CONNECTION_COUNT = 10;
     private static final LoadSource.Generated DEFAULT_LOAD =
             new LoadSource.Generated(WorkloadProfile.ONSALE, GeneratedWorkload.REFERENCE_RATE, Duration.ofSeconds(60));
+
+    private static final Duration PLATFORM_WARMUP = Duration.ofSeconds(10);
 
     @Spec
     private CommandSpec spec;
@@ -109,9 +112,17 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--workload",
             paramLabel = "NAME",
-            description = "onsale (the default), uniform, hot-1000, one-seat, chain, one-region, moving, step,"
-                    + " narrow or wide.")
+            description =
+                    "onsale (the default), uniform, hot-1000, one-seat, chain, one-region, moving, step,"
+                            + " narrow, wide, or platform: events and carts, by default at 600000/s after 10s at a tenth of that.")
     private @Nullable String workloadName;
+
+    @Option(
+            names = "--events",
+            paramLabel = "N",
+            description =
+                    "For platform: first load N events of about 2000 seats, 45%% sold. Default: 250000, or 2500 in a scenario.")
+    private @Nullable Integer eventCount;
 
     @Option(
             names = "--trace",
@@ -159,7 +170,7 @@ final class BenchCommand implements Callable<Integer> {
             paramLabel = "T",
             converter = DurationConverter.class,
             description = "First send load that is checked but not measured. Default: 0s.")
-    private Duration warmup = Duration.ZERO;
+    private @Nullable Duration warmup;
 
     @Option(
             names = "--seed",
@@ -302,17 +313,33 @@ final class BenchCommand implements Callable<Integer> {
                 "--peer-carrier",
                 "--batch-limit",
                 "--lookahead");
+        WorkloadProfile profile =
+                workloadName == null ? scenario.load().profile() : WorkloadProfile.parseName(workloadName);
+        boolean isPlatform = profile == WorkloadProfile.PLATFORM && traceFile == null;
+        if (eventCount != null && !isPlatform) {
+            throw new ParameterException(spec.commandLine(), "--events requires --workload platform");
+        }
+        double defaultRate = isPlatform && scenarioName == null
+                ? PlatformWorkload.REFERENCE_RATE
+                : scenario.load().rate();
         LoadSource load = traceFile != null
                 ? new LoadSource.Trace(traceFile)
                 : new LoadSource.Generated(
-                        workloadName == null ? scenario.load().profile() : WorkloadProfile.parseName(workloadName),
-                        Objects.requireNonNullElse(rate, scenario.load().rate()),
+                        profile,
+                        Objects.requireNonNullElse(rate, defaultRate),
                         Objects.requireNonNullElse(duration, scenario.load().duration()),
-                        scenario.load().recoveryDuration());
+                        scenario.load().recoveryDuration(),
+                        Objects.requireNonNullElse(eventCount, scenario.load().eventCount()));
         int defaultCount = clientInterface == ClientInterface.STREAM ? 0 : DEFAULT_CONNECTION_COUNT;
         var clients = new ClientSetup(
                 clientInterface, Objects.requireNonNullElse(connectionCount, defaultCount), scenario.stress());
-        return new BenchOptions(load, selectCluster(scenario), faults, warmup, seed, clients);
+        return new BenchOptions(
+                load,
+                selectCluster(scenario),
+                faults,
+                Objects.requireNonNullElse(warmup, isPlatform ? PLATFORM_WARMUP : Duration.ZERO),
+                seed,
+                clients);
     }
 
     private ClusterSource selectCluster(Scenario scenario) {

@@ -40,6 +40,7 @@ class ArchitectureTest {
             entry("seats", Set.of("command")),
             entry("catalog", Set.of("command", "seats")),
             entry("mapping", Set.of("api", "catalog")),
+            entry("model", Set.of("catalog", "command")),
             entry("feed", Set.of("command")),
             entry("applier", Set.of("command")),
             entry("core", Set.of("command", "applier")),
@@ -61,7 +62,11 @@ class ArchitectureTest {
                             "transport")),
             entry("client", Set.of("api")),
             entry("cluster", Set.of("storage", "api", "config", "client", "replica")),
-            entry("bench", Set.of("api", "config", "client", "cluster", "command", "seats", "catalog", "mapping")),
+            entry(
+                    "bench",
+                    Set.of(
+                            "mapping", "model", "api", "config", "client", "cluster", "command", "seats", "catalog",
+                            "mapping")),
             entry(
                     "cli",
                     Set.of("storage", "catalog", "mapping", "api", "config", "client", "cluster", "bench", "server")));

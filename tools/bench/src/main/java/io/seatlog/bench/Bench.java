@@ -4,8 +4,11 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.bench.report.BenchReport;
+import io.seatlog.bench.workload.PlatformCatalog;
+import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
+import io.seatlog.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,10 +46,19 @@ public final class Bench {
             BenchOptions options, LocalClusterOptions clusterOptions, Path directory, BenchListener listener)
             throws IOException, InterruptedException {
         listener.onPhase("Starting the cluster in " + directory);
-        try (LocalCluster cluster = LocalCluster.open(directory, clusterOptions)) {
+        try (LocalCluster cluster = LocalCluster.open(directory, fitCatalog(clusterOptions, options.load()))) {
             listener.onClusterStarted(cluster.getConfig());
             return new BenchRun(options, cluster, listener).executeRun();
         }
+    }
+
+    private static LocalClusterOptions fitCatalog(LocalClusterOptions options, LoadSource source) {
+        long neededSeats = source instanceof LoadSource.Generated load && load.profile() == WorkloadProfile.PLATFORM
+                ? PlatformCatalog.computeNeededSeats(load.eventCount())
+                : 0;
+        return neededSeats > Setting.CATALOG_SEATS.getDefaultValue()
+                ? options.withSetting(Setting.CATALOG_SEATS, neededSeats)
+                : options;
     }
 
     /** Keeps the directory if its logs can explain a failure. */

@@ -4,13 +4,15 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.bench.check.CheckedRun;
 import io.seatlog.bench.check.OnlineChecker;
+import io.seatlog.bench.client.CatalogSender;
 import io.seatlog.bench.client.ClientNetwork;
 import io.seatlog.bench.client.ClientSetup;
 import io.seatlog.bench.client.CommandSender;
 import io.seatlog.bench.client.Connector;
 import io.seatlog.bench.client.DirectSender;
-import io.seatlog.bench.client.LibrarySender;
 import io.seatlog.bench.client.NonReadingClient;
+import io.seatlog.bench.client.SeatSender;
+import io.seatlog.bench.load.CatalogLoader;
 import io.seatlog.bench.load.GeneratorWarmup;
 import io.seatlog.bench.load.HeapReservation;
 import io.seatlog.bench.load.RegionLoad;
@@ -20,6 +22,8 @@ import io.seatlog.bench.report.Breakdown;
 import io.seatlog.bench.report.Disturbance;
 import io.seatlog.bench.report.Measurement;
 import io.seatlog.bench.workload.GeneratedWorkload;
+import io.seatlog.bench.workload.PlatformCatalog;
+import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.TraceWorkload;
 import io.seatlog.bench.workload.Workload;
@@ -79,7 +83,8 @@ final class BenchRun {
     /** A replica serves few histories at once, so each of several generators checks only the replicas that it follows. */
     private final List<String> checkedReplicas;
 
-    BenchRun(BenchOptions options, LocalCluster cluster, BenchListener listener) throws IOException {
+    BenchRun(BenchOptions options, LocalCluster cluster, BenchListener listener)
+            throws IOException, InterruptedException {
         this.options = options;
         this.cluster = cluster;
         this.listener = listener;
@@ -97,7 +102,7 @@ final class BenchRun {
                 : share.orderReplicas(config.getReplicaNames()).stream()
                         .limit(historyCount)
                         .toList();
-        workload = createWorkload(options, config, listener);
+        workload = createWorkload();
         Duration loadDuration =
                 Duration.of(workload.getDurationMicros(), ChronoUnit.MICROS).minus(options.warmup());
         faults = options.faults().createSchedule(config.getReplicaNames(), loadDuration, options.seed());
@@ -172,14 +177,36 @@ final class BenchRun {
                 .map(name -> config.replicas().get(config.getReplicaNames().indexOf(name)));
     }
 
-    private static Workload createWorkload(BenchOptions options, ClusterConfig config, BenchListener listener)
-            throws IOException {
+    private PlatformWorkload loadPlatform(LoadSource.Generated load) throws IOException, InterruptedException {
+        if (share != null || options.clients().countConnections(0, 1) > 0) {
+            throw new IllegalArgumentException(
+                    "the workload platform cannot be combined with --region, --interface or --connections");
+        }
+        try (var network = new ClientNetwork(cluster, false);
+                var loader = new CatalogLoader(
+                        new ClientOptions(network.createEndpoints(0))
+                                .withCredentials(ClusterCredentials.loadCredentials(config)),
+                        listener::onPhase)) {
+            PlatformCatalog catalog = loader.loadCatalog(load.eventCount());
+            return new PlatformWorkload(
+                    catalog,
+                    options.seed(),
+                    load.rate(),
+                    options.warmup(),
+                    load.duration().plus(load.recoveryDuration()),
+                    config.replicas().size());
+        }
+    }
+
+    private Workload createWorkload() throws IOException, InterruptedException {
         return switch (options.load()) {
+            case LoadSource.Generated load when load.profile() == WorkloadProfile.PLATFORM -> loadPlatform(load);
             case LoadSource.Generated(
                     WorkloadProfile profile,
                     double rate,
                     Duration duration,
-                    Duration recoveryDuration) -> {
+                    Duration recoveryDuration,
+                    int _) -> {
                 var workload = new GeneratedWorkload(
                         profile,
                         options.seed(),
@@ -208,6 +235,9 @@ final class BenchRun {
     }
 
     private void warmUpGenerator() throws IOException, InterruptedException {
+        if (workload instanceof PlatformWorkload) {
+            return; // Its warm-up load compiles the generator, and the replicas' catalog too.
+        }
         listener.onPhase("Warming up the load generator");
         if (options.load() instanceof LoadSource.Generated load) {
             GeneratorWarmup.warmUpGenerator(load.profile(), load.rate(), options.clients());
@@ -232,7 +262,9 @@ final class BenchRun {
         ClientOptions clientOptions = new ClientOptions(endpoints)
                 .withCredentials(credentials)
                 .withEagerRetries(clients.stress() == ClientSetup.Stress.EAGER_RETRIES);
-        return handler -> new LibrarySender(clientOptions, handler);
+        return handler -> workload instanceof PlatformWorkload
+                ? new CatalogSender(clientOptions, handler)
+                : new SeatSender(clientOptions, handler);
     }
 
     private List<String> awaitReadyReplicas(List<RegionLoad> loads) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package io.seatlog.bench;
 
 import io.seatlog.bench.workload.GeneratedWorkload;
+import io.seatlog.bench.workload.PlatformCatalog;
 import io.seatlog.bench.workload.WorkloadProfile;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,11 +11,17 @@ public sealed interface LoadSource {
     /**
      * @param rate commands per second, in all regions together
      * @param recoveryDuration load at the reference rate that follows {@code duration}, as after an overload
+     * @param eventCount for the platform workload
      */
-    record Generated(WorkloadProfile profile, double rate, Duration duration, Duration recoveryDuration)
+    record Generated(WorkloadProfile profile, double rate, Duration duration, Duration recoveryDuration, int eventCount)
             implements LoadSource {
         public Generated {
             GeneratedWorkload.checkLimits(rate, duration);
+            PlatformCatalog.checkEventCount(eventCount);
+        }
+
+        public Generated(WorkloadProfile profile, double rate, Duration duration, Duration recoveryDuration) {
+            this(profile, rate, duration, recoveryDuration, PlatformCatalog.DEFAULT_EVENT_COUNT);
         }
 
         public Generated(WorkloadProfile profile, double rate, Duration duration) {

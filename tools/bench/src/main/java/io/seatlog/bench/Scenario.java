@@ -37,6 +37,9 @@ public record Scenario(
         ClientSetup.Stress stress,
         String faultsName,
         String description) {
+    /** Five replicas of such a catalog fit on one machine. */
+    private static final int EVENT_COUNT = 2_500;
+
     private static final String INDEX_NAME = "scenarios.csv";
     private static final List<String> COLUMNS = List.of(
             "name",
@@ -62,7 +65,8 @@ public record Scenario(
                         WorkloadProfile.parseName(row.getText(1)),
                         row.getDouble(2, 1, Integer.MAX_VALUE),
                         Duration.ofMillis(Math.round(1000 * row.getDouble(3, 0, Integer.MAX_VALUE))),
-                        Duration.ofSeconds(row.getText(4).isEmpty() ? 0 : row.getLong(4, 0, Integer.MAX_VALUE)));
+                        Duration.ofSeconds(row.getText(4).isEmpty() ? 0 : row.getLong(4, 0, Integer.MAX_VALUE)),
+                        EVENT_COUNT);
                 scenarios.add(new Scenario(
                         row.getText(0),
                         load,

@@ -69,6 +69,34 @@ public final class CatalogModel {
         }
     }
 
+    /** Adds an event whose {@code soldSeats} belong to {@code cartCount} carts that the model does not keep yet. */
+    public void addPartlySoldEvent(CatalogCommand.CreateEvent create, List<Item> soldSeats, int cartCount) {
+        events.executeCommand(create, 0);
+        ModelEvent event = events.getEvent(create.eventId());
+        soldSeats.forEach(item -> new Line(event, item, "").setFree(false));
+        event.soldCartCount = cartCount;
+    }
+
+    /** Adds one of those carts before the first command on it or its owner, unless the model has it. */
+    public void adoptSoldCart(SoldCart soldCart) {
+        if (!cartsById.containsKey(soldCart.cartId())) {
+            var cart = new ModelCart(soldCart.cartId(), cartCount++, soldCart.owner(), 0, 0);
+            cart.state = CartState.SOLD;
+            soldCart.items().forEach(item -> cart.lines.add(new Line(events.getEvent(item.event()), item, "")));
+            cart.lines.forEach(line -> limits.addBought(cart.owner, line, 1));
+            cartsById.put(cart.id, new ArrayList<>(List.of(cart)));
+        }
+    }
+
+    /** Expires all holds of an event, and returns its version and the sold seats of each section. No command may follow. */
+    public List<Long> finishEvent(long eventId) {
+        ModelEvent event = events.getEvent(eventId);
+        event.advanceTime(Long.MAX_VALUE);
+        List<Long> values = new ArrayList<>(List.of(event.version));
+        event.sections.forEach(section -> values.add((long) section.layout.capacity() - section.countFreeSeats()));
+        return values;
+    }
+
     /** Saves memory in a long run, given that no later timestamp is below {@code timeMs}. */
     public void dropReleasedCarts(long timeMs) {
         while (!releasedCarts.isEmpty() && releasedCarts.element().keepUntilMs <= timeMs) {

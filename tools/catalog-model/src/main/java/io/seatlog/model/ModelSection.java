@@ -42,6 +42,11 @@ final class ModelSection {
         return channelsBySeat.getOrDefault(seat, "");
     }
 
+    int countFreeSeats() {
+        return freeSeats.values().stream().mapToInt(BitSet::cardinality).sum()
+                + freeQuantities.values().stream().mapToInt(count -> count).sum();
+    }
+
     boolean isFree(Item item, String channel) {
         return isGeneral()
                 ? freeQuantities.getOrDefault(channel, 0) >= item.count()
@@ -65,6 +70,10 @@ final class ModelSection {
     void setFree(Item item, String channel, boolean isFree) {
         if (isGeneral()) {
             freeQuantities.merge(channel, isFree ? item.count() : -item.count(), Integer::sum);
+            return;
+        }
+        if (channelsBySeat.isEmpty()) {
+            getFreeSeats("").set(item.firstSeat(), item.firstSeat() + item.count(), isFree);
             return;
         }
         for (int seat = item.firstSeat(); seat < item.firstSeat() + item.count(); seat++) {

@@ -6,6 +6,9 @@ import io.seatlog.api.history.ExecutedInstance;
 import io.seatlog.bench.workload.Hashes;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.SeatRequest;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteReader;
@@ -71,8 +74,16 @@ final class DecodedInstance {
             outcomes[entryCount] = (byte) resultsReader.readByte();
             int start = resultsReader.skipBytes(resultsReader.readCount());
             int end = resultsReader.getPosition();
-            resultCodes[entryCount] = start == end ? 0 : decodeResult(resultReader.reset(results, start, end));
             Command command = getCommand(entryCount);
+            resultReader.reset(results, start, end);
+            Outcome outcome = getOutcome(entryCount);
+            if (outcome != Outcome.EXECUTED && outcome != Outcome.DUPLICATE) {
+                resultCodes[entryCount] = 0;
+            } else if (CommandCodec.isCatalogCommand(command)) {
+                resultCodes[entryCount] = RequestLedger.encodeResult(ResultCodec.readResult(resultReader));
+            } else {
+                resultCodes[entryCount] = decodeResult(resultReader);
+            }
             ledgerIndexes[entryCount] =
                     findLedgerIndex.applyAsLong(command.getRequestIdHigh(), command.getRequestIdLow());
         }
@@ -174,6 +185,17 @@ final class DecodedInstance {
         request.owner = payload.getOwner();
         request.ttlMillis = payload.getTtlMillis();
         return true;
+    }
+
+    /** Returns null unless the entry is a valid catalog command. */
+    @Nullable
+    CatalogCommand decodeCatalogCommand(int entry) {
+        Command command = getCommand(entry);
+        try {
+            return CommandCodec.isCatalogCommand(command) ? CommandCodec.readPayload(command.readPayload()) : null;
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
     }
 
     String describeEntry(int entry) {

@@ -2,6 +2,7 @@ package io.seatlog.bench.check;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
@@ -19,6 +20,8 @@ final class ExecutionVerifier {
     private final SubmissionChecker submissionChecker;
     // Per seat: the model position of the last command that this replica executed in the current segment.
     private final MemorySegment lastPositions;
+    // The same per event. A different order of a cart's or an owner's commands shows in their results.
+    private final Long2LongHashMap lastEventPositions = new Long2LongHashMap(0);
     private @Nullable Segment currentSegment;
 
     @SuppressWarnings("UnusedVariable") // The store keeps the loads of prefetchPositions alive.
@@ -38,6 +41,7 @@ final class ExecutionVerifier {
         if (!segment.equals(currentSegment)) {
             currentSegment = segment;
             lastPositions.fill((byte) 0);
+            lastEventPositions.clear();
         }
         submissionChecker.checkSubmissions(instance);
         prefetchPositions(instance.getBatch());
@@ -79,9 +83,14 @@ final class ExecutionVerifier {
         int previousPosition = 0;
         Command command = instance.getCommand(entry);
         for (int index = 0; index < command.getKeyCount(); index++) {
-            int seat = Math.clamp(command.getKey(index), 0, seatCount - 1);
-            previousPosition = Math.max(previousPosition, lastPositions.getAtIndex(JAVA_INT, seat));
-            lastPositions.setAtIndex(JAVA_INT, seat, position);
+            long key = command.getKey(index);
+            if (key >= 0) {
+                int seat = Math.clamp(key, 0, seatCount - 1);
+                previousPosition = Math.max(previousPosition, lastPositions.getAtIndex(JAVA_INT, seat));
+                lastPositions.setAtIndex(JAVA_INT, seat, position);
+            } else if (CatalogKeys.isEventKey(key)) {
+                previousPosition = Math.max(previousPosition, (int) lastEventPositions.put(key, position));
+            }
         }
         if (previousPosition == position || !RequestLedger.hasSite(execution, instance.computeSiteHash(entry))) {
             reportViolation(ViolationKind.DUPLICATE_EXECUTION, instance, entry, "had already executed");
@@ -92,7 +101,7 @@ final class ExecutionVerifier {
                     ViolationKind.DIVERGENT_ORDER,
                     instance,
                     entry,
-                    "executed after a later command on one of its seats");
+                    "executed after a later command on one of its seats or events");
         }
         if (RequestLedger.getResultCode(execution) != instance.getResultCode(entry)) {
             verifyResult(instance, entry);

@@ -1,6 +1,7 @@
 package io.seatlog.bench.check;
 
 import io.seatlog.api.Status;
+import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
 import java.util.List;
@@ -102,16 +103,23 @@ final class HistoryChecker {
         return false;
     }
 
-    private void reportReply(ViolationKind kind, long index, String finding) {
+    private String describeSubmission(long index) {
+        if (run.workload() instanceof PlatformWorkload platform) {
+            return platform.createCommand(index, 0).toString();
+        }
         var request = new SeatRequest();
         run.workload().loadRequest(index, request);
+        return request.toString();
+    }
+
+    private void reportReply(ViolationKind kind, long index, String finding) {
         long reply = ledger.getReply(index);
         findings.addViolation(
                 kind,
                 () -> "submission %d (%s) got %s at %d us, but %s"
                         .formatted(
                                 index,
-                                request,
+                                describeSubmission(index),
                                 RequestLedger.describeResult(reply),
                                 RequestLedger.getReplyOffsetMicros(reply),
                                 finding));

@@ -3,14 +3,20 @@ package io.seatlog.bench.check;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
+import io.seatlog.api.CatalogViewsGrpc;
+import io.seatlog.api.EventInfo;
+import io.seatlog.api.GetEventRequest;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.SectionInfo;
 import io.seatlog.api.history.HistoryChunk;
 import io.seatlog.api.history.HistoryEvent;
 import io.seatlog.api.history.HistoryGrpc;
 import io.seatlog.api.history.StateRequest;
 import io.seatlog.client.ClientCredentials;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +31,7 @@ final class HistoryFollower implements AutoCloseable {
     private static final int MAX_CHUNK_BYTES = 64 << 20;
     private static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
     private static final long POLL_INTERVAL_MILLIS = 50;
+    private static final long READ_TIMEOUT_SECONDS = 30;
     private static final int POLLS_PER_PROBE = 20;
 
     final ReplicaHistory history;
@@ -84,6 +91,28 @@ final class HistoryFollower implements AutoCloseable {
 
     boolean hasFailed() {
         return pipeline.hasFailed();
+    }
+
+    /** Compares an event's version and its sold seats per section with the model's, and its counts with its capacity. */
+    void compareEvent(long eventId, List<Long> expectedValues, Findings findings) throws StatusException {
+        EventInfo event = CatalogViewsGrpc.newBlockingV2Stub(channel)
+                .withDeadlineAfter(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .getEvent(GetEventRequest.newBuilder().setEventId(eventId).build());
+        List<Long> values = new ArrayList<>(List.of(event.getVersion()));
+        boolean addsUp = true;
+        for (SectionInfo section : event.getSectionsList()) {
+            values.add((long) section.getSold());
+            addsUp &= Math.min(section.getFree(), section.getHeld()) >= 0
+                    && section.getFree() + section.getHeld() + section.getSold() + section.getBlocked()
+                            == section.getCapacity();
+        }
+        if (!addsUp || !values.equals(expectedValues)) {
+            findings.addViolation(
+                    ViolationKind.DIVERGENT_STATE,
+                    () ->
+                            "event %d on %s has the version and sold counts %s; expected %s, and counts that add up to each capacity"
+                                    .formatted(eventId, history.getName(), values, expectedValues));
+        }
     }
 
     String describeStall() {

@@ -1,10 +1,12 @@
 package io.seatlog.bench.check;
 
+import io.grpc.StatusException;
 import io.seatlog.client.ClientCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -16,6 +18,9 @@ public final class OnlineChecker implements AutoCloseable {
 
     /** Covers commands with an unknown outcome that are still being decided when the load ends. */
     private static final long FINAL_STATE_DELAY_MICROS = 500_000;
+
+    /** Each takes one call per replica. */
+    private static final int MAX_COMPARED_EVENTS = 2_500;
 
     private final CheckedRun run;
     private final HistoryChecker checker;
@@ -98,6 +103,9 @@ public final class OnlineChecker implements AutoCloseable {
                                 || follower.hasFailed()
                                 || follower.getNanosSinceProgress() > STALL_TIMEOUT.toNanos()),
                 MIN_FINISH_TIMEOUT.plusNanos(run.workload().getDurationMicros() * 1000));
+        compareEvents(liveFollowers.stream()
+                .filter(follower -> follower.history.isStateCompared())
+                .toList());
         close();
         for (HistoryFollower follower : liveFollowers) {
             if (!follower.history.isStateCompared()) {
@@ -105,6 +113,20 @@ public final class OnlineChecker implements AutoCloseable {
             }
         }
         return checker.createReport();
+    }
+
+    private void compareEvents(List<HistoryFollower> finishedFollowers) {
+        Map<Long, List<Long>> expectedEvents =
+                finishedFollowers.isEmpty() ? Map.of() : checker.replay.finishEvents(MAX_COMPARED_EVENTS);
+        finishedFollowers.parallelStream().forEach(follower -> {
+            try {
+                for (Map.Entry<Long, List<Long>> expected : expectedEvents.entrySet()) {
+                    follower.compareEvent(expected.getKey(), expected.getValue(), checker.findings);
+                }
+            } catch (StatusException exception) {
+                addUnchecked("the final events of " + follower.history.getName() + ", after " + exception.getMessage());
+            }
+        });
     }
 
     private HistoryFollower getFollower(String name) {

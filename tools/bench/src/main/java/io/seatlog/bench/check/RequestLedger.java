@@ -2,6 +2,8 @@ package io.seatlog.bench.check;
 
 import io.seatlog.api.Status;
 import io.seatlog.bench.workload.Workload;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.CatalogStatus;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -11,7 +13,7 @@ import java.util.stream.LongStream;
 /**
  * Two longs per submission: what its client saw, and what the model computed. Thread-safe.
  *
- * <p>Both words end in a result code: the status number (6 bits) and the low 16 bits of the detail. Above it, a reply
+ * <p>Both words end in a result code: the status number (7 bits) and the low 16 bits of the detail. Above it, a reply
  * word has a flag for "submitted" and the reply time. An execution word has a flag for "reported as expired", a hash
  * of the instance and batch index, and the position in the model's order, which is 0 until the request executes.
  */
@@ -23,11 +25,15 @@ public final class RequestLedger {
 
     static final int CONFLICT_CODE = encodeResult(Status.REQUEST_ID_CONFLICT, 0);
 
+    private static final Status[] CATALOG_STATUSES = Arrays.stream(CatalogStatus.values())
+            .map(status -> Status.valueOf(status.name()))
+            .toArray(Status[]::new);
     private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
     private static final int PAGE_BITS = Workload.BLOCK_BITS;
     private static final int PAGE_SIZE = 1 << PAGE_BITS;
+    private static final int FIRST_CATALOG_STATUS = 64;
     private static final int DETAIL_BITS = 16;
-    private static final int RESULT_BITS = DETAIL_BITS + 6;
+    private static final int RESULT_BITS = DETAIL_BITS + 7;
     private static final long FLAG = 1L << RESULT_BITS;
     private static final int TIME_SHIFT = RESULT_BITS + 1;
     private static final int SITE_SHIFT = RESULT_BITS + 1;
@@ -102,6 +108,10 @@ public final class RequestLedger {
         return (status.getNumber() << DETAIL_BITS) | (int) (detail & ((1 << DETAIL_BITS) - 1));
     }
 
+    static int encodeResult(CatalogResult result) {
+        return encodeResult(CATALOG_STATUSES[result.status().ordinal()], result.hashCode());
+    }
+
     static int getResultCode(long word) {
         return (int) (word & (FLAG - 1));
     }
@@ -111,10 +121,11 @@ public final class RequestLedger {
         return Status.forNumber(getResultCode(word) >>> DETAIL_BITS);
     }
 
-    /** Returns true if the reply is a result of the seat inventory. */
+    /** Returns true if the reply is a result of the state machine. */
     static boolean isAcknowledged(long reply) {
         int statusNumber = getResultCode(reply) >>> DETAIL_BITS;
-        return statusNumber >= Status.OK_VALUE && statusNumber <= Status.NOT_PURCHASED_VALUE;
+        return (statusNumber >= Status.OK_VALUE && statusNumber <= Status.NOT_PURCHASED_VALUE)
+                || statusNumber >= FIRST_CATALOG_STATUS;
     }
 
     static String describeResult(long word) {

@@ -2,16 +2,20 @@ package io.seatlog.bench.check;
 
 import io.seatlog.api.Status;
 import io.seatlog.api.history.StatePage;
+import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
+import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes each command on the model when the first replica reports it. Each history without a gap contains the
@@ -25,6 +29,7 @@ final class SequentialReplay {
     private final RequestLedger ledger;
     private final Findings findings;
     private final SeatModel model;
+    private final @Nullable PlatformModel platformModel;
     private final Map<UUID, Long> foreignIndexes = new HashMap<>();
     private final Long2LongHashMap countsByInterval = new Long2LongHashMap(0);
     private final SeatRequest executedRequest = new SeatRequest();
@@ -42,6 +47,8 @@ final class SequentialReplay {
         this.ledger = ledger;
         this.findings = findings;
         model = new SeatModel(run.seatCount());
+        platformModel =
+                run.workload() instanceof PlatformWorkload platform ? new PlatformModel(platform.getCatalog()) : null;
     }
 
     synchronized void setStartUnixMillis(long unixMillis) {
@@ -79,6 +86,9 @@ final class SequentialReplay {
 
     synchronized void advanceWatermark(long newWatermarkMicros) {
         watermarkMicros = Math.max(watermarkMicros, newWatermarkMicros);
+        if (platformModel != null) {
+            platformModel.advanceWatermark(watermarkMicros);
+        }
     }
 
     synchronized long getCommandCount() {
@@ -119,6 +129,11 @@ final class SequentialReplay {
                 || instance.getTimestampMicros() > Math.min(watermarkMicros, initialHorizonMicros);
     }
 
+    /** See {@link PlatformModel#finishEvents}. Empty for a run on numbered seats. */
+    synchronized Map<Long, List<Long>> finishEvents(int maxEventCount) {
+        return platformModel == null ? Map.of() : platformModel.finishEvents(maxEventCount);
+    }
+
     SubmissionChecker createSubmissionChecker() {
         return new SubmissionChecker(run, ledger, findings, this::recordConflict);
     }
@@ -150,19 +165,18 @@ final class SequentialReplay {
         position = Math.incrementExact(position);
         long index = instance.getLedgerIndex(entry);
         int siteHash = instance.computeSiteHash(entry);
+        CatalogCommand catalogCommand = instance.decodeCatalogCommand(entry);
+        if (catalogCommand != null) {
+            ledger.recordExecution(index, position, siteHash, executeCatalogCommand(instance, entry, catalogCommand));
+            return;
+        }
         if (!instance.loadRequest(entry, run.seatCount(), executedRequest)) {
             reportUnsubmitted(instance, entry, "is not a valid command");
             ledger.recordExecution(index, position, siteHash, instance.getResultCode(entry));
             return;
         }
-        long lagMillis =
-                run.hasCorrectClocks() ? 0 : instance.getBatch().getBatch().maxLagMillis();
         Status status = model.executeCommand(
-                executedRequest,
-                instance.getTimestampMicros(),
-                Math.max(
-                        instance.getTimestampMicros() / 1000 + lagMillis,
-                        Command.decodeRequestMillis(instance.getCommand(entry).getRequestIdHigh())));
+                executedRequest, instance.getTimestampMicros(), computeStartMillis(instance, entry));
         int resultCode = RequestLedger.encodeResult(status, model.getDetail());
         if (index >= RequestLedger.FIRST_FOREIGN_INDEX) {
             foreignCount++;
@@ -182,6 +196,32 @@ final class SequentialReplay {
         } else {
             recordRepeats(index, siteHash, resultCode);
         }
+    }
+
+    private long computeStartMillis(DecodedInstance instance, int entry) {
+        long lagMillis =
+                run.hasCorrectClocks() ? 0 : instance.getBatch().getBatch().maxLagMillis();
+        return Math.max(
+                instance.getTimestampMicros() / 1000 + lagMillis,
+                Command.decodeRequestMillis(instance.getCommand(entry).getRequestIdHigh()));
+    }
+
+    /** Returns the expected result code. The model lacks other clients' events, so their results need only be equal everywhere. */
+    private int executeCatalogCommand(DecodedInstance instance, int entry, CatalogCommand command) {
+        if (instance.isOwnRequest(entry) && platformModel != null) {
+            long submissionMillis =
+                    RequestIds.getUnixMillis(instance.getCommand(entry).getRequestIdHigh());
+            instance.setPredecessorMillis(
+                    entry,
+                    platformModel.recordSubmission(instance.getCommand(entry), submissionMillis) - startUnixMillis);
+            return RequestLedger.encodeResult(platformModel.executeCommand(
+                    command, instance.getTimestampMicros() / 1000, computeStartMillis(instance, entry)));
+        }
+        foreignCount++;
+        if (run.isExclusive() || instance.isOwnRequest(entry)) {
+            reportUnsubmitted(instance, entry, "was sent by no client: " + command);
+        }
+        return instance.getResultCode(entry);
     }
 
     /** Records the expected reply of each submission with one request ID. */

@@ -1,7 +1,10 @@
 package io.seatlog.bench.check;
 
+import io.seatlog.bench.workload.PlatformWorkload;
+import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 
 /** Compares newly replayed commands with their submissions and replies, outside the model's lock. Not thread-safe. */
@@ -38,9 +41,8 @@ final class SubmissionChecker {
                 index = run.workload().getNextRepeat(index)) {
             long reply = ledger.getReply(index);
             if (RequestLedger.isSubmitted(reply) || run.isSentElsewhere().test(index)) {
-                run.workload().loadRequest(index, submittedRequest);
                 isIdUsed = true;
-                if (submittedRequest.hasSameContent(executedRequest)) {
+                if (hasSubmittedContent(instance, entry, index)) {
                     isContentUsed = true;
                 } else {
                     recordConflict.accept(index);
@@ -60,7 +62,19 @@ final class SubmissionChecker {
                     isIdUsed ? " has content that no client sent with this ID: " : " has an ID that no client used: ";
             findings.addViolation(
                     ViolationKind.UNSUBMITTED_COMMAND_EXECUTED,
-                    () -> instance.describeEntry(entry) + reason + executedRequest);
+                    () -> instance.describeEntry(entry)
+                            + reason
+                            + Objects.requireNonNullElse(instance.decodeCatalogCommand(entry), executedRequest));
         }
+    }
+
+    private boolean hasSubmittedContent(DecodedInstance instance, int entry, long index) {
+        if (run.workload() instanceof PlatformWorkload platform) {
+            long unixMillis =
+                    RequestIds.getUnixMillis(instance.getCommand(entry).getRequestIdHigh());
+            return platform.createCommand(index, unixMillis).equals(instance.decodeCatalogCommand(entry));
+        }
+        run.workload().loadRequest(index, submittedRequest);
+        return submittedRequest.hasSameContent(executedRequest);
     }
 }

@@ -1,6 +1,7 @@
 package io.seatlog.bench.client;
 
 import io.seatlog.bench.workload.SeatRequest;
+import io.seatlog.catalog.CatalogCommand;
 import java.time.Duration;
 
 /** Sends the commands of one region, and reports one final status for each. One thread at a time calls it. */
@@ -11,7 +12,14 @@ public interface CommandSender extends AutoCloseable {
     boolean hasCapacity();
 
     /** Buffers a copy of {@code request}. Requires {@link #hasCapacity}. */
-    void submit(long tag, long requestIdHigh, long requestIdLow, SeatRequest request);
+    default void submit(long tag, long requestIdHigh, long requestIdLow, SeatRequest request) {
+        throw new UnsupportedOperationException(getClass().getSimpleName() + " sends no command on numbered seats");
+    }
+
+    /** Requires {@link #hasCapacity}. */
+    default void submit(long tag, long requestIdHigh, long requestIdLow, CatalogCommand command) {
+        throw new UnsupportedOperationException(getClass().getSimpleName() + " sends no catalog command");
+    }
 
     void flush();
 

@@ -1,17 +1,14 @@
 package io.seatlog.bench.client;
 
-import io.seatlog.bench.workload.SeatRequest;
-import io.seatlog.client.BatchClient;
-import io.seatlog.client.ClientOptions;
-import io.seatlog.client.ResultHandler;
+import io.seatlog.client.StreamingClient;
 import java.time.Duration;
 
 /** Sends through the client library, with its retries and failover. */
-public final class LibrarySender implements CommandSender {
-    private final BatchClient client;
+abstract class LibrarySender<C extends StreamingClient> implements CommandSender {
+    final C client;
 
-    public LibrarySender(ClientOptions options, ResultHandler handler) {
-        client = new BatchClient(options, handler);
+    LibrarySender(C client) {
+        this.client = client;
     }
 
     @Override
@@ -22,19 +19,6 @@ public final class LibrarySender implements CommandSender {
     @Override
     public boolean hasCapacity() {
         return client.hasCapacity();
-    }
-
-    @Override
-    public void submit(long tag, long requestIdHigh, long requestIdLow, SeatRequest request) {
-        client.submit(
-                tag,
-                requestIdHigh,
-                requestIdLow,
-                request.operation,
-                request.seats,
-                request.seatCount,
-                request.owner,
-                request.ttlMillis);
     }
 
     @Override

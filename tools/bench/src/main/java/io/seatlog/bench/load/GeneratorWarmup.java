@@ -5,7 +5,7 @@ import io.seatlog.bench.client.ClientSetup;
 import io.seatlog.bench.client.CommandSender;
 import io.seatlog.bench.client.Connector;
 import io.seatlog.bench.client.DirectSender;
-import io.seatlog.bench.client.LibrarySender;
+import io.seatlog.bench.client.SeatSender;
 import io.seatlog.bench.workload.GeneratedWorkload;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.WorkloadProfile;
@@ -50,7 +50,7 @@ public final class GeneratorWarmup {
                     .withEagerRetries(clients.stress() == ClientSetup.Stress.EAGER_RETRIES)
                     .withMaxAttempts(2)
                     .withMaxInFlight(MAX_IN_FLIGHT);
-            runRounds(profile, Math.min(rate, MAX_RATE), ROUND_COUNT, handler -> new LibrarySender(options, handler));
+            runRounds(profile, Math.min(rate, MAX_RATE), ROUND_COUNT, handler -> new SeatSender(options, handler));
             if (clients.countConnections(0, 1) > 0) {
                 var connector = new Connector(addresses, ClientCredentials.PLAINTEXT, null);
                 // A low rate reaches no compilation threshold, however many rounds it runs.

@@ -2,9 +2,11 @@ package io.seatlog.bench.load;
 
 import io.seatlog.api.Status;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.SingleWriterRecorder;
 
@@ -28,6 +30,14 @@ public final class RegionCounters {
         LAST_EXECUTION_OFFSET_MICROS
     }
 
+    /** Executed commands whose latencies are also summarized separately. */
+    public enum Subset {
+        SUCCESSFUL_HOLDS,
+        OUTSIDE_HOT_EVENT
+    }
+
+    private final List<Histogram> subsetLatencies =
+            Stream.of(Subset.values()).map(_ -> createHistogram()).toList();
     private final AtomicLongArray values = new AtomicLongArray(STATUS_NUMBER_LIMIT + Counter.values().length);
     private final AtomicLong offeredCount = new AtomicLong();
     private final AtomicLong unsentCount = new AtomicLong();
@@ -73,6 +83,15 @@ public final class RegionCounters {
 
     void recordLatency(long latencyMicros) {
         latencies.recordValue(latencyMicros);
+    }
+
+    void recordLatency(Subset subset, long latencyMicros) {
+        subsetLatencies.get(subset.ordinal()).recordValue(latencyMicros);
+    }
+
+    /** Valid after the last result. */
+    public Histogram getLatencies(Subset subset) {
+        return subsetLatencies.get(subset.ordinal());
     }
 
     public long countResults(Predicate<Status> filter) {

@@ -5,9 +5,12 @@ import io.seatlog.api.Status;
 import io.seatlog.bench.check.RequestLedger;
 import io.seatlog.bench.client.CommandSender;
 import io.seatlog.bench.load.RegionCounters.Counter;
+import io.seatlog.bench.load.RegionCounters.Subset;
+import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
+import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.client.ResultHandler;
 import io.seatlog.client.Statuses;
 import java.time.Duration;
@@ -176,13 +179,16 @@ public final class RegionLoad implements AutoCloseable {
         long index = arrival.getIndex();
         long originalIndex = plan.workload.getOriginal(index);
         long unixMillis = startUnixMillis + arrival.getOriginalOffsetMicros() / 1_000;
-        plan.workload.loadRequest(index, request);
+        long tag = (index << TAG_TIME_BITS) | (arrival.getOffsetMicros() & TAG_TIME_MASK);
+        long idHigh = plan.requestIds.encodeHigh(originalIndex, unixMillis);
+        long idLow = plan.requestIds.encodeLow(originalIndex, unixMillis);
         plan.ledger.recordSubmission(index);
-        client.submit(
-                (index << TAG_TIME_BITS) | (arrival.getOffsetMicros() & TAG_TIME_MASK),
-                plan.requestIds.encodeHigh(originalIndex, unixMillis),
-                plan.requestIds.encodeLow(originalIndex, unixMillis),
-                request);
+        if (plan.workload instanceof PlatformWorkload platform) {
+            client.submit(tag, idHigh, idLow, platform.createCommand(index, unixMillis));
+        } else {
+            plan.workload.loadRequest(index, request);
+            client.submit(tag, idHigh, idLow, request);
+        }
     }
 
     private final class ResultRecorder implements ResultHandler {
@@ -214,13 +220,30 @@ public final class RegionLoad implements AutoCloseable {
                     countResult(windowCounters[windowIndex], status, latencyMicros, attemptCount);
                 }
             }
-            if (status == Status.OK && plan.workload.getOriginal(index) == index) {
-                plan.workload.loadRequest(index, answeredRequest);
-                if (answeredRequest.operation == Operation.HOLD) {
-                    getCounters().incrementCounter(Counter.SUCCESSFUL_HOLDS);
-                } else if (answeredRequest.operation == Operation.PURCHASE) {
-                    getCounters().incrementCounter(Counter.SUCCESSFUL_PURCHASES);
+            if (plan.workload instanceof PlatformWorkload platform) {
+                CatalogCommand command = platform.createCommand(index, 0);
+                if (Statuses.isExecuted(status) && !platform.isOnHotEvent(command)) {
+                    getCounters().recordLatency(Subset.OUTSIDE_HOT_EVENT, latencyMicros);
                 }
+                if (status == Status.OK) {
+                    countSuccess(
+                            command instanceof CatalogCommand.Hold,
+                            command instanceof CatalogCommand.Purchase,
+                            latencyMicros);
+                }
+            } else if (status == Status.OK && plan.workload.getOriginal(index) == index) {
+                plan.workload.loadRequest(index, answeredRequest);
+                Operation operation = answeredRequest.operation;
+                countSuccess(operation == Operation.HOLD, operation == Operation.PURCHASE, latencyMicros);
+            }
+        }
+
+        private void countSuccess(boolean isHold, boolean isPurchase, long latencyMicros) {
+            if (isHold) {
+                getCounters().incrementCounter(Counter.SUCCESSFUL_HOLDS);
+                getCounters().recordLatency(Subset.SUCCESSFUL_HOLDS, latencyMicros);
+            } else if (isPurchase) {
+                getCounters().incrementCounter(Counter.SUCCESSFUL_PURCHASES);
             }
         }
 

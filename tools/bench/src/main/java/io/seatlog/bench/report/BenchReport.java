@@ -28,6 +28,8 @@ public record BenchReport(
         double successfulPurchasesPerSecond,
         double fastPathRatio,
         LatencySummary latencyMs,
+        LatencySummary successfulHoldLatencyMs,
+        @Nullable LatencySummary outsideHotEventLatencyMs,
         double worstSecondP99Ms,
         double slowestAnswerMs,
         double slowestRefusalMs,

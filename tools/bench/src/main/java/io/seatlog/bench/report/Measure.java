@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link Requirement} can limit. docs/bench.md defines each. */
 public enum Measure {
+    P99_MS,
+    HOLD_P99_MS,
+    OUTSIDE_HOT_EVENT_P99_MS,
+    WORST_SECOND_P99_MS,
     SLOWEST_ANSWER_MS,
     SLOWEST_ANSWER_AFTER_HEAL_MS,
     SLOWEST_ANSWER_WITH_QUORUM_MS,
@@ -48,6 +52,13 @@ public enum Measure {
     double computeValue(Scope scope) {
         BenchReport report = scope.report;
         return switch (this) {
+            case P99_MS -> report.latencyMs().p99();
+            case HOLD_P99_MS -> report.successfulHoldLatencyMs().p99();
+            case OUTSIDE_HOT_EVENT_P99_MS ->
+                report.outsideHotEventLatencyMs() == null
+                        ? Double.NaN
+                        : report.outsideHotEventLatencyMs().p99();
+            case WORST_SECOND_P99_MS -> report.worstSecondP99Ms();
             case SLOWEST_ANSWER_MS -> findMaximum(scope.regions, BenchReport.Region::slowestAnswerMs);
             case SLOWEST_ANSWER_AFTER_HEAL_MS ->
                 findMaximum(scope.regionsAfterHeal, region -> region.offered() == 0 ? null : region.slowestAnswerMs());

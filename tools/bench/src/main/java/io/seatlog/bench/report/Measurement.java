@@ -7,6 +7,7 @@ import io.seatlog.bench.load.RegionCounters.Counter;
 import io.seatlog.bench.load.RegionLoad;
 import io.seatlog.bench.load.ScheduledCounters;
 import io.seatlog.bench.load.TimeWindow;
+import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.client.Statuses;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.command.Metric;
@@ -124,6 +125,10 @@ public final class Measurement implements AutoCloseable {
                 sumValues(Counter.SUCCESSFUL_PURCHASES) / seconds,
                 (double) fastCount / Math.max(1, fastCount + sumIncreases(Metric.SLOW_PATH_COMMANDS_TOTAL)),
                 wholeRun.allRegions().latencyMs(),
+                summarizeSubset(RegionCounters.Subset.SUCCESSFUL_HOLDS),
+                plan.workload() instanceof PlatformWorkload
+                        ? summarizeSubset(RegionCounters.Subset.OUTSIDE_HOT_EVENT)
+                        : null,
                 timeline.stream().mapToDouble(TimelineSecond::p99Ms).max().orElse(0),
                 findLargestValue(Counter.SLOWEST_ANSWER_MICROS) / 1e3,
                 findLargestValue(Counter.SLOWEST_REFUSAL_MICROS) / 1e3,
@@ -151,6 +156,12 @@ public final class Measurement implements AutoCloseable {
                 List.copyOf(timeline),
                 ScheduledCounters.mergeRegions(
                         loads.stream().map(RegionLoad::getScheduledCounters).toList()));
+    }
+
+    private LatencySummary summarizeSubset(RegionCounters.Subset subset) {
+        Histogram latencies = RegionCounters.createHistogram();
+        loads.forEach(load -> latencies.add(load.getCounters().getLatencies(subset)));
+        return LatencySummary.summarizeMicros(latencies);
     }
 
     private BenchReport.@Nullable Outage findOutage() {

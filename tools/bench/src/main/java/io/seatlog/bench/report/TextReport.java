@@ -56,6 +56,12 @@ public final class TextReport {
                 report.firstFiveSeconds().allRegions().latencyMs().p99(),
                 report.slowestAnswerMs(),
                 report.submitDelayMs().p99());
+        if (report.outsideHotEventLatencyMs() != null) {
+            output.appendText(
+                    "p99 outside the hot event %.1f ms, and of successful holds %.1f ms%n%n",
+                    report.outsideHotEventLatencyMs().p99(),
+                    report.successfulHoldLatencyMs().p99());
+        }
         if (report.drawnFaults() != null) {
             output.appendText(
                     "Faults drawn from seed %d, as a file for --faults:%n%s%n", report.seed(), report.drawnFaults());

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -31,7 +30,6 @@ public final class GeneratedWorkload implements Workload {
     /** The sequence of hot and cold carts repeats with this period, of which each cart distance is a multiple. */
     private static final int CART_PERIOD = 100;
 
-    private static final long BLOCK_MASK = (1L << BLOCK_BITS) - 1;
     private static final int PROBABILITY_BITS = 30;
 
     private final WorkloadProfile profile;
@@ -144,8 +142,8 @@ public final class GeneratedWorkload implements Workload {
     public LongStream streamBlockIndexes() {
         double seconds = (durationMicros + recoveryMicros * getRecoveryRateRatio()) / 1e6;
         return IntStream.range(0, regions.length)
-                .mapToObj(region -> LongStream.rangeClosed(0, (long) (regions[region].rate * seconds) >> BLOCK_BITS)
-                        .map(block -> (block * regions.length + region) << BLOCK_BITS))
+                .mapToObj(region -> PoissonArrivals.streamBlockIndexes(
+                        region, regions.length, (long) (regions[region].rate * seconds)))
                 .flatMapToLong(indexes -> indexes);
     }
 
@@ -154,15 +152,14 @@ public final class GeneratedWorkload implements Workload {
     }
 
     public int getRegion(long index) {
-        return (int) (index >>> BLOCK_BITS) % regions.length;
+        return PoissonArrivals.getRegion(index, regions.length);
     }
 
     @Override
     public void loadRequest(long index, SeatRequest request) {
-        int block = (int) (index >>> BLOCK_BITS);
         int regionIndex = getRegion(index);
         Region region = regions[regionIndex];
-        long sequence = ((long) (block / regions.length) << BLOCK_BITS) | (index & BLOCK_MASK);
+        long sequence = PoissonArrivals.getSequence(index, regions.length);
         long cart = sequence >>> 1;
         int hotOrdinal = region.hotOrdinals[(int) (cart % CART_PERIOD)];
         boolean isHot = hotOrdinal >= 0;
@@ -208,28 +205,11 @@ public final class GeneratedWorkload implements Workload {
                 profile == WorkloadProfile.STEP ? Math.min(MAX_IDLE_MICROS, (durationMicros - warmupMicros) / 4) : 0;
         double meanGapMicros = 1e6 / regions[region].rate;
         double recoveryGapMicros = meanGapMicros / getRecoveryRateRatio();
-        var random = new SplittableRandom(Hashes.mixBits(seed + region));
-        return new Arrivals() {
-            private long sequence = -1;
-            private double activeMicros;
-
-            @Override
-            public boolean advanceCursor() {
-                sequence++;
-                boolean isRecovery = activeMicros + idleMicros >= durationMicros;
-                activeMicros += (isRecovery ? recoveryGapMicros : meanGapMicros) * random.nextExponential();
-                return activeMicros + idleMicros < durationMicros + recoveryMicros;
-            }
-
-            @Override
-            public long getIndex() {
-                return (((sequence >>> BLOCK_BITS) * regions.length + region) << BLOCK_BITS) | (sequence & BLOCK_MASK);
-            }
-
-            @Override
-            public long getOffsetMicros() {
-                return (long) activeMicros + (activeMicros < warmupMicros ? 0 : idleMicros);
-            }
-        };
+        var schedule = new PoissonArrivals.Schedule(
+                activeMicros -> activeMicros + idleMicros >= durationMicros ? recoveryGapMicros : meanGapMicros,
+                warmupMicros,
+                idleMicros,
+                durationMicros + recoveryMicros);
+        return new PoissonArrivals(region, regions.length, seed, schedule);
     }
 }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** The generated workloads. Each differs from {@link #ONSALE} in one respect. */
+/** The generated workloads. Each on numbered seats differs from {@link #ONSALE} in one respect. */
 public enum WorkloadProfile {
     /** The reference workload. */
     ONSALE(30, 2_000),
@@ -22,7 +22,9 @@ public enum WorkloadProfile {
     /** Every command names one seat. */
     NARROW(30, 2_000),
     /** Every command names 64 adjacent seats. */
-    WIDE(30, 2_000);
+    WIDE(30, 2_000),
+    /** Events and carts instead of numbered seats; see {@link PlatformWorkload}. */
+    PLATFORM(30, 2_000);
 
     final int hotPercent;
     final int hotSeatCount;

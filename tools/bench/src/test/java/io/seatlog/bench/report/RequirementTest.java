@@ -76,8 +76,10 @@ class RequirementTest {
                 0,
                 0,
                 1,
-                LATENCY,
-                0,
+                new LatencySummary(0, 0, 210, 0, 0),
+                new LatencySummary(0, 0, 211, 0, 0),
+                new LatencySummary(0, 0, 212, 0, 0),
+                213,
                 900,
                 150,
                 2,
@@ -117,6 +119,10 @@ class RequirementTest {
     @EnumSource
     void eachMeasurePassesAtItsValueAndFailsBeyondIt(Measure measure) {
         long expectedValue = switch (measure) {
+            case P99_MS -> 210;
+            case HOLD_P99_MS -> 211;
+            case OUTSIDE_HOT_EVENT_P99_MS -> 212;
+            case WORST_SECOND_P99_MS -> 213;
             case SLOWEST_ANSWER_MS, SLOWEST_ANSWER_WITH_QUORUM_MS -> 900;
             case SLOWEST_ANSWER_AFTER_HEAL_MS -> 250;
             case SLOWEST_REFUSAL_MS -> 150;

@@ -1,0 +1,79 @@
+package io.seatlog.bench.check;
+
+import io.seatlog.bench.workload.PlatformCatalog;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogCommand.CartCommand;
+import io.seatlog.catalog.CatalogCommand.EventCommand;
+import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CatalogResult;
+import io.seatlog.catalog.SoldCart;
+import io.seatlog.command.Command;
+import io.seatlog.model.CatalogModel;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.agrona.collections.Long2LongHashMap;
+
+/**
+ * The {@link CatalogModel} of a platform run. A loaded event or cart enters it when a command first names it, so that its size
+ * follows the run and not the catalog. Not thread-safe.
+ */
+final class PlatformModel {
+    private final PlatformCatalog catalog;
+    private final CatalogModel model = new CatalogModel(Long.MAX_VALUE);
+    private final BitSet enteredRanks = new BitSet();
+    private final Long2LongHashMap submissionMillisByKey = new Long2LongHashMap(0);
+
+    PlatformModel(PlatformCatalog catalog) {
+        this.catalog = catalog;
+    }
+
+    CatalogResult executeCommand(CatalogCommand command, long timestampMillis, long startMillis) {
+        if (command instanceof EventCommand eventCommand) {
+            enterEvent(eventCommand.eventId());
+        } else if (command instanceof CartCommand cartCommand) {
+            for (long eventId : cartCommand.events()) {
+                enterEvent(eventId);
+            }
+            SoldCart cart = catalog.findSoldCart(cartCommand.cartId());
+            if (cart != null) {
+                enterEvent(cart.items().getFirst().event());
+                model.adoptSoldCart(cart);
+            }
+        }
+        return model.executeCommand(command, timestampMillis, startMillis);
+    }
+
+    private void enterEvent(long eventId) {
+        int rank = catalog.findRank(eventId);
+        if (rank >= 0 && !enteredRanks.get(rank)) {
+            enteredRanks.set(rank);
+            model.addPartlySoldEvent(
+                    catalog.createEvent(rank), catalog.listSoldSeats(rank), catalog.countSoldCarts(rank));
+        }
+    }
+
+    /** Records the submission time of a command, and returns the latest of the earlier commands on its events. */
+    long recordSubmission(Command command, long submissionMillis) {
+        long latestMillis = 0;
+        for (int index = 0; index < command.getKeyCount() && CatalogKeys.isEventKey(command.getKey(index)); index++) {
+            long earlierMillis = submissionMillisByKey.get(command.getKey(index));
+            submissionMillisByKey.put(command.getKey(index), Math.max(earlierMillis, submissionMillis));
+            latestMillis = Math.max(latestMillis, earlierMillis);
+        }
+        return latestMillis;
+    }
+
+    /** Returns the version and the sold seats per section of the most popular events that the run has named, by ID. */
+    Map<Long, List<Long>> finishEvents(int maxEventCount) {
+        return enteredRanks.stream()
+                .limit(maxEventCount)
+                .mapToObj(catalog::getEventId)
+                .collect(Collectors.toMap(id -> id, model::finishEvent));
+    }
+
+    void advanceWatermark(long watermarkMicros) {
+        model.dropReleasedCarts(watermarkMicros / 1000);
+    }
+}

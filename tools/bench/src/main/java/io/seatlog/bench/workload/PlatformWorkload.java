@@ -1,0 +1,99 @@
+package io.seatlog.bench.workload;
+
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogCommand.CartCommand;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Poisson arrivals of catalog commands, whose content is a pure function of the seed, the index and the scheduled time. The
+ * warm-up has a tenth of the rate.
+ *
+ * <p>Each region repeats a period of nine commands: the holds of four new carts, the ends of four earlier carts, and one other
+ * command. No command waits for a reply, so one whose cart was not held fails, as it would for a real client that is late.
+ */
+public final class PlatformWorkload implements Workload {
+    public static final int REFERENCE_RATE = 600_000;
+
+    private static final int WARMUP_DIVISOR = 10;
+    private static final int PERIOD_COMMANDS = 2 * PlatformCarts.PERIOD_CARTS + 1;
+
+    private final PlatformCatalog catalog;
+    private final PlatformCarts carts;
+    private final PlatformEventChanges eventChanges;
+    private final long seed;
+    private final int regionCount;
+    private final double regionRate;
+    private final long warmupMicros;
+    private final long durationMicros;
+    private final long regionCommandCount;
+
+    /** @param rate commands per second, in all regions together */
+    public PlatformWorkload(
+            PlatformCatalog catalog, long seed, double rate, Duration warmup, Duration duration, int regionCount) {
+        GeneratedWorkload.checkLimits(rate, warmup.plus(duration));
+        this.catalog = catalog;
+        this.seed = Hashes.mixBits(seed);
+        this.regionCount = regionCount;
+        regionRate = rate / regionCount;
+        warmupMicros = warmup.toNanos() / 1_000;
+        durationMicros = warmupMicros + duration.toNanos() / 1_000;
+        double periodRate = regionRate / PERIOD_COMMANDS;
+        double warmupPeriods = periodRate * warmupMicros / 1e6 / WARMUP_DIVISOR;
+        double measuredPeriods = periodRate * (durationMicros - warmupMicros) / 1e6;
+        regionCommandCount = (long) ((warmupPeriods + measuredPeriods) * PERIOD_COMMANDS);
+        carts = new PlatformCarts(catalog, this.seed, regionCount, periodRate, warmupPeriods + measuredPeriods);
+        eventChanges = new PlatformEventChanges(
+                catalog, regionCount, periodRate, (long) warmupPeriods, (long) measuredPeriods);
+    }
+
+    public PlatformCatalog getCatalog() {
+        return catalog;
+    }
+
+    @Override
+    public long getDurationMicros() {
+        return durationMicros;
+    }
+
+    @Override
+    public Arrivals openArrivals(int region) {
+        double gapMicros = 1e6 / regionRate;
+        var schedule = new PoissonArrivals.Schedule(
+                micros -> micros < warmupMicros ? gapMicros * WARMUP_DIVISOR : gapMicros, 0, 0, durationMicros);
+        return new PoissonArrivals(region, regionCount, seed, schedule);
+    }
+
+    @Override
+    public LongStream streamBlockIndexes() {
+        return IntStream.range(0, regionCount)
+                .mapToObj(region -> PoissonArrivals.streamBlockIndexes(region, regionCount, regionCommandCount))
+                .flatMapToLong(indexes -> indexes);
+    }
+
+    @Override
+    public void loadRequest(long index, SeatRequest request) {
+        throw new UnsupportedOperationException("the platform workload has no command on numbered seats");
+    }
+
+    /** @param unixMillis the time in the request ID; it determines only a hold's {@code notAfterMs} */
+    public CatalogCommand createCommand(long index, long unixMillis) {
+        int region = PoissonArrivals.getRegion(index, regionCount);
+        long sequence = PoissonArrivals.getSequence(index, regionCount);
+        long period = sequence / PERIOD_COMMANDS;
+        int position = (int) (sequence % PERIOD_COMMANDS);
+        if (position < PERIOD_COMMANDS - 1) {
+            return position % 2 == 0
+                    ? carts.createHold(region, period, position / 2, unixMillis)
+                    : carts.createEnd(region, period, position / 2);
+        }
+        CatalogCommand change = eventChanges.findChange(region, period);
+        return change != null ? change : carts.createOtherCommand(region, period);
+    }
+
+    public boolean isOnHotEvent(CatalogCommand command) {
+        return command instanceof CartCommand cartCommand
+                && cartCommand.events().contains(catalog.getEventId(0));
+    }
+}
