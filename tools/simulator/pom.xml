@@ -33,6 +33,10 @@
     </dependency>
     <dependency>
       <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-catalog-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seatlog</groupId>
       <artifactId>seatlog-client</artifactId>
     </dependency>
     <dependency>

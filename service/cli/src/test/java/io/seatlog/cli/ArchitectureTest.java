@@ -64,9 +64,7 @@ class ArchitectureTest {
             entry("cluster", Set.of("storage", "api", "config", "client", "replica")),
             entry(
                     "bench",
-                    Set.of(
-                            "mapping", "model", "api", "config", "client", "cluster", "command", "seats", "catalog",
-                            "mapping")),
+                    Set.of("model", "api", "config", "client", "cluster", "command", "seats", "catalog", "mapping")),
             entry(
                     "cli",
                     Set.of("storage", "catalog", "mapping", "api", "config", "client", "cluster", "bench", "server")));

@@ -229,7 +229,11 @@ public final class CatalogModel {
         if (!found.isEmpty()) {
             boolean isSame = found.size() == 1
                     && found.getFirst().state == CartState.SOLD
-                    && found.getFirst().owner == soldCart.owner();
+                    && found.getFirst().owner == soldCart.owner()
+                    && found.getFirst().lines.stream()
+                            .map(line -> line.event.isArchived() ? null : line.item)
+                            .toList()
+                            .equals(soldCart.items());
             throw new Rejection(isSame ? CatalogStatus.ALREADY_PURCHASED : CatalogStatus.CART_EXISTS);
         }
         var cart = new ModelCart(soldCart.cartId(), cartCount++, soldCart.owner(), nowMs, nowMs);

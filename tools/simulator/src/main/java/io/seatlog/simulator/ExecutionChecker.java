@@ -126,6 +126,16 @@ final class ExecutionChecker {
         model = new SequentialModel(context.scenario(), bug);
     }
 
+    /** Adds the catalog to the simulation. Call before the first process starts. */
+    void setCatalog(CatalogChecker catalog) {
+        model.catalog = catalog;
+    }
+
+    @Nullable
+    CatalogChecker getCatalog() {
+        return model.catalog;
+    }
+
     ReplicaView createView(int replica, Supplier<Snapshot> getRestoredSnapshot) {
         return new ReplicaView(replica, getRestoredSnapshot);
     }

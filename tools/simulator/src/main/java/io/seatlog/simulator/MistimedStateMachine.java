@@ -48,8 +48,7 @@ final class MistimedStateMachine {
         stateMachine.execute(mistimed, timestampMicros + errorMillis * MILLISECOND, result);
     }
 
-    private static @Nullable Object invokeMethod(Object target, Method method, Object @Nullable [] arguments)
-            throws Throwable {
+    static @Nullable Object invokeMethod(Object target, Method method, Object @Nullable [] arguments) throws Throwable {
         try {
             return method.invoke(target, arguments);
         } catch (InvocationTargetException e) {

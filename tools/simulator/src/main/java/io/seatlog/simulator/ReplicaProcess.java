@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
@@ -19,6 +20,7 @@ import io.seatlog.core.message.Message.Heartbeat;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.model.RandomCommands;
 import io.seatlog.replica.ReplicaStorage;
 import io.seatlog.replica.pipeline.Environment;
 import io.seatlog.replica.pipeline.Pipeline;
@@ -39,6 +41,10 @@ import java.util.stream.Stream;
 /** One run of a replica, from its start to its crash: the production pipeline on simulated threads, clocks and links. */
 final class ReplicaProcess implements Environment, History.Target {
     final SeatInventory inventory;
+
+    /** Contains {@link #inventory}. The replica runs all of it only in a simulation of the catalog. */
+    final Inventory wholeInventory;
+
     final SimulatedTransport transport;
 
     private final Checkers checkers;
@@ -72,8 +78,12 @@ final class ReplicaProcess implements Environment, History.Target {
         machine.printEvent("starts with lookahead " + config.lookahead());
         storeCredit = new StoreCredit(
                 machine.index, config.heap(), checkers.contactTimeout::getMaxMicros, checkers.reserveRequests);
-        inventory = new SeatInventory(scenario.seatCount());
-        StateMachine stateMachine = checkers.bugInjector.wrapStateMachine(inventory);
+        wholeInventory = new Inventory(scenario.seatCount(), RandomCommands.CATALOG_SEATS);
+        inventory = wholeInventory.getSeats();
+        CatalogChecker catalog = checkers.executions.getCatalog();
+        StateMachine stateMachine = catalog == null
+                ? checkers.bugInjector.wrapStateMachine(inventory)
+                : catalog.wrapInventory(wholeInventory);
         ReplicaStorage storage = ReplicaStorage.open(
                 machine.disk,
                 machine,

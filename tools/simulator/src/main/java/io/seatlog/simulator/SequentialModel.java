@@ -2,6 +2,7 @@ package io.seatlog.simulator;
 
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 
+import io.seatlog.catalog.CommandCodec;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
@@ -13,12 +14,16 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The specification of the log: one inventory that executes each request ID at most once, with no eviction. */
 final class SequentialModel {
     private record FirstExecution(Request request, String result) {}
 
     final SeatInventory inventory;
+
+    @Nullable
+    CatalogChecker catalog;
 
     private final StateMachine stateMachine;
     private final HoldChecker holds = new HoldChecker();
@@ -51,8 +56,12 @@ final class SequentialModel {
         }
         Command command =
                 reader.load(request.command.withMaxLagMillis(maxLagMillis)).moveTo(0);
-        stateMachine.execute(command, timestampMicros, output);
-        holds.checkExecution(command, timestampMicros / MILLISECOND, output.toByteArray());
+        if (catalog != null && CommandCodec.isCatalogCommand(command)) {
+            catalog.executeOnModel(command, timestampMicros / MILLISECOND, output);
+        } else {
+            stateMachine.execute(command, timestampMicros, output);
+            holds.checkExecution(command, timestampMicros / MILLISECOND, output.toByteArray());
+        }
         String result = HexFormat.of().formatHex(output.toByteArray());
         firstExecutions.put(request.id, new FirstExecution(request, result));
         return new Reply(Outcome.EXECUTED, result);

@@ -2,6 +2,7 @@ package io.seatlog.simulator;
 
 import static io.seatlog.simulator.Scheduler.SECOND;
 
+import io.seatlog.model.CatalogBug;
 import java.io.PrintWriter;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -64,6 +65,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--capacity", paramLabel = "RATE", description = "The commands per second of --bottleneck.")
     int capacity = 1000;
 
+    @Option(names = "--catalog", description = "Send commands on events and carts, and check their key access.")
+    boolean hasCatalog;
+
     @Option(names = "--planted-bug", paramLabel = "BUG", description = "One of ${COMPLETION-CANDIDATES}.")
     PlantedBug bug = PlantedBug.NONE;
 
@@ -90,6 +94,10 @@ public final class SimulateCommand implements Callable<Integer> {
         checkPositive("--threads", threadCount);
         checkPositive("--max-failures", maxFailureCount);
         checkRate();
+        if (hasCatalog && (faultSchedule != null || bug != PlantedBug.NONE)) {
+            throw new CommandLine.ParameterException(
+                    commandLine, "--catalog cannot be combined with --latency or --planted-bug");
+        }
         PrintWriter output = commandLine.getOut();
         boolean hasPassed = replaySeed == null ? runSweep(output) : printReplay(replaySeed, output);
         output.flush();
@@ -127,6 +135,9 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private Simulation.Result runSeed(long seed, @Nullable Consumer<String> printer) {
+        if (hasCatalog) {
+            return Simulation.runCatalogSeed(seed, CatalogBug.NONE, printer);
+        }
         return faultSchedule == null
                 ? Simulation.runSeed(seed, bug, printer)
                 : LatencySimulation.runSeed(

@@ -5,6 +5,7 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.model.CatalogBug;
 import io.seatlog.simulator.Violation.Property;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -57,6 +58,19 @@ final class Simulation {
 
     /** @param printer receives one line per event, unless it is null */
     static Result runSeed(long seed, PlantedBug bug, @Nullable Consumer<String> printer) {
+        Simulation simulation = drawSimulation(seed, bug, printer);
+        return simulation.runChecked(seed, simulation::runPhases);
+    }
+
+    /** Like {@link #runSeed}, with mostly catalog commands. */
+    static Result runCatalogSeed(long seed, CatalogBug bug, @Nullable Consumer<String> printer) {
+        Simulation simulation = drawSimulation(seed, PlantedBug.NONE, printer);
+        Checkers checkers = simulation.cluster.checkers;
+        checkers.executions.setCatalog(new CatalogChecker(seed, bug, checkers.coverage));
+        return simulation.runChecked(seed, simulation::runPhases);
+    }
+
+    private static Simulation drawSimulation(long seed, PlantedBug bug, @Nullable Consumer<String> printer) {
         var random = new SeededRandom(seed);
         var scheduler = new Scheduler();
         var context = new Context(
@@ -64,8 +78,7 @@ final class Simulation {
                 random,
                 scheduler,
                 new Trace(scheduler, printer));
-        var simulation = new Simulation(context, bug);
-        return simulation.runChecked(seed, simulation::runPhases);
+        return new Simulation(context, bug);
     }
 
     /** Runs {@code script} instead of the random load and faults. It must leave all replicas running. */
@@ -221,6 +234,10 @@ final class Simulation {
                 throw new Violation(Property.BOUNDED_STATE, "R%d is idle, but has %s", host.index, process.getStatus());
             }
             cluster.checkers.executions.checkFinalState(host.index, process.inventory);
+            CatalogChecker catalog = cluster.checkers.executions.getCatalog();
+            if (catalog != null) {
+                catalog.checkFinalState(process.wholeInventory, process.getMetric(Metric.EXECUTED_WATERMARK_MICROS));
+            }
         }
     }
 

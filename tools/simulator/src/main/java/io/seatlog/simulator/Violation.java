@@ -15,6 +15,8 @@ final class Violation extends RuntimeException {
         SEQUENTIAL_REPLAY,
         HOLD_DURATION,
         HOLD_EXPIRY,
+        CATALOG_INVARIANT,
+        KEY_ACCESS,
         REAL_TIME_ORDER,
         ACKNOWLEDGMENT,
         REFUSAL,

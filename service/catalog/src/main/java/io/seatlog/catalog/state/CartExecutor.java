@@ -161,13 +161,27 @@ final class CartExecutor {
         }
         CartFinder.Match match = finder.findCart(soldCart.cartId(), named, cart);
         if (match != CartFinder.Match.NONE) {
-            return match == CartFinder.Match.ONE && cart.state == CartState.SOLD && cart.owner == soldCart.owner()
+            return match == CartFinder.Match.ONE && isSameSale(soldCart)
                     ? CatalogStatus.ALREADY_PURCHASED
                     : CatalogStatus.CART_EXISTS;
         }
         startCart(soldCart.cartId(), soldCart.owner(), CartState.SOLD, 0, nowMs);
         Failure failure = createCart(soldCart.items(), "");
         return failure == null ? CatalogStatus.OK : failure.status();
+    }
+
+    private boolean isSameSale(SoldCart soldCart) {
+        boolean isSame = cart.state == CartState.SOLD
+                && cart.owner == soldCart.owner()
+                && cart.itemCount == soldCart.items().size();
+        for (int index = 0; isSame && index < cart.itemCount; index++) {
+            Event event = tables.events.getItemEvent(cart.items[index]);
+            isSame = named.containsEvent(event)
+                    && !event.isArchived()
+                    && event.unpackItem(cart.items[index])
+                            .equals(soldCart.items().get(index));
+        }
+        return isSame;
     }
 
     private CartResult releaseCart() {
