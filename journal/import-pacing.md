@@ -23,3 +23,8 @@ and capacity for 300,000 carts/s.
 
 The wrong guess was that the lowest latency of 250 ms is free of jitter. At 2,000 carts/s that is one or two commands.
 A first test of jitter passed on the faulty version, because it began at a high rate.
+
+On a real cluster (three replicas with emulated delays, on cores shared with other work, load 30 to 60, one run each), that version still
+sent only about 10,000 carts/s: a single slow round cut the rate from 49,000 to 19,000. It now takes two slow rounds in a row, and a cut is by a fifth.
+That gave about 46,000 carts/s over 22 s, and 278,000 in the model. With a tolerated delay of 200 ms instead of 20, the same cluster took 1,700,000 carts at
+80,000 to 300,000/s, so the pacer was the limit, not the cluster. `--min-rate` exists for that case. Not yet measured: an idle machine, and the effect on concurrent sales.

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.seatlog.cli.imports.ImportPlan;
 import io.seatlog.cli.imports.ImportStalledException;
 import io.seatlog.cli.imports.Importer;
+import io.seatlog.cli.imports.RateRange;
 import io.seatlog.client.CatalogClient;
 import io.seatlog.client.ClientOptions;
 import java.io.IOException;
@@ -47,12 +48,19 @@ final class ImportCommand extends ClientCommand {
             description = "Carts per second. Default: what the cluster has to spare.")
     private long maxRate = Long.MAX_VALUE;
 
+    @Option(
+            names = "--min-rate",
+            paramLabel = "R",
+            description = "The carts per second below which it does not yield to sales. Default: ${DEFAULT-VALUE}.")
+    private long minRate = 2_000;
+
     @Option(names = "--check", description = "Only check the files.")
     private boolean isCheckOnly;
 
     @Override
     public Integer call() throws IOException {
         checkArgument(maxRate > 0, "--max-rate is %s, expected at least 1", maxRate);
+        checkArgument(minRate > 0, "--min-rate is %s, expected at least 1", minRate);
         if (isCheckOnly) {
             ImportPlan plan = checkFiles();
             output.printResult(
@@ -66,7 +74,12 @@ final class ImportCommand extends ClientCommand {
         ClientOptions options = connection.loadClientOptions();
         ImportPlan plan = checkFiles();
         try (var client = new CatalogClient(options)) {
-            var importer = new Importer(plan, client, (double) maxRate, connection.getTimeout(), output::printError);
+            var importer = new Importer(
+                    plan,
+                    client,
+                    new RateRange((double) minRate, (double) maxRate),
+                    connection.getTimeout(),
+                    output::printError);
             try {
                 importer.runImport();
             } catch (ImportStalledException exception) {

@@ -10,8 +10,6 @@ import java.util.concurrent.TimeUnit;
  * queue or are refused, which is before the cluster refuses sales for long. It has no clock of its own.
  */
 final class ImportPacer {
-    static final double MIN_RATE = 2_000;
-
     private static final double INITIAL_RATE = 20_000;
     private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -28,9 +26,9 @@ final class ImportPacer {
     private static final double MAX_GROWTH = 1.25;
     private static final double MIN_GROWTH = 1.03;
     private static final double GROWTH_STEP = 0.015;
-    private static final double REDUCTION = 0.7;
+    private static final double REDUCTION = 0.8;
 
-    private final double maxRate;
+    private final RateRange range;
     private final Deque<Long> roundLatencies = new ArrayDeque<>();
     private double rate;
     private double growth = MAX_GROWTH;
@@ -42,10 +40,11 @@ final class ImportPacer {
     private long minLatencyNanos = Long.MAX_VALUE;
     private int sampleCount;
     private boolean hasFailure;
+    private boolean hadQueue;
 
-    ImportPacer(double maxRate, long nowNanos) {
-        this.maxRate = maxRate;
-        rate = Math.min(INITIAL_RATE, maxRate);
+    ImportPacer(RateRange range, long nowNanos) {
+        this.range = range;
+        rate = range.clampRate(INITIAL_RATE);
         nextSendNanos = nowNanos;
         roundStartNanos = nowNanos;
     }
@@ -102,14 +101,17 @@ final class ImportPacer {
             baseLatencyNanos = Collections.min(roundLatencies);
         }
         double sentRate = 1e9 * (double) roundCartCount / (double) (nowNanos - roundStartNanos);
-        if (hasFailure || minLatencyNanos - baseLatencyNanos > MAX_QUEUE_DELAY_NANOS) {
+        boolean hasQueue = minLatencyNanos - baseLatencyNanos > MAX_QUEUE_DELAY_NANOS;
+        // One slow round may be a pause of a replica, and the window bounds the queue meanwhile.
+        if (hasFailure || (hasQueue && hadQueue)) {
             rate = REDUCTION * Math.min(rate, sentRate);
             growth = MIN_GROWTH;
-        } else if (sentRate > rate / 2) {
+        } else if (!hasQueue && sentRate > rate / 2) {
             rate *= growth;
             growth = Math.min(growth + GROWTH_STEP, MAX_GROWTH);
         }
-        rate = Math.min(Math.max(rate, MIN_RATE), maxRate);
+        hadQueue = hasQueue;
+        rate = range.clampRate(rate);
         roundStartNanos = nowNanos;
         roundCartCount = 0;
         minLatencyNanos = Long.MAX_VALUE;

@@ -67,13 +67,13 @@ public final class Importer {
     public Importer(
             ImportPlan plan,
             CatalogClient client,
-            double maxRate,
+            RateRange rates,
             Duration stallTimeout,
             Consumer<String> printNotice) {
         this.plan = plan;
         this.client = client;
         this.printNotice = printNotice;
-        sender = new PacedSender(client::submit, maxRate, stallTimeout, this::printProgressIfDue);
+        sender = new PacedSender(client::submit, rates, stallTimeout, this::printProgressIfDue);
     }
 
     /** @throws ImportStalledException if the cluster stops executing */

@@ -41,13 +41,13 @@ final class PacedSender {
     /** @param onTick runs at least every 100 ms during a wait */
     PacedSender(
             Function<CatalogRequest, CompletableFuture<CatalogOutcome>> submit,
-            double maxRate,
+            RateRange rates,
             Duration stallTimeout,
             Runnable onTick) {
         this.submit = submit;
         this.stallTimeout = stallTimeout;
         this.onTick = onTick;
-        pacer = new ImportPacer(maxRate, System.nanoTime());
+        pacer = new ImportPacer(rates, System.nanoTime());
     }
 
     /** @param cartCount the cost of {@code command}, as a number of carts */

@@ -14,12 +14,13 @@ class ImportPacerTest {
     private record Answer(long sentNanos, long answeredNanos) {}
 
     private static final int CARTS_PER_COMMAND = 256;
+    private static final double MIN_RATE = 2_000;
     private static final long STEP_NANOS = 100_000;
     private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Queue<Answer> answers = new PriorityQueue<>(Comparator.comparingLong(Answer::answeredNanos));
     private final SplittableRandom random = new SplittableRandom(1);
-    private ImportPacer pacer = new ImportPacer(Double.MAX_VALUE, 0);
+    private ImportPacer pacer = new ImportPacer(new RateRange(MIN_RATE, Double.MAX_VALUE), 0);
     private long nowNanos;
     private long busyUntilNanos;
     private long maxQueueNanos;
@@ -62,12 +63,12 @@ class ImportPacerTest {
         isRefusing = true;
         runSeconds(15, 300_000);
 
-        assertThat(pacer.getRate()).isEqualTo(ImportPacer.MIN_RATE);
+        assertThat(pacer.getRate()).isEqualTo(MIN_RATE);
     }
 
     @Test
     void keepsTheMaximumRate() {
-        pacer = new ImportPacer(1_000, 0);
+        pacer = new ImportPacer(new RateRange(MIN_RATE, 1_000), 0);
 
         assertThat(runSeconds(30, 300_000)).isBetween(950.0, 1_050.0);
     }
