@@ -9,6 +9,7 @@ import io.seatlog.bench.LoadSource;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
+import io.seatlog.bench.workload.PlatformCatalog;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalClusterOptions;
@@ -31,25 +32,28 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "demo", description = "Run an on-sale on five replicas, crash and restart one, and check the history.")
+@Command(name = "demo", description = "Sell a tour on five replicas, crash and restart one, and check the history.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class DemoCommand implements Callable<Integer> {
     private static final Duration WARMUP = Duration.ofSeconds(4);
     private static final Duration DURATION = Duration.ofSeconds(20);
+    /** The platform workload gives this many events one ticket limit. */
+    private static final int EVENT_COUNT = 20;
+
     private static final String CRASHED_REPLICA = "virginia";
     private static final String FAULTS =
             "offset_ms,action,target,value\n6000,kill," + CRASHED_REPLICA + "\n11000,restart," + CRASHED_REPLICA;
 
     private static final long REFERENCE_RATE = 400_000;
     private static final long MIN_RATE = 1_000;
-    private static final long RATE_PER_SQUARED_CORE = 100;
+    private static final long RATE_PER_SQUARED_CORE = 50;
     private static final long RATE_PER_GIB = 20_000;
     /** Five replicas then use at most about a third of the memory. */
     private static final int MEMORY_PER_SOFT_HEAP = 16;
 
     private static final int MIN_CORES_FOR_OPTIMIZING_COMPILER = 8;
-    /** The warm-up load suffices for this rate, which saves a wait of up to 30 s. */
-    private static final long MAX_RATE_WITHOUT_JIT_WARMUP = 30_000;
+    /** The warm-up load, which has a tenth of the rate, suffices for this rate, which saves a wait of up to 30 s. */
+    private static final long MAX_RATE_WITHOUT_JIT_WARMUP = 10_000;
 
     private static final int BAR_WIDTH = 20;
 
@@ -66,7 +70,8 @@ final class DemoCommand implements Callable<Integer> {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
         long offeredRate = rate == null ? chooseRate(coreCount, memoryMib) : rate;
         var options = new BenchOptions(
-                new LoadSource.Generated(WorkloadProfile.ONSALE, (double) offeredRate, DURATION),
+                new LoadSource.Generated(
+                        WorkloadProfile.PLATFORM, (double) offeredRate, DURATION, Duration.ZERO, EVENT_COUNT),
                 new ClusterSource.Owned(chooseClusterOptions(offeredRate, coreCount, memoryMib), null),
                 FaultSchedule.parse(FAULTS),
                 WARMUP,
@@ -74,11 +79,12 @@ final class DemoCommand implements Callable<Integer> {
 
         PrintWriter output = spec.commandLine().getOut();
         output.printf(Locale.ROOT, """
-                A stadium tour goes on sale: 3,000,000 seats, with 30%% of the commands on 2,000 front-row seats.
+                A tour of %d shows is on sale, with one ticket limit per fan. Half of the commands go to its stadium show.
+                Fans hold the best seats or standing room, and purchase, exchange, transfer and refund their carts.
                 Five replicas run on this machine, 90 to 250 ms apart on an emulated network, without a leader.
-                Fans send %,d commands per second for %d s; this machine has %d cores. Midway, %s crashes.
+                The load is %,d commands per second for %d s; this machine has %d cores. Midway, %s crashes.
 
-                """, offeredRate, DURATION.toSeconds(), coreCount, CRASHED_REPLICA);
+                """, EVENT_COUNT, offeredRate, DURATION.toSeconds(), coreCount, CRASHED_REPLICA);
         BenchReport report = Bench.runBenchmark(options, new ProgressPrinter(output, offeredRate));
         output.println();
         output.println(TextReport.formatReport(report));
@@ -131,7 +137,9 @@ final class DemoCommand implements Callable<Integer> {
         @Override
         public void onClusterStarted(ClusterConfig config) {
             ReplicaConfig replica = config.replicas().getFirst();
-            output.println("Watch it live at http://" + replica.host() + ":" + replica.httpPort() + "/");
+            long stadiumEvent = new PlatformCatalog(EVENT_COUNT, /* runNumber= */ 1).getEventId(0);
+            output.println(
+                    "Watch it live at http://" + replica.host() + ":" + replica.httpPort() + "/?event=" + stadiumEvent);
         }
 
         @Override
