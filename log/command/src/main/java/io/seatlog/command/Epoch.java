@@ -46,9 +46,8 @@ public record Epoch(
 
     /** Returns the first epoch of a cluster, whose members have their indexes as IDs. */
     public static Epoch createFirst(int memberCount, int maxFailures, int maxFastPathFailures) {
-        List<Member> members = IntStream.range(0, memberCount)
-                .mapToObj(id -> new Member(id, "member-" + id, ""))
-                .toList();
+        List<Member> members =
+                IntStream.range(0, memberCount).mapToObj(Member::new).toList();
         return new Epoch(
                 FIRST_NUMBER,
                 0,

@@ -12,7 +12,7 @@ public interface EpochSupport {
     }
 
     /** Returns why the cluster must not change to {@code successor} now. Its members are asked before the seal. */
-    default Optional<String> findObjection(Epoch successor) {
+    default Optional<String> findObjection(Epoch current, Epoch successor) {
         return Optional.empty();
     }
 }

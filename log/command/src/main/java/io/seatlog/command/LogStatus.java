@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /**
  * A recent view of one replica.
  *
- * @param suspectedReplicas indexes of the replicas that this one suspects
+ * @param suspectedReplicas the member IDs of the replicas that this one suspects
  * @param metrics a value for each metric that the log measures
  * @param notices sentences for the operator about what this replica waits for, or what needs attention
  */
@@ -37,6 +37,20 @@ public record LogStatus(State state, List<Integer> suspectedReplicas, Map<Metric
                 .filter(index -> (replicaMask >> index & 1) != 0)
                 .mapToObj(index -> "replica #" + index)
                 .collect(Collectors.joining(", "));
+    }
+
+    /** Translates the suspects, and the references from {@link #describeReplicas}, from indexes of {@code epoch} to member IDs. */
+    public LogStatus replaceIndexesWithIds(Epoch epoch) {
+        if (epoch.nextMemberId() == epoch.members().size()) {
+            return this;
+        }
+        return new LogStatus(
+                state,
+                suspectedReplicas.stream().map(epoch::getMemberId).toList(),
+                metrics,
+                formatNotices(epoch.members().stream()
+                        .map(member -> "replica #" + member.id())
+                        .toList()));
     }
 
     /** Returns the notices with names in place of the references from {@link #describeReplicas}. */

@@ -1,32 +1,52 @@
 package io.seatlog.replica;
 
+import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message;
+import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.store.InstanceStore;
 import io.seatlog.storage.CorruptedStorageException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Replays a log into a core, and checks that the records and the snapshot form one history. */
+/** Replays a log into the core of its last epoch, and checks that the records and the snapshot form one history. */
 final class LogReplay {
-    private final ReplicaCore core;
     private final EnvelopeDecoder decoder;
     private final long truncatedThrough;
+    private final long seed;
+    private ReplicaCore core;
+    private boolean needsEarlierEpoch;
     private long availableBytes;
     private long executableMicros = Long.MAX_VALUE;
+    private long lastEpochNumber;
     private LogPosition end = new LogPosition(0, 0);
     private @Nullable RuntimeException failure;
 
-    /** @param maxStoreBytes the core gets no further instance once those above {@code snapshotWatermark} exceed this */
-    LogReplay(ReplicaCore core, int replicaCount, long snapshotWatermark, long maxStoreBytes) {
-        truncatedThrough = snapshotWatermark - Proposal.STALENESS_BOUND_MICROS;
+    /**
+     * @param config that of the first epoch
+     * @param maxStoreBytes the core gets no further instance once those above the watermark of {@code saved} exceed this
+     */
+    LogReplay(CoreConfig config, CheckpointEvent.@Nullable Saved saved, long maxStoreBytes, long seed) {
+        this.seed = seed;
+        truncatedThrough = (saved == null ? 0 : saved.checkpoint().getWatermark()) - Proposal.STALENESS_BOUND_MICROS;
         availableBytes = maxStoreBytes;
-        this.core = core;
-        this.decoder = new EnvelopeDecoder(replicaCount);
+        core = new ReplicaCore(
+                saved == null ? config : config.enterEpoch(saved.snapshot().epochState()), saved, seed);
+        decoder = new EnvelopeDecoder(config.getReplicaCount());
+    }
+
+    ReplicaCore getCore() {
+        return core;
+    }
+
+    /** Whether the state at the start of the last epoch is in no snapshot yet, but follows from the earlier records. */
+    boolean needsEarlierEpoch() {
+        return needsEarlierEpoch;
     }
 
     LogPosition getEnd() {
@@ -51,6 +71,13 @@ final class LogReplay {
                     "the log has %s after %s, expected consecutive positions".formatted(position, end));
         }
         end = position;
+        lastEpochNumber = record.epoch().number();
+        if (lastEpochNumber < core.getConfig().getEpoch().number()) {
+            return;
+        }
+        if (lastEpochNumber > core.getConfig().getEpoch().number()) {
+            startEpoch(record);
+        }
         for (Message message : record.messages()) {
             if (message instanceof Message.Payload(Proposal proposal)
                     && proposal.id().timestamp() > truncatedThrough) {
@@ -71,7 +98,17 @@ final class LogReplay {
         // These records show another owner, a missing snapshot or a divergence.
         List<Message> messages =
                 record.messages().stream().filter(Message::isLogOnly).toList();
-        core.replayRecord(new Envelope(record.incarnation(), record.position(), messages));
+        core.replayRecord(record.withMessages(messages));
+    }
+
+    private void startEpoch(Envelope record) {
+        if (!(record.messages().getFirst() instanceof Message.EpochStarted(Seal seal, boolean hasState))) {
+            throw new CorruptedStorageException(
+                    "the log is truncated within epoch %d, but the snapshot is missing or older"
+                            .formatted(lastEpochNumber));
+        }
+        core = new ReplicaCore(core.getConfig().enterEpoch(seal), null, seed);
+        needsEarlierEpoch = hasState;
     }
 
     /** An unexplained failure is not damage: a bug in the replay would move the files of every replica aside. */
@@ -81,6 +118,11 @@ final class LogReplay {
         }
         if (hasSnapshot && end.position() == 0) {
             throw new CorruptedStorageException("there is a snapshot, but the log is missing or empty");
+        }
+        if (end.position() != 0
+                && lastEpochNumber != core.getConfig().getEpoch().number()) {
+            throw new CorruptedStorageException("the log ends in epoch %d, expected epoch %d"
+                    .formatted(lastEpochNumber, core.getConfig().getEpoch().number()));
         }
         if (failure != null) {
             throw failure;

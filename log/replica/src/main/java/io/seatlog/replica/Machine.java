@@ -1,5 +1,6 @@
 package io.seatlog.replica;
 
+import io.seatlog.command.Epoch;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.Environment;
 import io.seatlog.replica.pipeline.Stage;
@@ -20,6 +21,7 @@ final class Machine implements Environment {
     private static final MonotonicClock MONOTONIC_CLOCK = MonotonicClock.createForSystem();
 
     private final RelayTransport transport;
+    private final PeerConnections peers;
     private final InstantSource wallClock;
     private final Consumer<Throwable> onFailure;
     private final List<Worker<?>> workers = new ArrayList<>();
@@ -27,6 +29,7 @@ final class Machine implements Environment {
 
     Machine(RelayTransport transport, InstantSource wallClock, Consumer<Throwable> onFailure) {
         this.transport = transport;
+        peers = new PeerConnections(transport);
         this.wallClock = wallClock;
         this.onFailure = onFailure;
     }
@@ -62,6 +65,11 @@ final class Machine implements Environment {
     @Override
     public long readWallMicros() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, wallClock.instant());
+    }
+
+    @Override
+    public void startEpoch(Epoch epoch) {
+        peers.startEpoch(epoch);
     }
 
     @Override

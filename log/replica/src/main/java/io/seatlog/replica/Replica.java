@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.Batch;
+import io.seatlog.command.ChangeResult;
 import io.seatlog.command.CommandLog;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
@@ -37,6 +39,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +56,9 @@ public final class Replica implements CommandLog, AutoCloseable {
     private static final int SEGMENT_BYTES = 32 << 20;
     private static final int HEAP_RESERVE_BYTES = 4 << 20;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+    /** A running replica answers sooner. */
+    private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(12);
 
     private final FileDisk disk;
     private final MarkerFile marker;
@@ -190,7 +196,7 @@ public final class Replica implements CommandLog, AutoCloseable {
         var disk = new FileDisk(options.dataDirectory());
         var marker = MarkerFile.openMarker(options);
         directTransport.setMaxQueuedBytes(config.heap().getMaxSendQueueBytes());
-        var transport = new RelayTransport(directTransport, config.self(), config.getReplicaCount());
+        var transport = new RelayTransport(directTransport, config.membership().memberId(), config.getReplicaCount());
         try {
             var replica = new Replica(disk, marker, config, stateMachine, transport, listener);
             transport.start(replica::receiveMessage);
@@ -292,6 +298,22 @@ public final class Replica implements CommandLog, AutoCloseable {
         var future = new CompletableFuture<Checkpoint>().orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
         pipeline.requestLocalBackup(future);
         return createPinnedBackup(future);
+    }
+
+    /** Returns this replica's epoch, which can lag behind the cluster's. A newcomer has the first until it hears of its own. */
+    public Epoch getEpoch() {
+        return pipeline.getEpoch();
+    }
+
+    /**
+     * Ends the current epoch about a second later, and continues with {@code successor}, which comes from {@link
+     * Epoch#createSuccessor}. The future completes on the common pool.
+     */
+    public CompletableFuture<ChangeResult> changeEpoch(Epoch successor) {
+        var result = new CompletableFuture<ChangeResult>()
+                .completeOnTimeout(new ChangeResult.Unknown(), CHANGE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        pipeline.requestChange(successor, result::complete);
+        return result.thenApplyAsync(Function.identity());
     }
 
     @Override

@@ -1,11 +1,13 @@
 package io.seatlog.replica;
 
+import io.seatlog.command.EpochSupport;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.model.Membership;
 import io.seatlog.core.model.StoredLimits;
 import io.seatlog.core.model.Thresholds;
 import java.nio.file.Path;
@@ -17,7 +19,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The settings of one replica. Cluster ID, thresholds and retry window must be equal on all replicas, and cannot change.
  *
- * @param self the index of this replica, from 0
+ * @param thresholds those with which the cluster was created, in every epoch
+ * @param self the member ID: the index of a first replica, or at least n for one that was added later
  * @param retryWindow how long a retry of a request ID returns the first result
  * @param maxBatchCommands the most commands in one consensus instance
  */
@@ -28,7 +31,8 @@ public record ReplicaOptions(
         Path dataDirectory,
         Duration retryWindow,
         int maxBatchCommands,
-        Lookahead lookahead) {
+        Lookahead lookahead,
+        EpochSupport epochSupport) {
     private static final long SNAPSHOT_INTERVAL_MICROS = 10_000_000;
 
     private static final int ADMISSION_HEADROOM_PER_CORE = 32_768;
@@ -44,6 +48,30 @@ public record ReplicaOptions(
                 Duration.ofSeconds(60),
                 8192,
                 Lookahead.AUTO);
+    }
+
+    public ReplicaOptions(
+            UUID clusterId,
+            Thresholds thresholds,
+            int self,
+            Path dataDirectory,
+            Duration retryWindow,
+            int maxBatchCommands,
+            Lookahead lookahead) {
+        this(
+                clusterId,
+                thresholds,
+                self,
+                dataDirectory,
+                retryWindow,
+                maxBatchCommands,
+                lookahead,
+                EpochSupport.DEFAULT);
+    }
+
+    public ReplicaOptions withEpochSupport(EpochSupport support) {
+        return new ReplicaOptions(
+                clusterId, thresholds, self, dataDirectory, retryWindow, maxBatchCommands, lookahead, support);
     }
 
     /** Returns a hash of the settings on which peers must agree, besides the cluster ID. */
@@ -100,7 +128,7 @@ public record ReplicaOptions(
         Runtime runtime = Runtime.getRuntime();
         return new CoreConfig(
                 thresholds,
-                self,
+                self < thresholds.replicaCount() ? self : 0,
                 identity,
                 retryWindowMicros,
                 maxBatchCommands,
@@ -110,6 +138,7 @@ public record ReplicaOptions(
                 // Tiny batches have a much lower capacity.
                 ADMISSION_HEADROOM_PER_CORE * runtime.availableProcessors() / (1 + 3 / maxBatchCommands),
                 CoreConfig.DEFAULT_ADMISSION_STEP,
-                EARLY_EXECUTION_FILTER_BITS);
+                EARLY_EXECUTION_FILTER_BITS,
+                Membership.createFirst(self, thresholds, epochSupport));
     }
 }

@@ -46,8 +46,8 @@ public record ReplicaStorage(
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
     private static final Duration REPLAY_LISTENER_TIMEOUT = Duration.ofSeconds(10);
 
-    /** @param hasOverflowed see {@link LogReplay#hasOverflowed} */
-    private record Replayed(ReplicaStorage storage, boolean hasOverflowed, long executableMicros) {}
+    /** @param needsExecution whether the log must be executed before the start, see {@link LogReplay} */
+    private record Replayed(ReplicaStorage storage, boolean needsExecution, long executableMicros) {}
 
     /** Makes {@code disk} that of a founding member of a cluster. */
     public static void initializeDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
@@ -142,11 +142,12 @@ public record ReplicaStorage(
             ExecutionListener replayListener) {
         long maxStoreBytes = config.heap().maxStoreBytes();
         Replayed replayed = openFiles(disk, marker, config, segmentBytes, seed, maxStoreBytes);
-        if (!replayed.hasOverflowed) {
+        if (!replayed.needsExecution) {
             return replayed.storage;
         }
         LOGGER.info(
-                "The log needs more than its {} MiB of the heap; executing it before the start", maxStoreBytes >> 20);
+                "The log spans two epochs, or needs more than its {} MiB of the heap; executing it before the start",
+                maxStoreBytes >> 20);
         replayed.storage.log.close();
         var executor = new ReplayExecutor(config, stateMachine, replayListener, replayed.storage.checkpoints);
         var decoder = new EnvelopeDecoder(config.getReplicaCount());
@@ -219,14 +220,10 @@ public record ReplicaStorage(
                     .storedLimits()
                     .checkSnapshot(Chunk.sumBytes(saved.checkpoint().parts()));
         }
-        var core = new ReplicaCore(config, saved, seed);
-        var replay = new LogReplay(
-                core,
-                config.getReplicaCount(),
-                saved == null ? 0 : saved.checkpoint().getWatermark(),
-                maxStoreBytes);
+        var replay = new LogReplay(config, saved, maxStoreBytes, seed);
         var log = WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
         replay.checkComplete(saved != null);
+        ReplicaCore core = replay.getCore();
         PositionMarker.Value value = marker.readValue();
         // A log without the marked segment continues another history, so reaching the position proves nothing.
         // A marker of format 1 names no segment, and may be left from before a move of the directory.
@@ -240,7 +237,7 @@ public record ReplicaStorage(
         requiredPositions.stream().filter(replay.getEnd()::isBefore).forEach(core::checkMarker);
         return new Replayed(
                 new ReplicaStorage(core, log, snapshotStore, checkpoints, marker),
-                replay.hasOverflowed(),
+                replay.hasOverflowed() || replay.needsEarlierEpoch(),
                 replay.getExecutableMicros());
     }
 

@@ -3,6 +3,7 @@ package io.seatlog.replica;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.StateMachine;
 import io.seatlog.command.UndeterminedCommand;
 import io.seatlog.core.checkpoint.CheckpointEvent;
@@ -10,11 +11,11 @@ import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.execution.OfflineExecutor;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.execution.StoredHistory;
+import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
-import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.storage.CorruptedStorageException;
 import io.seatlog.storage.Disk;
 import io.seatlog.storage.FileDisk;
@@ -24,11 +25,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the state of a replica that is not running, even one that has diverged or counts as lost. Changes no file. */
 public final class SavedState {
+    /** A directory stores only a hash with its member ID. */
+    private static final int MAX_SEARCHED_MEMBER_ID = 10_000;
+
     private SavedState() {}
 
     /** @param undeterminedCommands by timestamp; empty for logs of release 0.4.0 or later */
@@ -86,22 +91,36 @@ public final class SavedState {
     private static StoredHistory readFiles(Disk disk, ReplicaOptions options) {
         DiskInitializer.checkNotInterrupted(disk);
         var decoder = new EnvelopeDecoder(options.thresholds().replicaCount());
-        List<Message> records = new ArrayList<>();
-        WriteAheadLog.read(disk, record -> records.addAll(decoder.decode(record).messages()));
+        var recordsByEpoch = new TreeMap<Long, List<Message>>();
+        WriteAheadLog.read(disk, bytes -> {
+            Envelope record = decoder.decode(bytes);
+            recordsByEpoch
+                    .computeIfAbsent(record.epoch().number(), _ -> new ArrayList<>())
+                    .addAll(record.messages());
+        });
+        List<Message> records = recordsByEpoch.isEmpty()
+                ? List.of()
+                : recordsByEpoch.lastEntry().getValue();
         CoreConfig config = findOwner(disk, options, records);
         CheckpointEvent.Saved saved = readCheckpoint(new SnapshotStore(disk, config.identity()));
         // The directory is closed before the execution.
         Snapshot snapshot = saved == null
                 ? null
                 : saved.snapshot().withParts(List.copyOf(saved.snapshot().applierParts()));
-        var replay = new LogReplay(
-                new ReplicaCore(config, saved, 0),
-                config.getReplicaCount(),
-                0,
-                config.heap().maxStoreBytes());
+        var replay = new LogReplay(config, saved, config.heap().maxStoreBytes(), 0);
         WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
         replay.checkComplete(snapshot != null);
-        return new StoredHistory(disk.toString(), config.getReplicaCount(), snapshot, records);
+        Epoch epoch = replay.getCore().getConfig().getEpoch();
+        checkArgument(
+                epoch.number()
+                        == (snapshot == null
+                                ? Epoch.FIRST_NUMBER
+                                : snapshot.epochState().getNumber()),
+                "%s has no snapshot of its epoch %s yet. %s",
+                disk,
+                epoch.number(),
+                replay.needsEarlierEpoch() ? "Start and stop its replica, which saves one" : "Leave it out");
+        return new StoredHistory(disk.toString(), epoch.members().size(), snapshot, records);
     }
 
     private static CoreConfig findOwner(Disk disk, ReplicaOptions options, List<Message> records) {
@@ -110,7 +129,7 @@ public final class SavedState {
                 .mapToLong(record -> ((Message.MembershipState) record).identity())
                 .findFirst()
                 .orElseThrow(() -> new CorruptedStorageException(disk + ": the log is missing or empty"));
-        return IntStream.range(0, options.thresholds().replicaCount())
+        return IntStream.range(0, MAX_SEARCHED_MEMBER_ID)
                 .mapToObj(index -> new ReplicaOptions(
                                 options.clusterId(),
                                 options.thresholds(),
@@ -118,7 +137,8 @@ public final class SavedState {
                                 options.dataDirectory(),
                                 options.retryWindow(),
                                 options.maxBatchCommands(),
-                                options.lookahead())
+                                options.lookahead(),
+                                options.epochSupport())
                         .createCoreConfig())
                 .filter(config -> config.identity() == identity)
                 .findFirst()

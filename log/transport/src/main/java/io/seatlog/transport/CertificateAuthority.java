@@ -5,6 +5,7 @@ import io.seatlog.storage.DurableFiles;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -29,6 +31,8 @@ import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -41,9 +45,10 @@ public final class CertificateAuthority {
     private final UUID clusterId;
     private final Path outputDirectory;
     private final X500Name authorityName;
-    private final KeyPair authorityKeys = generateKeys();
+    private final KeyPair authorityKeys;
 
-    private CertificateAuthority(UUID clusterId, Path outputDirectory) throws GeneralSecurityException {
+    private CertificateAuthority(UUID clusterId, Path outputDirectory, KeyPair authorityKeys) {
+        this.authorityKeys = authorityKeys;
         this.clusterId = clusterId;
         this.outputDirectory = outputDirectory;
         authorityName = new X500Name("CN=seatlog CA " + clusterId);
@@ -52,7 +57,7 @@ public final class CertificateAuthority {
     /** Writes {@code ca.pem} and {@code ca-key.pem} into {@code outputDirectory}. No replica needs the second. */
     public static CertificateAuthority create(UUID clusterId, Path outputDirectory) throws IOException {
         try {
-            CertificateAuthority authority = new CertificateAuthority(clusterId, outputDirectory);
+            CertificateAuthority authority = new CertificateAuthority(clusterId, outputDirectory, generateKeys());
             X509v3CertificateBuilder builder = authority
                     .startCertificate(authority.authorityName, authority.authorityKeys)
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -65,8 +70,33 @@ public final class CertificateAuthority {
         }
     }
 
+    /** Opens the authority that {@link #create} has written into {@code directory}. */
+    public static CertificateAuthority load(UUID clusterId, Path directory) throws IOException {
+        var certificate = readPem(directory.resolve("ca.pem"), X509CertificateHolder.class);
+        var privateKey = readPem(directory.resolve("ca-key.pem"), PrivateKeyInfo.class);
+        var converter = new JcaPEMKeyConverter();
+        var keys = new KeyPair(
+                converter.getPublicKey(certificate.getSubjectPublicKeyInfo()), converter.getPrivateKey(privateKey));
+        var authority = new CertificateAuthority(clusterId, directory, keys);
+        if (!certificate.getSubject().equals(authority.authorityName)) {
+            throw new IllegalArgumentException("%s is the certificate of %s, expected %s"
+                    .formatted(directory.resolve("ca.pem"), certificate.getSubject(), authority.authorityName));
+        }
+        return authority;
+    }
+
+    private static <T> T readPem(Path file, Class<T> type) throws IOException {
+        try (var parser = new PEMParser(Files.newBufferedReader(file))) {
+            Object value = parser.readObject();
+            if (!type.isInstance(value)) {
+                throw new IllegalArgumentException(file + " is not as 'seatlog configure' writes it");
+            }
+            return type.cast(value);
+        }
+    }
+
     /**
-     * Writes {@code NAME.pem} and {@code NAME-key.pem} for the replica with index {@code replica}. The certificate is
+     * Writes {@code NAME.pem} and {@code NAME-key.pem} for the replica with the member ID {@code replica}. The certificate is
      * also a valid server certificate for {@code hosts}, which are DNS names or IP addresses.
      */
     public PeerCredentials issueCredentials(int replica, String name, List<String> hosts) throws IOException {

@@ -1,25 +1,23 @@
 package io.seatlog.transport;
 
 import io.netty.channel.Channel;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 
 /**
  * Emulates the links that lead to one replica. They are in the receiver's process, so packets in flight outlive their
  * sender. See journal/datagram-emulation.md.
  */
 final class EmulatedNetwork implements Network {
-    private final List<EmulatedLink> linksBySender;
+    private final Function<Integer, EmulatedLink> createLink;
+    private final Map<Integer, EmulatedLink> linksBySender = new ConcurrentHashMap<>();
     private final Map<Long, EmulatedLink> linksByStreamId = new ConcurrentHashMap<>();
 
     EmulatedNetwork(int self, NetworkEmulation emulation) {
         var bottleneck = new Bottleneck(System.nanoTime());
-        linksBySender = IntStream.range(0, emulation.getReplicaCount())
-                .mapToObj(sender -> new EmulatedLink(emulation, sender, self, bottleneck, new SplittableRandom()))
-                .toList();
+        createLink = sender -> new EmulatedLink(emulation, sender, self, bottleneck, new SplittableRandom());
     }
 
     @Override
@@ -29,9 +27,7 @@ final class EmulatedNetwork implements Network {
 
     @Override
     public void addOutboundConnection(Channel connection, int peer) {
-        connection
-                .pipeline()
-                .addFirst(new EmulatedConnection(linksBySender.get(peer), EmulatedConnection.Role.CONNECTING));
+        connection.pipeline().addFirst(new EmulatedConnection(getLink(peer), EmulatedConnection.Role.CONNECTING));
     }
 
     @Override
@@ -44,13 +40,17 @@ final class EmulatedNetwork implements Network {
     public void finishInboundHandshake(Channel connection, Hello hello) {
         connection
                 .pipeline()
-                .addFirst(new EmulatedConnection(linksBySender.get(hello.sender()), EmulatedConnection.Role.RECEIVER));
+                .addFirst(new EmulatedConnection(getLink(hello.sender()), EmulatedConnection.Role.RECEIVER));
         addStream(connection, hello.streamId(), hello.sender());
+    }
+
+    private EmulatedLink getLink(int sender) {
+        return linksBySender.computeIfAbsent(sender, createLink);
     }
 
     private void addStream(Channel connection, long streamId, int sender) {
         if (streamId != Hello.NO_STREAM) {
-            linksByStreamId.put(streamId, linksBySender.get(sender));
+            linksByStreamId.put(streamId, getLink(sender));
             connection.closeFuture().addListener(_ -> linksByStreamId.remove(streamId));
         }
     }

@@ -1,9 +1,13 @@
 package io.seatlog.transport;
 
 import io.seatlog.transport.datagram.CodecWarmup;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One connection for each direction, peer and lane. */
@@ -15,7 +19,9 @@ final class NettyTransport implements Transport {
     private final Map<LinkKey, OutboundLink> links = new ConcurrentHashMap<>();
     private final LongAdder sentDatagramBytes = new LongAdder();
     private final SendQueueBudget sendQueueBudget = new SendQueueBudget();
-    private @Nullable EventLoops loops;
+    private final PeerAddresses peerAddresses;
+    private @Nullable Endpoint endpoint;
+    private boolean isClosed;
 
     NettyTransport(TransportOptions options, Carrier carrier, Network network) {
         this.options = options;
@@ -23,53 +29,76 @@ final class NettyTransport implements Transport {
         this.network = network;
         PeerCredentials credentials = options.credentials();
         tls = credentials == null ? null : new PeerTls(options.clusterId(), options.self(), credentials);
-        for (int replica = 0; tls == null && replica < options.addresses().size(); replica++) {
-            options.resolveAddress(replica);
+        if (tls == null) {
+            options.addresses().keySet().forEach(options::resolveAddress);
         }
-        if (carrier == Carrier.UDP
-                || !TransportOptions.isLoopback(options.addresses().get(options.self()))) {
+        peerAddresses = new PeerAddresses(options);
+        if (carrier == Carrier.UDP || !TransportOptions.isLoopback(options.getAddress(options.self()))) {
             CodecWarmup.startWarmup();
         }
     }
 
     @Override
     public synchronized void start(Receiver receiver) {
-        if (loops != null) {
+        if (endpoint != null) {
             throw new IllegalStateException("the transport was already started");
         }
-        loops = new EventLoops(options);
-        Endpoint endpoint = new Endpoint(
+        var loops = new EventLoops(peerAddresses.getOptions());
+        endpoint = new Endpoint(
                 options,
                 carrier,
                 network,
                 tls,
                 loops,
                 new FailureLog(),
-                new PeerAddresses(options),
+                peerAddresses,
                 sentDatagramBytes,
                 sendQueueBudget);
         // The receiver may send as soon as the listener is bound, so the links must exist before that.
-        for (int peer = 0; peer < options.addresses().size(); peer++) {
-            for (Lane lane : Lane.values()) {
-                if (options.isPeer(peer)) {
-                    LinkKey key = new LinkKey(peer, lane);
-                    links.put(key, new OutboundLink(endpoint, key, sendQueueBudget));
-                }
-            }
-        }
+        List<OutboundLink> newLinks = createMissingLinks(endpoint);
         try {
             new PeerListener(endpoint, receiver).bindSockets();
         } catch (RuntimeException e) {
             close();
             throw e;
         }
-        links.values().forEach(OutboundLink::connectPeer);
+        newLinks.forEach(OutboundLink::connectPeer);
+    }
+
+    @Override
+    public synchronized void updatePeers(Map<Integer, InetSocketAddress> members, IntPredicate isRemoved) {
+        peerAddresses.setOptions(options.updatePeers(members, isRemoved));
+        if (endpoint == null || isClosed) {
+            return;
+        }
+        for (Map.Entry<LinkKey, OutboundLink> link : Map.copyOf(links).entrySet()) {
+            if (!peerAddresses.getOptions().isPeer(link.getKey().peer())) {
+                links.remove(link.getKey());
+                link.getValue().closeLink();
+                endpoint.loops().releaseLoop(link.getKey().peer());
+            }
+        }
+        createMissingLinks(endpoint).forEach(OutboundLink::connectPeer);
+    }
+
+    private List<OutboundLink> createMissingLinks(Endpoint started) {
+        List<OutboundLink> newLinks = new ArrayList<>();
+        for (int peer : peerAddresses.getOptions().addresses().keySet()) {
+            for (Lane lane : Lane.values()) {
+                var key = new LinkKey(peer, lane);
+                if (peer != options.self() && !links.containsKey(key)) {
+                    newLinks.add(new OutboundLink(started, key, sendQueueBudget));
+                    links.put(key, newLinks.getLast());
+                }
+            }
+        }
+        return newLinks;
     }
 
     @Override
     public void send(int peer, Lane lane, byte[] message) {
-        if (!options.isPeer(peer)) {
-            throw new IllegalArgumentException("peer is " + peer + ", expected the index of another replica");
+        if (peer < 0 || peer == options.self()) {
+            throw new IllegalArgumentException("peer is " + peer + ", expected the member ID of another replica");
         }
         if (message.length > MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException(
@@ -99,12 +128,13 @@ final class NettyTransport implements Transport {
 
     @Override
     public synchronized void close() {
+        isClosed = true;
         links.clear();
         if (tls != null) {
             tls.close();
         }
-        if (loops != null) {
-            loops.close();
+        if (endpoint != null) {
+            endpoint.loops().close();
         }
     }
 }

@@ -11,7 +11,7 @@ public final class NetworkEmulation {
     private volatile long bytesPerSecond;
     private volatile Set<Integer> blockedSenders = Set.of();
 
-    /** {@code roundTripMillis[a][b]} is twice the delay from replica a to replica b. */
+    /** {@code roundTripMillis[a][b]} is twice the delay from replica a to replica b. Higher member IDs reuse the rows in turn. */
     public NetworkEmulation(int[][] roundTripMillis) {
         int replicaCount = roundTripMillis.length;
         this.roundTripMillis = new int[replicaCount][];
@@ -59,9 +59,8 @@ public final class NetworkEmulation {
     /** Drops every packet that the replicas in {@code blockedSenders} send to this one, also acknowledgments. */
     public void setBlockedSenders(Set<Integer> blockedSenders) {
         for (int sender : blockedSenders) {
-            if (sender < 0 || sender >= getReplicaCount()) {
-                throw new IllegalArgumentException(
-                        "blockedSenders contains " + sender + ", expected 0 to " + (getReplicaCount() - 1));
+            if (sender < 0) {
+                throw new IllegalArgumentException("blockedSenders contains " + sender + ", expected a member ID");
             }
         }
         this.blockedSenders = Set.copyOf(blockedSenders);
@@ -72,7 +71,7 @@ public final class NetworkEmulation {
     }
 
     long getDelayNanos(int sender, int receiver) {
-        return roundTripMillis[sender][receiver] * 500_000L;
+        return roundTripMillis[sender % getReplicaCount()][receiver % getReplicaCount()] * 500_000L;
     }
 
     double getLossBurstLength() {

@@ -6,9 +6,11 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.seatlog.transport.Transport.Lane;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,8 @@ final class OutboundLink implements OutboundConnection.Owner {
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private volatile @Nullable OutboundConnection established;
     private @Nullable OutboundConnection connecting;
+
+    private volatile boolean isClosed;
 
     /** An attempt is running or scheduled. */
     private boolean isReconnecting = true;
@@ -57,16 +61,28 @@ final class OutboundLink implements OutboundConnection.Owner {
 
     /** Connects to the peer's last known address. If that fails, a later attempt uses the result of this lookup. */
     void connectPeer() {
+        if (isClosed) {
+            return;
+        }
         endpoint.peerAddresses().startLookup(key.peer());
         InetSocketAddress address = endpoint.peerAddresses().findAddress(key.peer());
         runOnEventLoop(() -> {
-            if (isHealthy()) {
+            if (isHealthy() || isClosed) {
                 isReconnecting = false;
             } else if (address == null) {
                 scheduleConnect(System.nanoTime(), false);
             } else {
                 connectAddress(address);
             }
+        });
+    }
+
+    /** Thread-safe. The caller must not send afterwards. */
+    void closeLink() {
+        isClosed = true;
+        runOnEventLoop(() -> {
+            queue.dropFramesBefore(System.nanoTime());
+            Stream.of(connecting, established).filter(Objects::nonNull).forEach(OutboundConnection::closeConnection);
         });
     }
 
@@ -87,7 +103,11 @@ final class OutboundLink implements OutboundConnection.Owner {
         if (replaced != null) {
             replaced.closeConnection();
         }
-        connection.sendMessages();
+        if (isClosed) {
+            connection.closeConnection();
+        } else {
+            connection.sendMessages();
+        }
     }
 
     @Override
@@ -141,7 +161,7 @@ final class OutboundLink implements OutboundConnection.Owner {
 
     private void logUnreachable(InetSocketAddress address, String reason) {
         // The other lane would repeat each line.
-        if (key.lane() == Lane.CONSENSUS && !isHealthy() && !eventLoop.isShuttingDown()) {
+        if (key.lane() == Lane.CONSENSUS && !isHealthy() && !isClosed && !eventLoop.isShuttingDown()) {
             outageLog.logOnce("Cannot reach replica " + key.peer() + " at " + address + ": " + reason);
         }
     }

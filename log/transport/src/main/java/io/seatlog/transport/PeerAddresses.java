@@ -15,18 +15,28 @@ final class PeerAddresses {
     private static final Executor LOOKUP_EXECUTOR = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("peer-lookup").factory());
 
-    private final TransportOptions options;
     private final FailureLog failureLog = new FailureLog();
     private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
     private final Set<Integer> pendingLookups = ConcurrentHashMap.newKeySet();
+    private volatile TransportOptions options;
 
     PeerAddresses(TransportOptions options) {
         this.options = options;
-        for (int peer = 0; peer < options.addresses().size(); peer++) {
-            if (options.isPeer(peer) && !options.addresses().get(peer).isUnresolved()) {
-                addresses.put(peer, options.addresses().get(peer));
+        options.addresses().forEach((peer, address) -> {
+            if (options.isPeer(peer) && !address.isUnresolved()) {
+                addresses.put(peer, address);
             }
-        }
+        });
+    }
+
+    /** Returns the options with the current peers. */
+    TransportOptions getOptions() {
+        return options;
+    }
+
+    void setOptions(TransportOptions newOptions) {
+        options = newOptions;
+        addresses.keySet().retainAll(newOptions.addresses().keySet());
     }
 
     /** Returns null until the name of {@code peer} has resolved once. */

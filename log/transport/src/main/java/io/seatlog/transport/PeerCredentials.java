@@ -22,7 +22,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
  *
  * @param certificateAuthority the certificates that may sign a peer's certificate
  * @param certificate this replica's chain, whose first certificate has the subject alternative name {@code
- *     URI:seatlog://CLUSTER_ID/replica/INDEX}
+ *     URI:seatlog://CLUSTER_ID/replica/MEMBER_ID}
  * @param privateKey the unencrypted key of {@code certificate}
  */
 public record PeerCredentials(Path certificateAuthority, Path certificate, Path privateKey) {

@@ -1,7 +1,11 @@
 package io.seatlog.transport;
 
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
 /**
- * Best-effort messages between the replicas of one cluster, which are numbered from 0. A message arrives intact or not
+ * Best-effort messages between the replicas of one cluster, which are named by member IDs. A message arrives intact or not
  * at all. The protocol stays safe under loss, duplication and reordering, but is fastest without them.
  */
 public interface Transport extends AutoCloseable {
@@ -26,6 +30,14 @@ public interface Transport extends AutoCloseable {
      * message if the peer is unreachable or the lane's queue is full.
      */
     void send(int peer, Lane lane, byte[] message);
+
+    /**
+     * Connects to {@code members}, and disconnects from the removed replicas. A configured address takes precedence. It may
+     * be called before {@link #start}, and does not block.
+     *
+     * @param members addresses by member ID
+     */
+    default void updatePeers(Map<Integer, InetSocketAddress> members, IntPredicate isRemoved) {}
 
     /** Limits the queues and datagram windows of all peers and lanes together. A queue can exceed that by 256 KiB and one message, and a window by 2 MiB. */
     default void setMaxQueuedBytes(long byteCount) {}

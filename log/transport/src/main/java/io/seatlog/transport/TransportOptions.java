@@ -1,28 +1,48 @@
 package io.seatlog.transport;
 
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * @param configurationFingerprint a hash of the settings that must be equal on all replicas
- * @param self this replica's index in {@code addresses}
- * @param addresses the peer address of every replica, by index; a host name is looked up for each connection
+ * @param self this replica's member ID
+ * @param addresses the peer address of every replica, by member ID; a host name is looked up for each connection
  * @param credentials null for plaintext, which requires that all {@code addresses} are loopback addresses
  */
 public record TransportOptions(
         UUID clusterId,
         long configurationFingerprint,
         int self,
-        List<InetSocketAddress> addresses,
+        Map<Integer, InetSocketAddress> addresses,
         @Nullable PeerCredentials credentials) {
     public TransportOptions {
-        addresses = List.copyOf(addresses);
-        if (self < 0 || self >= addresses.size()) {
-            throw new IllegalArgumentException(
-                    "self is " + self + ", expected an index into " + addresses.size() + " addresses");
+        addresses = Collections.unmodifiableMap(new TreeMap<>(addresses));
+        if (!addresses.containsKey(self)) {
+            throw new IllegalArgumentException("self is " + self + ", expected one of " + addresses.keySet());
         }
+    }
+
+    /** @param addresses those of a cluster's first members, whose IDs are their indexes */
+    public TransportOptions(
+            UUID clusterId,
+            long configurationFingerprint,
+            int self,
+            List<InetSocketAddress> addresses,
+            @Nullable PeerCredentials credentials) {
+        this(
+                clusterId,
+                configurationFingerprint,
+                self,
+                IntStream.range(0, addresses.size()).boxed().collect(Collectors.toMap(id -> id, addresses::get)),
+                credentials);
     }
 
     public TransportOptions(
@@ -30,13 +50,29 @@ public record TransportOptions(
         this(clusterId, configurationFingerprint, self, addresses, null);
     }
 
-    boolean isPeer(int index) {
-        return index >= 0 && index < addresses.size() && index != self;
+    /** See {@link Transport#updatePeers}. */
+    TransportOptions updatePeers(Map<Integer, InetSocketAddress> members, IntPredicate isRemoved) {
+        var newAddresses = new TreeMap<>(members);
+        newAddresses.putAll(addresses);
+        newAddresses.keySet().removeIf(id -> id != self && isRemoved.test(id));
+        return new TransportOptions(clusterId, configurationFingerprint, self, newAddresses, credentials);
+    }
+
+    boolean isPeer(int memberId) {
+        return memberId != self && addresses.containsKey(memberId);
+    }
+
+    InetSocketAddress getAddress(int replica) {
+        InetSocketAddress address = addresses.get(replica);
+        if (address == null) {
+            throw new IllegalArgumentException("replica " + replica + " has no address");
+        }
+        return address;
     }
 
     /** Looks up the address of {@code replica}, which may block, and refuses plaintext beyond loopback. */
     InetSocketAddress resolveAddress(int replica) {
-        InetSocketAddress configured = addresses.get(replica);
+        InetSocketAddress configured = getAddress(replica);
         requireSecureAddress(replica, configured);
         if (!configured.isUnresolved() && (replica == self || isLiteral(configured))) {
             return configured;

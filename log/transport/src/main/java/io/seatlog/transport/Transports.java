@@ -21,10 +21,6 @@ public final class Transports {
     }
 
     public static Transport createEmulated(TransportOptions options, Carrier carrier, NetworkEmulation emulation) {
-        if (emulation.getReplicaCount() != options.addresses().size()) {
-            throw new IllegalArgumentException("roundTripMillis has " + emulation.getReplicaCount()
-                    + " rows, expected one for each of " + options.addresses().size() + " addresses");
-        }
         return new NettyTransport(
                 options,
                 carrier == Carrier.AUTO ? Carrier.UDP : carrier,

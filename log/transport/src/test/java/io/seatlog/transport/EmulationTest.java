@@ -252,7 +252,7 @@ class EmulationTest {
         assertThatThrownBy(() -> emulation.setBytesPerSecond(-1)).hasMessageContaining("bytesPerSecond is -1");
         assertThatThrownBy(() -> emulation.setLossBurstLength(0)).hasMessageContaining("lossBurstLength is 0");
         assertThatThrownBy(() -> emulation.setJitterMillis(-1)).hasMessageContaining("jitterMillis is -1");
-        assertThatThrownBy(() -> emulation.setBlockedSenders(Set.of(3))).hasMessageContaining("contains 3");
+        assertThatThrownBy(() -> emulation.setBlockedSenders(Set.of(-1))).hasMessageContaining("contains -1");
     }
 
     static NetworkEmulation createEmulation(int millis) {

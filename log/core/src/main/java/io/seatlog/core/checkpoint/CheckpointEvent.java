@@ -6,6 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome of a {@link CheckpointTask}. */
 public sealed interface CheckpointEvent {
+    /** A save can end after the next epoch has started. The other events name their capture or transfer. */
+    default boolean isSaveOfOtherEpoch(long epochNumber) {
+        return switch (this) {
+            case Saved saved -> saved.checkpoint.header().epochState().getNumber() != epochNumber;
+            case NotSaved(Checkpoint checkpoint) ->
+                checkpoint.header().epochState().getNumber() != epochNumber;
+            default -> false;
+        };
+    }
+
     record Appended(long captureId, long byteCount) implements CheckpointEvent {}
 
     /** All chunks of a capture are readable, but not yet durable. */

@@ -1,5 +1,7 @@
 package io.seatlog.core.execution;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.seatlog.applier.AppliedBatch;
 import io.seatlog.applier.CommandApplier;
 import io.seatlog.applier.OrderedBatch;
@@ -12,11 +14,13 @@ import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Seal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -35,7 +39,6 @@ public final class Executor {
 
     private static final long MAX_CAPTURE_CREDIT_BYTES = 16 << 20;
 
-    private final CoreConfig config;
     private final StateMachine stateMachine;
     private final CommandApplier applier;
     private final ExecutionListener listener;
@@ -54,6 +57,8 @@ public final class Executor {
     /** Committed own instances for which early execution has not been tried. */
     private final Queue<Node> earlyCandidates = new ArrayDeque<>();
 
+    private CoreConfig config;
+    private Fence fence;
     private DependencyGraph graph;
     private EarlyExecutionFilter filter;
     private RetryJoiner joiner;
@@ -71,6 +76,9 @@ public final class Executor {
     private long sampledCommandCount;
     private boolean isRateHigh;
 
+    /** False while the state belongs to an earlier epoch. The instance store then has a gap, so no instance arrives. */
+    private boolean hasState;
+
     public Executor(
             CoreConfig config, StateMachine stateMachine, ExecutionListener listener, Consumer<ExecutorOutput> output) {
         this(config, stateMachine, listener, output, Runnable::run);
@@ -86,13 +94,11 @@ public final class Executor {
         this.config = config;
         this.stateMachine = stateMachine;
         this.listener = listener;
+        hasState = config.membership().openingSeal() == null;
         this.output = output;
         ownResults = new OwnResults(config.retryWindowMicros(), output);
         applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity(), tableExecutor);
-        graph = new DependencyGraph(config.getReplicaCount(), 0);
-        filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
-        joiner = new RetryJoiner(applier, ExecutorOutput.Joined::new, output);
-        queueJoiner = new RetryJoiner(applier, ExecutorOutput.RetryJoined::new, output);
+        resetGraph(null);
     }
 
     /** Up to {@code timestamp}, the inputs come from the data directory, and a table that cannot fit causes an exception. */
@@ -106,7 +112,9 @@ public final class Executor {
             case ExecutorInput.Proposed(Proposal proposal) -> {
                 if (proposal.id().timestamp() > watermark) {
                     Node node = graph.addProposal(proposal);
-                    if (isOwn(node.id)) {
+                    if (proposal.seal() != null) {
+                        fence.addSeal(node.id, proposal.seal());
+                    } else if (isOwn(node.id)) {
                         joiner.addAttempt(new RetryJoiner.Attempt(
                                 node.timestamp, proposal.batch(), node.timestamp, () -> node.isRemoved));
                     }
@@ -114,17 +122,26 @@ public final class Executor {
             }
             case ExecutorInput.Committed committed -> {
                 Node node = graph.commitInstance(committed.id(), committed.deps());
-                if (node != null && isOwn(node.id) && !isRateHigh) {
+                if (fence.decideInstance(committed.id(), true)) {
+                    graph.advanceKnown(fence.getKnownThrough());
+                } else if (node != null && isOwn(node.id) && !isRateHigh) {
                     earlyCandidates.add(node);
                 }
             }
             case ExecutorInput.Discarded(InstanceId id) -> {
                 graph.discardInstance(id);
+                if (fence.decideInstance(id, false)) {
+                    graph.advanceKnown(fence.getKnownThrough());
+                }
                 if (isOwn(id)) {
                     output.accept(new ExecutorOutput.NotExecuted(id.timestamp()));
                 }
             }
-            case ExecutorInput.Known known -> graph.advanceKnown(known.through());
+            case ExecutorInput.Known known -> {
+                fence.advanceKnown(known.through());
+                graph.advanceKnown(fence.getKnownThrough());
+            }
+            case ExecutorInput.StartEpoch start -> startEpoch(start.seal(), start.hasState());
             case ExecutorInput.RetryQueued(long sequence, Batch commands, long timestamp) ->
                 queueJoiner.addAttempt(
                         new RetryJoiner.Attempt(sequence, commands, timestamp, () -> sequence < firstQueuedSequence));
@@ -187,6 +204,10 @@ public final class Executor {
     }
 
     private void startCapture(CapturePlan plan) {
+        if (!hasState) {
+            // The protocol starts the capture again after it has restored a snapshot.
+            return;
+        }
         if (stateMachine instanceof IncrementalStateMachine incremental) {
             long creditBytes = Math.clamp(config.heap().maxQueuedBytes() / 2, 1, MAX_CAPTURE_CREDIT_BYTES);
             capture =
@@ -213,7 +234,7 @@ public final class Executor {
                 accumulator.getSums(),
                 accumulator.copyPartialSums(),
                 accumulator.getRetainedSums(),
-                EpochState.FIRST,
+                getEpochState(),
                 parts);
     }
 
@@ -226,7 +247,7 @@ public final class Executor {
     }
 
     private void advanceWatermark() {
-        long newWatermark = graph.getWatermark();
+        long newWatermark = Math.min(graph.getWatermark(), fence.getEndMicros());
         applyOrderedBatches(newWatermark);
         ownResults.reportDelayedResults(newWatermark);
         instancesSinceWatermark = 0;
@@ -245,6 +266,10 @@ public final class Executor {
             executedCommands.headMap(new InstanceId(0, watermark + 1)).clear();
             accumulator.advanceWatermark(watermark);
             listener.onWatermarkAdvanced(watermark);
+            if (fence.getClosingSeal() == null) {
+                fence.advanceWatermark(watermark);
+                reportClosingSeal();
+            }
         }
     }
 
@@ -268,6 +293,10 @@ public final class Executor {
 
     /** Orders the commands in {@code selection}, or all if it is null, except those that have executed. */
     private void orderCommands(Node node, @Nullable BitSet selection) {
+        if (node.proposal.seal() != null || node.timestamp > fence.getEndMicros()) {
+            return;
+        }
+        checkState(hasState, "instance %s executes without the state of its epoch", node.id);
         Batch batch = node.proposal.batch();
         var executed = new BitSet();
         if (selection == null) {
@@ -312,20 +341,76 @@ public final class Executor {
         orderedIds.clear();
     }
 
+    private void startEpoch(Seal seal, boolean continuesState) {
+        checkState(
+                !continuesState || (seal.equals(fence.getClosingSeal()) && watermark == seal.getEndMicros()),
+                "epoch %s starts from the state at %s, expected %s",
+                seal.successor().number(),
+                watermark,
+                seal.getEndMicros());
+        accumulator.startEpoch(config.getEpoch(), seal.successor());
+        config = config.enterEpoch(seal);
+        hasState = false;
+        capture = null;
+        output.accept(new ExecutorOutput.EpochStarted(seal.successor().number()));
+        if (continuesState) {
+            announceEpoch();
+        } else {
+            watermark = 0;
+            executedCommands.clear();
+        }
+        firstQueuedSequence = 0;
+        resetGraph(null);
+    }
+
+    private void announceEpoch() {
+        hasState = true;
+        stateMachine.startEpoch(config.getEpoch());
+        listener.onEpochStarted(config.getEpoch());
+    }
+
+    private EpochState getEpochState() {
+        checkState(
+                hasState, "epoch %s has no state to capture", config.getEpoch().number());
+        return new EpochState(config.membership().openingSeal(), fence.getClosingSeal());
+    }
+
+    private void reportClosingSeal() {
+        Seal seal = fence.getClosingSeal();
+        if (seal != null) {
+            output.accept(new ExecutorOutput.Sealed(seal));
+        }
+    }
+
+    private void resetGraph(@Nullable Seal closingSeal) {
+        earlyCandidates.clear();
+        fence = new Fence(config.getReplicaCount(), watermark, closingSeal);
+        graph = new DependencyGraph(config.getReplicaCount(), watermark);
+        filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
+        joiner = new RetryJoiner(applier, ExecutorOutput.Joined::new, output);
+        queueJoiner = new RetryJoiner(applier, ExecutorOutput.RetryJoined::new, output);
+    }
+
     private void restoreSnapshot(Snapshot snapshot) {
         capture = null;
+        checkState(
+                Objects.equals(
+                        snapshot.epochState().openingSeal(), config.membership().openingSeal()),
+                "the snapshot has the epoch %s, expected %s",
+                snapshot.epochState(),
+                config.getEpoch());
+        if (!hasState) {
+            announceEpoch();
+        }
         applier.restoreSnapshot(snapshot.applierParts());
         measureTable();
         accumulator.restoreSnapshot(snapshot);
         watermark = snapshot.watermark();
         executedCommands.clear();
         executedCommands.putAll(snapshot.executedCommands());
-        earlyCandidates.clear();
-        graph = new DependencyGraph(config.getReplicaCount(), watermark);
-        filter = new EarlyExecutionFilter(graph, config.earlyExecutionFilterBits());
-        joiner = new RetryJoiner(applier, ExecutorOutput.Joined::new, output);
-        queueJoiner = new RetryJoiner(applier, ExecutorOutput.RetryJoined::new, output);
+        resetGraph(snapshot.epochState().closingSeal());
         listener.onSnapshotRestored(watermark, snapshot.getHorizon());
+        reportClosingSeal();
     }
 
     private boolean isOwn(InstanceId id) {

@@ -3,6 +3,7 @@ package io.seatlog.core.execution;
 import io.seatlog.command.Batch;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.TimestampVector;
 
 /** What the protocol tells the executor, in order, and only once it is durable. */
@@ -43,6 +44,13 @@ public sealed interface ExecutorInput {
 
     /** That many bytes of the capture have left the heap. */
     record ContinueCapture(long captureId, long byteCount) implements ExecutorInput {}
+
+    /**
+     * Ends the previous epoch, and is answered with {@link ExecutorOutput.EpochStarted}.
+     *
+     * @param hasState whether the watermark is at the start of the new epoch; otherwise a snapshot must be restored first
+     */
+    record StartEpoch(Seal seal, boolean hasState) implements ExecutorInput {}
 
     /** Replaces all state. Every instance above the snapshot's watermark is delivered again afterwards. */
     record RestoreSnapshot(Snapshot snapshot) implements ExecutorInput {}

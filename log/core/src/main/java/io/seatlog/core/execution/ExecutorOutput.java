@@ -2,6 +2,7 @@ package io.seatlog.core.execution;
 
 import io.seatlog.command.Results;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.Seal;
 
 /** What the executor tells the protocol, in order. */
 public sealed interface ExecutorOutput {
@@ -29,6 +30,12 @@ public sealed interface ExecutorOutput {
             long deduplicationBytes,
             ResultSums resultSums)
             implements ExecutorOutput {}
+
+    /** The epoch ends with {@code seal}. The watermark stops there, and later instances apply nothing. */
+    record Sealed(Seal seal) implements ExecutorOutput {}
+
+    /** All earlier outputs belong to earlier epochs. */
+    record EpochStarted(long number) implements ExecutorOutput {}
 
     /** The preceding {@link Progress} reflects every input before an {@link ExecutorInput.Flush}. */
     record Flushed() implements ExecutorOutput {}

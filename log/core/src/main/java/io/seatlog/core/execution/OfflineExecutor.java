@@ -68,6 +68,7 @@ public final class OfflineExecutor {
         this.histories = histories;
         latest = Collections.max(histories, Comparator.comparingLong(StoredHistory::getSnapshotWatermark));
         latestSnapshot = latest.snapshot;
+        histories.forEach(history -> history.checkSameEpochAs(latest));
         decidedByCoordinator = Stream.generate(IntervalSet::new)
                 .limit(latest.decidedByCoordinator.size())
                 .toList();
@@ -184,6 +185,10 @@ public final class OfflineExecutor {
     private Selection selectCommands(TimestampVector knownThrough) {
         long snapshotWatermark = latestSnapshot == null ? 0 : latestSnapshot.watermark();
         var graph = new DependencyGraph(decidedByCoordinator.size(), snapshotWatermark);
+        var fence = new Fence(
+                decidedByCoordinator.size(),
+                snapshotWatermark,
+                latest.getEpochState().closingSeal());
         List<Node> nodes = new ArrayList<>();
         proposals.tailMap(new InstanceId(0, snapshotWatermark + 1)).forEach((id, proposal) -> {
             TimestampVector deps = committedDeps.get(id);
@@ -191,14 +196,19 @@ public final class OfflineExecutor {
                     deps == null && decidedByCoordinator.get(id.coordinator()).contains(id.timestamp());
             if (knownThrough.covers(id) && !isNop) {
                 nodes.add(graph.addProposal(proposal));
+                if (proposal.seal() != null) {
+                    fence.addSeal(id, proposal.seal());
+                }
                 if (deps != null) {
                     graph.commitInstance(id, deps);
+                    fence.decideInstance(id, true);
                 }
             }
         });
         Map<InstanceId, BitSet> selections = new LinkedHashMap<>();
         Consumer<Node> selectAll = node -> selections.put(node.id, createSelection(node, _ -> true));
-        graph.advanceKnown(knownThrough);
+        fence.advanceKnown(knownThrough);
+        graph.advanceKnown(fence.getKnownThrough());
         graph.executeReadyNodes(selectAll);
         // In a long log, the graph defers instances that a running replica has executed past an undecided one.
         nodes.stream().filter(node -> !node.isRemoved && node.deps != null).forEach(graph::activateNode);
@@ -207,7 +217,8 @@ public final class OfflineExecutor {
         var blockedKeys = new BlockedKeys(graph, nodes);
         nodes.forEach(node ->
                 selections.put(node.id, createSelection(node, blockedKeys.selectIndependentCommands(node)::get)));
-        return new Selection(selections, graph.getWatermark());
+        selections.keySet().removeIf(id -> id.timestamp() > fence.getEndMicros());
+        return new Selection(selections, Math.min(graph.getWatermark(), fence.getEndMicros()));
     }
 
     private BitSet createSelection(Node node, IntPredicate isSelected) {

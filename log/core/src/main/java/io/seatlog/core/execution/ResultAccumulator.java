@@ -1,5 +1,6 @@
 package io.seatlog.core.execution;
 
+import io.seatlog.command.Epoch;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.RetainedSums;
 import io.seatlog.core.model.TimestampVector;
@@ -57,6 +58,12 @@ final class ResultAccumulator {
 
     void retainSums(TimestampVector reportedCheckpoints) {
         retainedSums = retainedSums.advanceCheckpoints(reportedCheckpoints, sums);
+    }
+
+    /** The sums continue, but the replicas get other indexes. */
+    void startEpoch(Epoch previous, Epoch next) {
+        sums = sums.withLineage(sums.lineage().renumberSources(previous, next));
+        retainedSums = RetainedSums.EMPTY;
     }
 
     void restoreSnapshot(Snapshot snapshot) {

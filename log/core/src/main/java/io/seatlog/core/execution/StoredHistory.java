@@ -3,6 +3,7 @@ package io.seatlog.core.execution;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.core.message.Message;
+import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.IntervalSet;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -39,6 +41,21 @@ public final class StoredHistory {
 
     long getSnapshotWatermark() {
         return snapshot == null ? 0 : snapshot.watermark();
+    }
+
+    EpochState getEpochState() {
+        return snapshot == null ? EpochState.FIRST : snapshot.epochState();
+    }
+
+    void checkSameEpochAs(StoredHistory latest) {
+        checkArgument(
+                Objects.equals(
+                        getEpochState().openingSeal(), latest.getEpochState().openingSeal()),
+                "%s is in epoch %s, but %s in epoch %s; leave out the earlier one",
+                name,
+                getEpochState().getNumber(),
+                latest.name,
+                latest.getEpochState().getNumber());
     }
 
     /** Histories fork if a whole cluster runs again from old copies. A merge would then drop or change results. */

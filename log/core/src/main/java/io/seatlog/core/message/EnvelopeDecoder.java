@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteReader;
+import io.seatlog.command.Epoch;
 import io.seatlog.core.message.Message.Abstain;
 import io.seatlog.core.message.Message.Accept;
 import io.seatlog.core.message.Message.AcceptNop;
@@ -46,9 +47,12 @@ import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.StoredTime;
+import io.seatlog.core.model.Thresholds;
 import io.seatlog.core.model.TimestampVector;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -60,13 +64,15 @@ public final class EnvelopeDecoder {
 
     public static final int MAX_SNAPSHOT_PART_COUNT = 1 << 20;
 
-    private final int replicaCount;
+    private final int firstReplicaCount;
     private final ByteReader input = new ByteReader();
     private final BatchReader batchReader = new BatchReader();
     private long version;
+    private int replicaCount;
 
-    public EnvelopeDecoder(int replicaCount) {
-        this.replicaCount = replicaCount;
+    /** @param firstReplicaCount the size of the first epoch; envelopes of later ones name theirs */
+    public EnvelopeDecoder(int firstReplicaCount) {
+        this.firstReplicaCount = firstReplicaCount;
     }
 
     /** @throws IllegalArgumentException if {@code data} is malformed */
@@ -78,9 +84,17 @@ public final class EnvelopeDecoder {
                 "envelope has format version %s; this release reads versions 1 to %s",
                 version,
                 EnvelopeEncoder.FORMAT_VERSION);
-        var envelope = new Envelope(readValue(), readValue(), readList(this::readMessage));
+        EpochTag epoch = version > EnvelopeEncoder.FIRST_EPOCH_FORMAT_VERSION ? readEpochTag() : EpochTag.FIRST;
+        replicaCount = epoch.equals(EpochTag.FIRST) ? firstReplicaCount : epoch.replicaCount();
+        var envelope = new Envelope(epoch, readValue(), readValue(), readList(this::readMessage));
         checkArgument(input.getRemaining() == 0, "%s bytes follow the last message", input.getRemaining());
         return envelope;
+    }
+
+    private EpochTag readEpochTag() {
+        var tag = new EpochTag(readValue(), readInt(Thresholds.MAX_REPLICA_COUNT));
+        checkArgument(tag.number() > Epoch.FIRST_NUMBER && tag.replicaCount() > 0, "envelope has the epoch %s", tag);
+        return tag;
     }
 
     private Message readMessage() {
@@ -162,6 +176,18 @@ public final class EnvelopeDecoder {
             case 51 -> new Message.StateLoss(readValue());
             case 60 -> readMembershipState(false);
             case 70 -> new Message.ClockReport(readClockSample(), readFlag());
+            case 90 -> new Message.ChangeQuery(input.readVarint(), Seal.decodeEpoch(input));
+            case 91 ->
+                new Message.ChangeReply(
+                        input.readVarint(),
+                        readFlag(),
+                        new String(input.readBytes(input.readCount()), StandardCharsets.UTF_8));
+            case 92 -> new Message.SealReached();
+            case 93 -> new Message.EpochNotice(Seal.decodeSeal(input));
+            case 94 -> {
+                boolean hasState = readFlag();
+                yield new Message.EpochStarted(Seal.decodeSeal(input), hasState);
+            }
             default -> throw new IllegalArgumentException("unknown message tag " + tag);
         };
     }
@@ -245,12 +271,13 @@ public final class EnvelopeDecoder {
         long previousTimestamp = checkValue(id.timestamp() - readValue(), id.timestamp() - 1);
         int commandCount = input.readCount();
         byte[] data = input.readBytes(input.readCount());
-        Batch batch = version == 1
-                ? new Batch(data, commandCount, true, 0)
-                : new Batch(data, commandCount, readFlag(), readValue());
+        int kind = version == 1 ? EnvelopeEncoder.EARLIER_RELEASE_BATCH : readInt(EnvelopeEncoder.SEAL);
+        Seal seal = kind == EnvelopeEncoder.SEAL ? Seal.decodeSeal(input) : null;
+        long maxLagMillis = version == 1 || seal != null ? 0 : readValue();
+        var batch = new Batch(data, commandCount, kind == EnvelopeEncoder.EARLIER_RELEASE_BATCH, maxLagMillis);
         // A malformed batch in the log would stop the executor after every restart.
         batchReader.load(batch);
-        return new Proposal(id, previousTimestamp, initialDeps, batch);
+        return new Proposal(id, previousTimestamp, initialDeps, batch, seal);
     }
 
     private InstanceId readId() {

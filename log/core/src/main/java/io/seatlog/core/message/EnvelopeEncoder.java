@@ -39,9 +39,11 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ReplicaSums;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +51,28 @@ import org.jspecify.annotations.Nullable;
 /** Encodes envelopes for the wire and the log. {@link EnvelopeDecoder} mirrors it. Reusable, and not thread-safe. */
 public final class EnvelopeEncoder {
     /** In version 1, every batch is from an earlier release, and ends with its data. */
-    static final int FORMAT_VERSION = 2;
+    static final int FIRST_EPOCH_FORMAT_VERSION = 2;
+
+    /** Adds the {@link EpochTag}. */
+    static final int FORMAT_VERSION = 3;
+
+    /** The kinds of a proposal. */
+    static final int CURRENT_BATCH = 0;
+
+    static final int EARLIER_RELEASE_BATCH = 1;
+    static final int SEAL = 2;
 
     private final ByteWriter output = new ByteWriter(256);
 
     public byte[] encode(Envelope envelope) {
         output.truncate(0);
-        writeValues(FORMAT_VERSION, envelope.incarnation(), envelope.position());
+        EpochTag epoch = envelope.epoch();
+        if (epoch.equals(EpochTag.FIRST)) {
+            writeValues(FIRST_EPOCH_FORMAT_VERSION);
+        } else {
+            writeValues(FORMAT_VERSION, epoch.number(), epoch.replicaCount());
+        }
+        writeValues(envelope.incarnation(), envelope.position());
         writeList(envelope.messages(), this::writeMessage);
         return output.toByteArray();
     }
@@ -143,6 +160,16 @@ public final class EnvelopeEncoder {
             case Unused(Interval interval) -> writeValues(42).writeInterval(interval);
             case Message.ClockReport report ->
                 writeValues(70).writeClockSample(report.sample()).writeFlag(report.isSyncOverdue());
+            case Message.ChangeQuery query ->
+                Seal.encodeEpoch(query.successor(), writeValues(90, query.nonce()).output);
+            case Message.ChangeReply reply ->
+                writeValues(91, reply.nonce())
+                        .writeFlag(reply.isServing())
+                        .writeBytes(reply.objection().getBytes(StandardCharsets.UTF_8));
+            case Message.SealReached _ -> writeValues(92);
+            case Message.EpochNotice(Seal seal) -> seal.encodeSeal(writeValues(93).output);
+            case Message.EpochStarted started ->
+                started.seal().encodeSeal(writeValues(94).writeFlag(started.hasState()).output);
             case SnapshotSaved(long watermark) -> writeValues(27, watermark);
             case ProposerState state ->
                 writeValues(26, state.previousTimestamp())
@@ -212,13 +239,19 @@ public final class EnvelopeEncoder {
     }
 
     private EnvelopeEncoder writeProposal(Proposal proposal) {
-        return writeIdAndDeps(proposal.id(), proposal.initialDeps())
+        writeIdAndDeps(proposal.id(), proposal.initialDeps())
                 .writeValues(
                         proposal.id().timestamp() - proposal.previousTimestamp(),
                         proposal.batch().commandCount())
-                .writeBytes(proposal.batch().data())
-                .writeFlag(proposal.batch().isFromEarlierRelease())
-                .writeValues(proposal.batch().maxLagMillis());
+                .writeBytes(proposal.batch().data());
+        Seal seal = proposal.seal();
+        if (seal != null) {
+            seal.encodeSeal(writeValues(SEAL).output);
+            return this;
+        }
+        return writeValues(
+                proposal.batch().isFromEarlierRelease() ? EARLIER_RELEASE_BATCH : CURRENT_BATCH,
+                proposal.batch().maxLagMillis());
     }
 
     private EnvelopeEncoder writeId(InstanceId id) {

@@ -1,11 +1,13 @@
 package io.seatlog.core.message;
 
+import io.seatlog.command.Epoch;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
@@ -29,6 +31,7 @@ public sealed interface Message {
     default boolean isLogOnly() {
         return switch (this) {
             case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _, Disputes _, StateLoss _ -> true;
+            case EpochStarted _ -> true;
             default -> false;
         };
     }
@@ -266,7 +269,33 @@ public sealed interface Message {
             long receiverDecidedThrough,
             StoredTime storedTime) {}
 
+    // Changing the epoch.
+
+    sealed interface EpochMessage extends Message {}
+
+    /** Asks a member of both epochs whether the sender may propose a seal with {@code successor}. */
+    record ChangeQuery(long nonce, Epoch successor) implements EpochMessage {}
+
+    /**
+     * @param isServing whether the sender votes and has caught up, with the incarnation of its envelope
+     * @param objection empty if there is none
+     */
+    record ChangeReply(long nonce, boolean isServing, String objection) implements EpochMessage {}
+
+    /** The sender's files determine the final state of the epoch. */
+    record SealReached() implements EpochMessage {}
+
+    /** To a replica of an earlier epoch, which has been retired: {@code seal} has opened the sender's. */
+    record EpochNotice(Seal seal) implements EpochMessage {}
+
     // Written to the log only.
+
+    /**
+     * The first record of an epoch other than the first.
+     *
+     * @param hasState whether the earlier records and the snapshot determine the state at its start
+     */
+    record EpochStarted(Seal seal, boolean hasState) implements Message {}
 
     /**
      * @param rejoinThrough this replica votes only once every instance up to this timestamp is decided here

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Epoch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,6 +32,21 @@ public record Lineage(List<Transfer> transfers) {
     /** Returns the replica that executed the first commands of this state, which is now on {@code replica}. */
     public int findRootReplica(int replica) {
         return transfers.isEmpty() ? replica : transfers.getFirst().source;
+    }
+
+    /** Translates the sources into the indexes of {@code next}. Those that are no members get indexes that no member has. */
+    public Lineage renumberSources(Epoch previous, Epoch next) {
+        return new Lineage(transfers.stream()
+                .map(transfer -> new Transfer(renumberSource(transfer.source, previous, next), transfer.watermark))
+                .toList());
+    }
+
+    private static int renumberSource(int source, Epoch previous, Epoch next) {
+        if (source >= previous.members().size()) {
+            return source;
+        }
+        int index = next.findIndex(previous.getMemberId(source));
+        return index >= 0 ? index : Thresholds.MAX_REPLICA_COUNT + source;
     }
 
     void encodeTransfers(ByteWriter output) {

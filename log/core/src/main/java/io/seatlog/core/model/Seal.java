@@ -61,7 +61,13 @@ public record Seal(Epoch successor, Map<Integer, Long> founders) {
         for (Member member : epoch.members()) {
             output.writeVarint(member.id());
             writeText(member.name(), output);
-            writeText(member.address(), output);
+            writeText(member.host(), output);
+            output.writeVarint(member.peerPort());
+            output.writeVarint(member.attributes().size());
+            member.attributes().forEach((key, value) -> {
+                writeText(key, output);
+                writeText(value, output);
+            });
         }
         output.writeVarint(epoch.maxFailures());
         output.writeVarint(epoch.maxFastPathFailures());
@@ -81,7 +87,8 @@ public record Seal(Epoch successor, Map<Integer, Long> founders) {
         checkArgument(number > 0 && startMicros >= 0, "epoch has the number %s and the start %s", number, startMicros);
         List<Member> members = new ArrayList<>();
         for (int remaining = input.readCount(); remaining > 0; remaining--) {
-            members.add(new Member(readInt(input), readText(input), readText(input)));
+            members.add(new Member(
+                    readInt(input), readText(input), readText(input), readInt(input), readAttributes(input)));
         }
         var thresholds = new Thresholds(members.size(), readInt(input), readInt(input));
         int nextMemberId = readInt(input);
@@ -99,6 +106,14 @@ public record Seal(Epoch successor, Map<Integer, Long> founders) {
                 nextMemberId,
                 clusterVersion,
                 capacity);
+    }
+
+    private static Map<String, String> readAttributes(ByteReader input) {
+        Map<String, String> attributes = new TreeMap<>();
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            attributes.put(readText(input), readText(input));
+        }
+        return attributes;
     }
 
     private static void writeText(String text, ByteWriter output) {

@@ -46,6 +46,7 @@ import io.seatlog.core.protocol.commit.Acceptor;
 import io.seatlog.core.protocol.commit.Learner;
 import io.seatlog.core.protocol.commit.LookaheadPolicy;
 import io.seatlog.core.protocol.commit.Proposer;
+import io.seatlog.core.protocol.epoch.EpochTransition;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.liveness.Peer;
 import io.seatlog.core.protocol.recovery.Abstentions;
@@ -77,6 +78,7 @@ record MessageDispatcher(
         ExecutorFeed feed,
         ResultComparison comparison,
         Outbox outbox,
+        EpochTransition transition,
         Consumer<Checkpoint> onCheckpointFetched) {
     void handleEnvelope(int sender, Envelope envelope) {
         boolean isCurrent = rejoin.onEnvelope(sender, envelope);
@@ -185,7 +187,9 @@ record MessageDispatcher(
             case ResultReport report -> comparison.onReport(sender, report);
             case Probe probe -> rejoin.onProbe(sender, probe);
             case ProbeReply reply -> rejoin.onProbeReply(sender, reply);
+            case Message.EpochMessage epochMessage -> transition.onMessage(sender, epochMessage);
             case MembershipState _,
+                    Message.EpochStarted _,
                     ProposerState _,
                     SnapshotSaved _,
                     Diverged _,

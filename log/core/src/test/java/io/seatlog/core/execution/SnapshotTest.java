@@ -70,7 +70,13 @@ class SnapshotTest {
     void carriesBothSeals() {
         Epoch second = Epoch.createFirst(3, 1, 1)
                 .createSuccessor()
-                .withMembers(List.of(new Member(1, "b", "b:1"), new Member(2, "c", ""), new Member(7, "é", "")), 1, 0)
+                .withMembers(
+                        List.of(
+                                new Member(1),
+                                new Member(2),
+                                new Member(7, "é", "::1", 7000, Map.of("grpc_port", "7001"))),
+                        1,
+                        0)
                 .withCapacity("seat_count", 1L << 40)
                 .withStartMicros(250);
         Epoch third = second.createSuccessor().withClusterVersion(2).withStartMicros(500);

@@ -9,6 +9,8 @@ import com.google.common.primitives.Bytes;
 import com.sun.management.ThreadMXBean;
 import io.seatlog.command.Batch;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Epoch;
+import io.seatlog.command.Member;
 import io.seatlog.core.message.Message.Abstain;
 import io.seatlog.core.message.Message.Accept;
 import io.seatlog.core.message.Message.AcceptNop;
@@ -50,6 +52,7 @@ import io.seatlog.core.model.Lineage;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
@@ -60,6 +63,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -180,13 +184,52 @@ class EnvelopeCodecTest {
             new ProposerState(TIME, DEPS, 19),
             new SnapshotSaved(TIME));
 
+    private static final Seal SEAL = new Seal(
+            Epoch.createFirst(2, 0, 0)
+                    .createSuccessor()
+                    .withMembers(List.of(new Member(1, "b", "h", 3, Map.of("k", "v"))), 0, 0)
+                    .withCapacity("c", 4)
+                    .withStartMicros(Seal.computeEndMicros(TIME)),
+            Map.of(1, 5L));
+
+    private static final List<Message> EPOCH_MESSAGES = List.of(
+            new Payload(new Proposal(ID, TIME - 1_000, DEPS, new Batch(new byte[0], 0), SEAL)),
+            new Message.ChangeQuery(-6, SEAL.successor()),
+            new Message.ChangeReply(-6, true, "no"),
+            new Message.SealReached(),
+            new Message.EpochNotice(SEAL),
+            new Message.EpochStarted(SEAL, true));
+
     private final EnvelopeEncoder encoder = new EnvelopeEncoder();
     private final EnvelopeDecoder decoder = new EnvelopeDecoder(3);
 
     @Test
     void hasExampleOfEveryType() {
-        assertThat(MESSAGES.stream().<Class<?>>map(Object::getClass).distinct())
-                .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
+        Class<?>[] types = Arrays.stream(Message.class.getPermittedSubclasses())
+                .flatMap(type -> type.isSealed() ? Arrays.stream(type.getPermittedSubclasses()) : Stream.of(type))
+                .toArray(Class<?>[]::new);
+
+        assertThat(Stream.concat(MESSAGES.stream(), EPOCH_MESSAGES.stream())
+                        .<Class<?>>map(Object::getClass)
+                        .distinct())
+                .containsExactlyInAnyOrder(types);
+    }
+
+    @Test
+    void decodesLaterEpochOfAnotherSize() {
+        var envelope = new Envelope(new EpochTag(7, 3), 3, 4, EPOCH_MESSAGES);
+
+        assertThat(new EnvelopeDecoder(5).decode(encoder.encode(envelope))).isEqualTo(envelope);
+    }
+
+    /** A binary of any version must be able to read the notice that stops it. */
+    @Test
+    void keepsBytesOfNotice() {
+        var envelope = new Envelope(new EpochTag(7, 3), 0, 0, List.of(new Message.EpochNotice(SEAL)));
+
+        assertThat(HexFormat.of().formatHex(encoder.encode(envelope)))
+                .isEqualTo("030703000001" + "5d" + "02" + "c0849fc5f2a29903" + "01" + "01" + "0162" + "0168" + "03"
+                        + "01016b0176" + "0000" + "0201" + "01016304" + "010105");
     }
 
     @Test
@@ -271,8 +314,8 @@ class EnvelopeCodecTest {
     @Test
     void rejectsUnknownVersion() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> decoder.decode(new byte[] {3, 0, 0, 0}))
-                .withMessage("envelope has format version 3; this release reads versions 1 to 2");
+                .isThrownBy(() -> decoder.decode(new byte[] {4, 0, 0, 0}))
+                .withMessage("envelope has format version 4; this release reads versions 1 to 3");
     }
 
     @Test

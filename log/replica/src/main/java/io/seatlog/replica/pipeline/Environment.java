@@ -1,5 +1,6 @@
 package io.seatlog.replica.pipeline;
 
+import io.seatlog.command.Epoch;
 import io.seatlog.core.protocol.runtime.Output;
 import java.util.concurrent.Executor;
 
@@ -28,6 +29,9 @@ public interface Environment {
     default boolean hasRelayedRoute() {
         return false;
     }
+
+    /** Connects to the members of {@code epoch}, before its first message. It is not called for the first epoch. */
+    default void startEpoch(Epoch epoch) {}
 
     /** Sees each output in the step that creates it. */
     default void observeOutput(Output output) {}

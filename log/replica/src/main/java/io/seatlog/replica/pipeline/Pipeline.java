@@ -2,7 +2,9 @@ package io.seatlog.replica.pipeline;
 
 import com.google.common.base.Ticker;
 import io.seatlog.command.Batch;
+import io.seatlog.command.ChangeResult;
 import io.seatlog.command.CommandLog;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
@@ -61,7 +63,11 @@ public final class Pipeline implements CommandLog {
         log = new LogStage(environment, store, snapshotPacer, backlogBytes, this::onOutputDurable);
         backupCapture = new BackupCapture(this::getStatus, () -> protocol.addAction(this::captureIfBackupDue));
         var coreExecutor = new Executor(
-                config, stateMachine, listener, this::onExecutorOutput, environment.createDeduplicationExecutor());
+                core.getConfig(),
+                stateMachine,
+                listener,
+                this::onExecutorOutput,
+                environment.createDeduplicationExecutor());
         coreExecutor.setStoredThrough(protocol.getStatus().metrics().getOrDefault(Metric.DECIDED_WATERMARK_MICROS, 0L));
         executor = new ExecutorStage(environment, coreExecutor, backlogBytes);
         // Only a peer's or a final snapshot is urgent. A congested disk also ends SERVING, and large steps would
@@ -134,6 +140,15 @@ public final class Pipeline implements CommandLog {
     /** @param byteCount the encoded size of {@code envelope} */
     public void receiveEnvelope(int peer, Envelope envelope, int byteCount) {
         protocol.receiveEnvelope(peer, envelope, byteCount);
+    }
+
+    public Epoch getEpoch() {
+        return protocol.getEpoch();
+    }
+
+    /** See {@link ReplicaCore#requestChange}. */
+    public void requestChange(Epoch successor, Consumer<ChangeResult> listener) {
+        protocol.addAction(core -> core.requestChange(successor, listener));
     }
 
     /** See {@link ReplicaCore#startRecovery}. */

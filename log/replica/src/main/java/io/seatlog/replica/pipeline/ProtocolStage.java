@@ -1,6 +1,7 @@
 package io.seatlog.replica.pipeline;
 
 import io.seatlog.command.Batch;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
@@ -22,7 +23,6 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     record Input(int byteCount, Consumer<ReplicaCore> action) {}
 
     private final Environment environment;
-    private final ReplicaCore core;
     private final Supplier<StageDelay> stageDelay;
     private final AtomicLong backlogBytes;
     private final long maxBacklogBytes;
@@ -37,6 +37,8 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile SnapshotPriority snapshotPriority = SnapshotPriority.BACKGROUND;
     private volatile long clusterOffsetMicros;
     private volatile long syncedPosition;
+    private volatile Epoch epoch;
+    private ReplicaCore core;
     private long coreMonotonicMicros;
 
     /**
@@ -57,14 +59,15 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         this.maxBacklogBytes = maxBacklogBytes;
         this.onOutput = onOutput;
         advanceTime(ClockReading.readClocks(environment));
+        announceEpoch();
         core.start();
         clusterOffsetMicros = core.getClusterOffsetMicros();
-        publisher = new StatusPublisher(core);
+        publisher = new StatusPublisher(() -> this.core.getStatus());
         queue = new MonitoredStage<>(environment, this);
     }
 
     void submitCommands(Batch commands, boolean isRetry, Consumer<Results> listener) {
-        if (!offerInput(new Input(commands.getByteCount(), _ -> core.submit(commands, isRetry, listener)))) {
+        if (!offerInput(new Input(commands.getByteCount(), current -> current.submit(commands, isRetry, listener)))) {
             uncountedRefusals.addAndGet(commands.commandCount());
             listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.OVERLOADED));
         }
@@ -92,12 +95,12 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     void receiveEnvelope(int peer, Envelope envelope, int byteCount) {
         if (!idleHeartbeats.offerEnvelope(peer, envelope, () -> ClockReading.readClocks(environment))) {
-            offerInput(new Input(byteCount, _ -> core.receive(peer, envelope)));
+            offerInput(new Input(byteCount, current -> current.receive(peer, envelope)));
         }
     }
 
     void addExecutorOutput(ExecutorOutput output) {
-        var input = new Input(0, _ -> core.onExecutorOutput(output));
+        var input = new Input(0, current -> current.onExecutorOutput(output));
         if (output instanceof ExecutorOutput.Progress) {
             queue.addWithoutWakeup(input);
         } else {
@@ -122,6 +125,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     LogStatus getStatus() {
         return publisher.getStatus();
+    }
+
+    Epoch getEpoch() {
+        return epoch;
     }
 
     long readClusterMicros() {
@@ -167,6 +174,12 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         if (!output.isEmpty()) {
             onOutput.accept(output);
         }
+        ReplicaCore successor = core.advanceEpoch();
+        if (successor != core) {
+            core = successor;
+            announceEpoch();
+            return 0;
+        }
         long now = environment.readMonotonicMicros();
         overloadCutoffMillis = core.getOverloadCutoffMillis();
         credits = core.getCredits();
@@ -175,6 +188,13 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);
         return core.getNextDeadline() - now;
+    }
+
+    private void announceEpoch() {
+        epoch = core.getConfig().getEpoch();
+        if (epoch.number() != Epoch.FIRST_NUMBER) {
+            environment.startEpoch(epoch);
+        }
     }
 
     private boolean offerInput(Input input) {

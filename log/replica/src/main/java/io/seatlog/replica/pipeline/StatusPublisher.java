@@ -1,8 +1,8 @@
 package io.seatlog.replica.pipeline;
 
 import io.seatlog.command.LogStatus;
-import io.seatlog.core.protocol.ReplicaCore;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,14 +13,14 @@ final class StatusPublisher {
 
     private static final long INTERVAL_MICROS = 20_000;
 
-    private final ReplicaCore core;
+    private final Supplier<LogStatus> readStatus;
     private volatile LogStatus status;
     private long publishedAt;
     private List<String> loggedNotices = List.of();
 
-    StatusPublisher(ReplicaCore core) {
-        this.core = core;
-        status = core.getStatus();
+    StatusPublisher(Supplier<LogStatus> readStatus) {
+        this.readStatus = readStatus;
+        status = readStatus.get();
     }
 
     LogStatus getStatus() {
@@ -36,7 +36,7 @@ final class StatusPublisher {
 
     void publishStatus() {
         LogStatus previous = status;
-        LogStatus current = core.getStatus();
+        LogStatus current = readStatus.get();
         status = current;
         if (isLoggedTransition(previous.state(), current.state())) {
             LOGGER.info("State is {}", current.state());

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The wire format of a {@link RelayFrame}: a zero byte, a type, and the fields, big-endian. */
+/** The wire format of a {@link RelayFrame}: a zero byte, a type, and the fields, big-endian. {@link MemberRelay} uses the type's upper six bits. */
 final class RelayCodec {
     private static final byte MARKER = 0;
     private static final byte ROUTED_TYPE = 0;

@@ -1,10 +1,12 @@
 package io.seatlog.transport.relay;
 
 import io.seatlog.transport.Transport;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,15 +15,35 @@ public final class RelayTransport implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(RelayTransport.class);
 
     private final Transport direct;
-    private final Relay relay;
+    private final int self;
     private final Thread ticker;
-    private final Map<Integer, Route> relayedRoutes = new ConcurrentSkipListMap<>();
+    private volatile MemberRelay relay;
 
-    /** Takes ownership of {@code direct}. */
+    /**
+     * Takes ownership of {@code direct}.
+     *
+     * @param self the own member ID, which is at least {@code replicaCount} for a replica that was added later
+     * @param replicaCount the size of the first epoch
+     */
     public RelayTransport(Transport direct, int self, int replicaCount) {
         this.direct = direct;
-        relay = new Relay(self, replicaCount, direct::send, () -> System.nanoTime() / 1000, this::onRouteChanged);
+        this.self = self;
+        relay = new MemberRelay(
+                direct,
+                self,
+                1,
+                self < replicaCount ? IntStream.range(0, replicaCount).boxed().toList() : List.of(self));
         ticker = Thread.ofPlatform().daemon().name("transport-relay-" + self).unstarted(this::runTicks);
+    }
+
+    /** Finds routes among {@code memberIds} from now on. */
+    public void startEpoch(long epochNumber, List<Integer> memberIds) {
+        relay = new MemberRelay(direct, self, epochNumber, memberIds);
+    }
+
+    @Override
+    public void updatePeers(Map<Integer, InetSocketAddress> members, IntPredicate isRemoved) {
+        direct.updatePeers(members, isRemoved);
     }
 
     @Override
@@ -39,7 +61,7 @@ public final class RelayTransport implements Transport {
     /** Covers the first hop of the route. Each forwarder measures its own links. */
     @Override
     public long getQueueDelayMicros(int peer) {
-        return direct.getQueueDelayMicros(relay.getRoute(peer).getFirstHop());
+        return direct.getQueueDelayMicros(relay.getFirstHopId(peer));
     }
 
     public boolean hasRelayedRoute() {
@@ -47,7 +69,7 @@ public final class RelayTransport implements Transport {
     }
 
     public List<Route> listRelayedRoutes() {
-        return List.copyOf(relayedRoutes.values());
+        return relay.listRelayedRoutes();
     }
 
     @Override
@@ -69,16 +91,6 @@ public final class RelayTransport implements Transport {
             }
         } catch (InterruptedException exception) {
             LOG.debug("The transport is closed", exception);
-        }
-    }
-
-    private void onRouteChanged(Route route) {
-        if (route.isDirect()) {
-            relayedRoutes.remove(route.getDestination());
-            LOG.info("Sending to replica {} directly", route.getDestination());
-        } else {
-            relayedRoutes.put(route.getDestination(), route);
-            LOG.warn("Relaying to replica {} through replicas {}", route.getDestination(), route.listForwarders());
         }
     }
 }

@@ -72,6 +72,13 @@ public final class AdmissionController {
         retryWatcher = new RetryWatcher(retries, clock, outbox, counters);
     }
 
+    /** Takes over the load that the previous epoch has shown to fit. The held commands would otherwise count as a burst. */
+    public void continueFrom(AdmissionController previous) {
+        window.continueFrom(previous.window);
+        newCommands.continueFrom(previous.newCommands);
+        proposer.continueFrom(previous.proposer);
+    }
+
     public State getState() {
         State state = readiness.getState();
         // The table can have filled since the last update, and the next one would refuse what is admitted now.
@@ -111,22 +118,27 @@ public final class AdmissionController {
 
     /** @param isRetry whether the commands may have executed */
     public void submit(Batch commands, boolean isRetry, Consumer<Results> listener) {
+        submit(commands, isRetry, listener, clock.getMonotonicMicros());
+    }
+
+    /** @param receivedMicros the monotonic time at which the commands reached this replica */
+    public void submit(Batch commands, boolean isRetry, Consumer<Results> listener, long receivedMicros) {
         if (commands.commandCount() == 0) {
             return;
         }
         if (readiness.isLimitedOnlyByTable() && submissions.isBarrier(commands)) {
             submissions.admit(commands, listener, clock.getMonotonicMicros());
         } else if (isRetry) {
-            submitGroup(new Group(Kind.MAY_HAVE_EXECUTED, commands, listener));
+            submitGroup(new Group(Kind.MAY_HAVE_EXECUTED, commands, listener), receivedMicros);
         } else {
             // Not every caller marks its retries, but an old request ID shows one too.
             splitter.splitSubmission(commands, listener, readiness.getReserveCutoffMillis(), getRetryCutoffMillis())
-                    .forEach(this::submitGroup);
+                    .forEach(group -> submitGroup(group, receivedMicros));
         }
     }
 
-    private void submitGroup(Group group) {
-        var entry = new Entry(group.commands(), new JoinableListener(group.listener()), clock.getMonotonicMicros());
+    private void submitGroup(Group group, long receivedMicros) {
+        var entry = new Entry(group.commands(), new JoinableListener(group.listener()), receivedMicros);
         boolean hasPriority = group.kind() != Kind.NEW;
         if ((hasPriority ? getRetryCredits(group.kind() == Kind.MAY_HAVE_EXECUTED) : getCredits()) == 0) {
             refuseEntry(entry);

@@ -32,6 +32,10 @@ public final class ExecutionWindow {
         executedCounts = new long[store.getReplicaCount()];
     }
 
+    void continueFrom(ExecutionWindow previous) {
+        recentlyExecutedCount = previous.recentlyExecutedCount;
+    }
+
     /**
      * Omits the busiest coordinator. Its own {@code ProposalWindow} bounds it, and its crash must not stop the others.
      *

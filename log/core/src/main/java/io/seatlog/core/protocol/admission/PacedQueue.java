@@ -27,6 +27,10 @@ final class PacedQueue {
     private double tokens;
     private double averageRate;
 
+    void continueFrom(PacedQueue previous) {
+        averageRate = previous.averageRate;
+    }
+
     long getCommandCount() {
         return commandCount;
     }

@@ -233,6 +233,14 @@ public final class Submissions {
         }
     }
 
+    /** Calls {@link #onNotExecuted} for each instance after {@code timestamp}. */
+    public void failFlightsAfter(long timestamp) {
+        flightsByTimestamp.keySet().stream()
+                .filter(key -> key > timestamp)
+                .toList()
+                .forEach(this::onNotExecuted);
+    }
+
     boolean hasFailedCommands() {
         return !failedParts.isEmpty();
     }

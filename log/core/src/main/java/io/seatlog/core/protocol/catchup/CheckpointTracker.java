@@ -33,6 +33,17 @@ public final class CheckpointTracker {
         this.outbox = outbox;
     }
 
+    /**
+     * Takes the base of the previous epoch, unless its unfinished capture has cleared marks of the state that continues.
+     *
+     * @param hasState if false, the base only saves a download of its chunks
+     */
+    public void continueFrom(CheckpointTracker previous, boolean hasState) {
+        base = hasState && previous.isCapturing ? null : previous.base;
+        hasDamagedChunk = previous.hasDamagedChunk;
+        capturedCommandCount = previous.capturedCommandCount;
+    }
+
     public @Nullable Checkpoint getBase() {
         return base;
     }

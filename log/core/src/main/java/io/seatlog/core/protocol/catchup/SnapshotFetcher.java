@@ -301,7 +301,8 @@ public final class SnapshotFetcher {
     }
 
     public void onPackStored(CheckpointEvent.PackStored stored) {
-        unwrittenBytes -= stored.byteCount();
+        // The pack can be from an earlier epoch.
+        unwrittenBytes = Math.max(0, unwrittenBytes - stored.byteCount());
         if (source >= 0 && plan != null) {
             resumeRequests();
         }

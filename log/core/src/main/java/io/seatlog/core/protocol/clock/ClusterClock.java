@@ -100,6 +100,32 @@ public final class ClusterClock {
         jumpFilter = new ClockJumpFilter(majoritySize);
     }
 
+    /**
+     * Takes over the time of the previous epoch. The samples are taken anew, since the majority is another.
+     *
+     * @param previousIndexes by replica, its index in the previous epoch, or -1
+     */
+    public void continueClock(ClusterClock previous, int[] previousIndexes) {
+        phase = previous.phase;
+        connectMicros = previous.connectMicros;
+        monotonicMicros = previous.monotonicMicros;
+        wallOffset = previous.wallOffset;
+        wallOffsetBeforeStep = previous.wallOffsetBeforeStep;
+        offset = previous.offset;
+        abandonedOffset = previous.abandonedOffset;
+        storedTime = previous.storedTime;
+        leadOverMajority = previous.leadOverMajority;
+        disagreementCount = previous.disagreementCount;
+        adjustedAt = monotonicMicros;
+        lackedMajorityAt = monotonicMicros;
+        for (int peer = 0; peer < replicaCount; peer++) {
+            if (previousIndexes[peer] >= 0) {
+                reportedMicrosByPeer[peer] = previous.reportedMicrosByPeer[previousIndexes[peer]];
+                minRoundTripByPeer[peer] = previous.minRoundTripByPeer[previousIndexes[peer]];
+            }
+        }
+    }
+
     public void setConnectMicros(long micros) {
         connectMicros = micros;
     }

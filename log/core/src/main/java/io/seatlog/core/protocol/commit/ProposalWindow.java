@@ -29,6 +29,11 @@ final class ProposalWindow {
     private long decayedAt;
     private double stepBytes = MAX_STEP_BYTES;
 
+    void continueFrom(ProposalWindow previous) {
+        committedBytes = previous.committedBytes;
+        decayedAt = previous.decayedAt;
+    }
+
     void onProposed(int byteCount) {
         undecidedBytes += byteCount;
     }

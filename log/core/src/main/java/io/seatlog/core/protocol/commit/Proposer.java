@@ -167,6 +167,10 @@ public final class Proposer {
         return Math.max(0, clock.getMonotonicMicros() - outbox.getOldestUnsyncedTime());
     }
 
+    public void continueFrom(Proposer previous) {
+        window.continueFrom(previous.window);
+    }
+
     public void updateWindow() {
         long now = clock.getMonotonicMicros();
         long oldestAgeMicros = rounds.isEmpty() ? 0 : now - rounds.firstEntry().getValue().proposedAt;

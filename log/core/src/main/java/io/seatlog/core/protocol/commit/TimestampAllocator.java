@@ -65,6 +65,7 @@ public final class TimestampAllocator {
         this.detector = detector;
         this.clock = clock;
         this.outbox = outbox;
+        previousTimestamp = config.getEpoch().startMicros();
         previousDeps = TimestampVector.createZero(config.getReplicaCount());
     }
 

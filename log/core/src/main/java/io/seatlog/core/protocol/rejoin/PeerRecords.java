@@ -173,6 +173,12 @@ public final class PeerRecords {
         updateConfirmedLimit();
     }
 
+    /** Sets the first limit of all replicas, which follows from the epoch. It needs no confirmation, since every replica has it. */
+    void assumeLimit(long limit) {
+        Arrays.fill(limits, limit);
+        confirmedLimit = limit;
+    }
+
     void raiseLimits(TimestampVector others) {
         Arrays.setAll(limits, replica -> Math.max(limits[replica], others.get(replica)));
     }

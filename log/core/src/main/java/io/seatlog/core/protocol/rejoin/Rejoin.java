@@ -13,6 +13,7 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Interval;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.clock.ClusterClock;
@@ -94,6 +95,33 @@ public final class Rejoin {
         var zero = TimestampVector.createZero(config.getReplicaCount());
         return new MembershipState(
                 config.identity(), DiskState.CURRENT, 0, zero, zero, zero, zero, 0, StoredTime.UNKNOWN);
+    }
+
+    /**
+     * Starts in the successor of {@code seal}, in place of {@link #start}. Founding an epoch twice would forget votes. So only the
+     * incarnation that the seal names may found it, from a current log of the sealed epoch, and every other replica rejoins.
+     */
+    public void startEpoch(Rejoin previous, Seal seal) {
+        long incarnation = previous.records.getIncarnation(previous.self);
+        boolean isFounder = previous.getDiskState() == DiskState.CURRENT
+                && previous.config.getEpoch().number() + 1 == seal.successor().number()
+                && seal.founders().getOrDefault(config.membership().memberId(), -1L) == incarnation;
+        diskState = isFounder
+                ? DiskState.CURRENT
+                : previous.diskState == DiskState.LOST ? DiskState.LOST : DiskState.UNVERIFIED;
+        records.mergeIncarnations(TimestampVector.create(
+                config.getReplicaCount(),
+                index -> seal.founders().getOrDefault(config.getEpoch().getMemberId(index), 0L)));
+        records.raiseIncarnation(self, incarnation);
+        records.assumeLimit(seal.getEndMicros() + Timeouts.LIMIT_LEAD);
+        if (isFounder && previous.isVoting()) {
+            // The log continues, and the peers have already checked its position.
+            phase = Phase.LEARNING;
+            openMask = allPeersMask;
+            appendState();
+        } else {
+            start();
+        }
     }
 
     public void restoreState(MembershipState state) {

@@ -5,6 +5,7 @@ import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.ExecutorOutput.Progress;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.model.ResultSums;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.model.TimestampVector;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.runtime.Outbox;
@@ -74,6 +75,24 @@ public final class ExecutorFeed {
         isPaused = false;
         deferredDecisions.forEach(this::feedDecision);
         deferredDecisions.clear();
+    }
+
+    /** Starts the executor's next epoch, in which the state of {@code previous} continues if {@code hasState}. */
+    public void startEpoch(ExecutorFeed previous, Seal seal, boolean hasState) {
+        outbox.sendToExecutor(new ExecutorInput.StartEpoch(seal, hasState));
+        hasRestoredSnapshot = previous.hasRestoredSnapshot;
+        Progress last = previous.progress;
+        progress = new Progress(
+                hasState ? last.watermark() : 0,
+                last.executedCommandCount(),
+                0,
+                last.largestComponentSize(),
+                last.deduplicationBytes(),
+                last.resultSums());
+        if (hasState) {
+            store.adoptSnapshot(seal.getEndMicros());
+            Arrays.fill(fedThrough, seal.getEndMicros());
+        }
     }
 
     /** The instance store must hold everything that it has learned above the snapshot's watermark. */

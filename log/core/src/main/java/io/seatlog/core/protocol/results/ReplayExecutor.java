@@ -17,6 +17,7 @@ import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
@@ -26,26 +27,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes a log while it is read, and keeps only the unexecuted instances. The result is a later checkpoint. */
 public final class ReplayExecutor {
-    private final Outbox outbox;
-    private final InstanceStore store;
-    private final ExecutorFeed feed;
     private final Executor executor;
     private final CheckpointStore checkpoints;
     private final @Nullable Checkpoint base;
 
+    private CoreConfig config;
+    private Outbox outbox;
+    private InstanceStore store;
+    private ExecutorFeed feed;
     private long fedThrough;
     private boolean hasExecuted;
     private @Nullable Checkpoint sealedCheckpoint;
 
-    /** @param checkpoints its saved checkpoint is the one that the log continues */
+    /**
+     * @param firstConfig that of the first epoch
+     * @param checkpoints its saved checkpoint is the one that the log continues
+     */
     public ReplayExecutor(
-            CoreConfig config, StateMachine stateMachine, ExecutionListener listener, CheckpointStore checkpoints) {
+            CoreConfig firstConfig,
+            StateMachine stateMachine,
+            ExecutionListener listener,
+            CheckpointStore checkpoints) {
         this.checkpoints = checkpoints;
         CheckpointEvent.Saved saved = checkpoints.readSavedCheckpoint();
         base = saved == null ? null : saved.checkpoint();
-        outbox = new Outbox(config.self(), config.getReplicaCount());
-        store = new InstanceStore(config.getReplicaCount(), outbox);
-        feed = new ExecutorFeed(store, new ClusterClock(config), outbox);
+        enterEpoch(
+                base == null
+                        ? firstConfig
+                        : firstConfig.enterEpoch(base.header().epochState()));
         executor = new Executor(config, stateMachine, listener, this::onExecutorOutput);
         executor.setStoredThrough(Long.MAX_VALUE);
         if (saved != null) {
@@ -58,6 +67,15 @@ public final class ReplayExecutor {
 
     /** {@code record} must be durable, and a majority must have reached {@code executableMicros}. */
     public void replayRecord(Envelope record, long executableMicros) {
+        long epochNumber = record.epoch().number();
+        if (epochNumber > config.getEpoch().number()
+                && record.messages().getFirst() instanceof Message.EpochStarted(Seal seal, boolean hasState)
+                && hasState) {
+            startEpoch(seal);
+        }
+        if (epochNumber != config.getEpoch().number()) {
+            return;
+        }
         for (Message message : record.messages()) {
             if (!message.isLogOnly()) {
                 store.applyRecord(message);
@@ -70,10 +88,7 @@ public final class ReplayExecutor {
         long pastMicros = Math.min(executableMicros, store.getDecidedWatermark() - Timeouts.MAX_ABSTENTION_LEAD);
         if (pastMicros > fedThrough) {
             fedThrough = pastMicros;
-            hasExecuted = true;
-            feed.feedProposals(pastMicros);
-            outbox.takeOutput(0, false, _ -> false, 0).executorInputs().forEach(executor::addInput);
-            executor.executeReadyInstances();
+            executeThrough(pastMicros);
             store.truncate(feed.getProgress().watermark() - Proposal.STALENESS_BOUND_MICROS);
         }
     }
@@ -89,6 +104,35 @@ public final class ReplayExecutor {
             }
         }
         return sealedCheckpoint;
+    }
+
+    /** The replica had executed through the start, so its time has passed. Does nothing if the files no longer reach it. */
+    private void startEpoch(Seal seal) {
+        if (seal.successor().number() != config.getEpoch().number() + 1) {
+            return;
+        }
+        executeThrough(Long.MAX_VALUE);
+        if (feed.getProgress().watermark() == seal.getEndMicros()) {
+            ExecutorFeed previousFeed = feed;
+            enterEpoch(config.enterEpoch(seal));
+            feed.startEpoch(previousFeed, seal, true);
+            fedThrough = seal.getEndMicros();
+            executeThrough(fedThrough);
+        }
+    }
+
+    private void enterEpoch(CoreConfig newConfig) {
+        config = newConfig;
+        outbox = new Outbox(config.self(), config.getEpoch());
+        store = new InstanceStore(config.getReplicaCount(), config.getEpoch().startMicros(), outbox);
+        feed = new ExecutorFeed(store, new ClusterClock(config), outbox);
+    }
+
+    private void executeThrough(long timestamp) {
+        hasExecuted = true;
+        feed.feedProposals(timestamp);
+        outbox.takeOutput(0, false, _ -> false, 0).executorInputs().forEach(executor::addInput);
+        executor.executeReadyInstances();
     }
 
     private void onExecutorOutput(ExecutorOutput output) {

@@ -94,6 +94,22 @@ public final class ResultComparison {
         stateLossIncarnation = record.incarnation();
     }
 
+    /**
+     * Takes over what the previous epoch knew about the members of this one.
+     *
+     * @param previousIndexes by replica, its index in the previous epoch, or -1
+     */
+    public void continueComparison(ResultComparison previous, int[] previousIndexes) {
+        stateLossIncarnation = previous.stateLossIncarnation;
+        for (int peer = 0; peer < replicaCount; peer++) {
+            ReplicaSums dispute = previous.disputesByPeer.get(previousIndexes[peer]);
+            if (dispute != null) {
+                disputesByPeer.put(peer, new ReplicaSums(peer, dispute.incarnation(), dispute.sums()));
+            }
+        }
+        appendState();
+    }
+
     /** Keeps the last state loss and the open disputes in a log that is about to be truncated. */
     public void appendState() {
         if (stateLossIncarnation > 0) {

@@ -2,9 +2,11 @@ package io.seatlog.core.protocol.runtime;
 
 import static io.seatlog.core.message.MessageSizes.ENVELOPE_BYTES;
 
+import io.seatlog.command.Epoch;
 import io.seatlog.core.checkpoint.CheckpointTask;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.EpochTag;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.LogPosition;
@@ -24,6 +26,9 @@ public final class Outbox {
     private record Header(long incarnation, long position, int openMask, long createdAt) {}
 
     private final int self;
+    private final Epoch epoch;
+    private final EpochTag tag;
+    private final List<Output.Transmission> otherEpochTransmissions = new ArrayList<>();
     private final List<List<Message>> messagesByPeer = new ArrayList<>();
     private final List<List<Message>> bulkMessagesByPeer = new ArrayList<>();
     private final Queue<Message> ownMessages = new ArrayDeque<>();
@@ -39,8 +44,14 @@ public final class Outbox {
     private boolean isTruncationPending;
 
     public Outbox(int self, int replicaCount) {
+        this(self, Epoch.createFirst(replicaCount, 0, 0));
+    }
+
+    public Outbox(int self, Epoch epoch) {
         this.self = self;
-        for (int peer = 0; peer < replicaCount; peer++) {
+        this.epoch = epoch;
+        tag = EpochTag.createForEpoch(epoch);
+        for (int peer = 0; peer < epoch.members().size(); peer++) {
             messagesByPeer.add(new ArrayList<>());
             bulkMessagesByPeer.add(new ArrayList<>());
             earlyMessagesByPeer.add(new ArrayList<>());
@@ -56,6 +67,11 @@ public final class Outbox {
     /** A message to this replica is handled in the same step, before any other input. */
     public void send(int replica, Message message) {
         (replica == self ? ownMessages : messagesByPeer.get(replica)).add(message);
+    }
+
+    /** Sends to a replica that need not be a member of this epoch, and reveals no log position. */
+    public void sendToOtherEpoch(int memberId, List<Message> messages) {
+        otherEpochTransmissions.add(new Output.Transmission(memberId, false, new Envelope(tag, 0, 0, messages)));
     }
 
     public void sendBulk(int peer, Message message) {
@@ -132,10 +148,11 @@ public final class Outbox {
     public Output takeOutput(long incarnation, boolean canMarkPosition, IntPredicate isPeerOpen, long monotonicMicros) {
         List<Output.LogRecord> logRecords = new ArrayList<>(1);
         for (List<Message> group : MessageSizes.splitMessages(records, ENVELOPE_BYTES)) {
-            var envelope = new Envelope(incarnation, ++position, group);
+            var envelope = new Envelope(tag, incarnation, ++position, group);
             logRecords.add(new Output.LogRecord(envelope, Math.max(retainUntil, logTruncatedThrough + 1)));
         }
-        List<Output.Transmission> transmissions = new ArrayList<>();
+        List<Output.Transmission> transmissions = new ArrayList<>(otherEpochTransmissions);
+        otherEpochTransmissions.clear();
         int openMask = 0;
         for (int peer = 0; peer < messagesByPeer.size(); peer++) {
             boolean isOpen = isPeerOpen.test(peer);
@@ -147,8 +164,8 @@ public final class Outbox {
                 }
                 for (List<Message> group :
                         MessageSizes.splitMessages(messages, isBulk ? ENVELOPE_BYTES : CONSENSUS_ENVELOPE_BYTES)) {
-                    var envelope = new Envelope(incarnation, isOpen ? position : 0, group);
-                    transmissions.add(new Output.Transmission(peer, isBulk, envelope));
+                    var envelope = new Envelope(tag, incarnation, isOpen ? position : 0, group);
+                    transmissions.add(new Output.Transmission(epoch.getMemberId(peer), isBulk, envelope));
                 }
                 messages.clear();
             }
@@ -179,8 +196,8 @@ public final class Outbox {
             List<Message> messages = earlyMessagesByPeer.get(peer);
             if (!messages.isEmpty() && ((openMask & syncedHeader.openMask) >> peer & 1) != 0) {
                 for (List<Message> group : MessageSizes.splitMessages(messages, CONSENSUS_ENVELOPE_BYTES)) {
-                    var envelope = new Envelope(syncedHeader.incarnation, syncedHeader.position, group);
-                    transmissions.add(new Output.Transmission(peer, false, envelope));
+                    var envelope = new Envelope(tag, syncedHeader.incarnation, syncedHeader.position, group);
+                    transmissions.add(new Output.Transmission(epoch.getMemberId(peer), false, envelope));
                 }
             }
             messages.clear();

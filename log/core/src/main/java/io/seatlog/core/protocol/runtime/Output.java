@@ -27,7 +27,10 @@ public record Output(
         long truncateLogThrough) {
     public record LogRecord(Envelope envelope, long retainUntil) {}
 
-    /** @param isBulk whether this is catch-up traffic, which must not delay consensus */
+    /**
+     * @param peer the member ID of the receiver
+     * @param isBulk whether this is catch-up traffic, which must not delay consensus
+     */
     public record Transmission(int peer, boolean isBulk, Envelope envelope) {}
 
     /** Has the effect of message loss. */

@@ -31,11 +31,20 @@ public final class InstanceStore {
     private final List<CoordinatorLog> logs = new ArrayList<>();
     private final Outbox outbox;
     private final Queue<Instance> newlyDecided = new ArrayDeque<>();
+
+    /** Earlier timestamps belong to earlier epochs. Only their state decides them, and never a Nop. */
+    private final long epochStartMicros;
+
     private long truncatedThrough;
     private long uncachedThrough;
     private long retainedBytes;
 
     public InstanceStore(int replicaCount, Outbox outbox) {
+        this(replicaCount, 0, outbox);
+    }
+
+    public InstanceStore(int replicaCount, long epochStartMicros, Outbox outbox) {
+        this.epochStartMicros = epochStartMicros;
         this.outbox = outbox;
         for (int coordinator = 0; coordinator < replicaCount; coordinator++) {
             logs.add(new CoordinatorLog());
@@ -213,7 +222,7 @@ public final class InstanceStore {
         for (CoordinatorLog log : logs) {
             log.abstainedThrough = Math.max(log.abstainedThrough, watermark);
         }
-        truncate(watermark - Proposal.STALENESS_BOUND_MICROS);
+        truncate(Math.max(watermark - Proposal.STALENESS_BOUND_MICROS, epochStartMicros));
     }
 
     /** Frees the decoded and indexed keys up to {@code through}, which every undecided instance must cover. */
@@ -297,7 +306,8 @@ public final class InstanceStore {
         log.unlogged.remove(interval);
     }
 
-    private void applyNop(CoordinatorLog log, Interval interval) {
+    private void applyNop(CoordinatorLog log, Interval timestamps) {
+        Interval interval = timestamps.intersect(epochStartMicros, Long.MAX_VALUE);
         if (interval.isEmpty()) {
             return;
         }

@@ -1,0 +1,181 @@
+package io.seatlog.core.protocol.epoch;
+
+import io.seatlog.command.Epoch;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.message.Message.EpochNotice;
+import io.seatlog.core.message.Message.SealReached;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.Membership;
+import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Seal;
+import io.seatlog.core.protocol.clock.ClusterClock;
+import io.seatlog.core.protocol.liveness.FailureDetector;
+import io.seatlog.core.protocol.results.ExecutorFeed;
+import io.seatlog.core.protocol.runtime.Outbox;
+import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when this replica leaves its epoch, and tells the replicas that are still in an earlier one.
+ *
+ * <p>A replica that leaves withdraws its votes. So an epoch is retired only once its final state survives without them: f+1
+ * members of the next epoch have it in their files. A replica learns that from their reports, or from one that has left.
+ */
+public final class EpochRetirement {
+    /** How long the replicas that could leave wait for an unsuspected one, which would otherwise need a snapshot. */
+    private static final long PEER_GRACE_MICROS = 300_000;
+
+    /** After a notice, how long the executor may work on instances that are all decided. */
+    private static final long EXECUTION_GRACE_MICROS = 5_000_000;
+
+    /** After a notice, how long the last decisions may be in transit. */
+    private static final long DECISION_GRACE_MICROS = 500_000;
+
+    private static final long NOTICE_INTERVAL_MICROS = 50_000;
+
+    /** @param hasState whether the executor has the state at the start of the successor of {@code seal} */
+    public record Departure(Seal seal, boolean hasState) {}
+
+    private final Membership membership;
+    private final Epoch epoch;
+    private final int self;
+    private final InstanceStore store;
+    private final ExecutorFeed feed;
+    private final FailureDetector detector;
+    private final ClusterClock clock;
+    private final Outbox outbox;
+    private final Map<Integer, Long> notifiedAtById = new HashMap<>();
+
+    private @Nullable Seal closingSeal;
+    private long reachedAt;
+    private int reachedMask;
+    private @Nullable Seal noticedSeal;
+    private long noticedAt;
+
+    public EpochRetirement(
+            CoreConfig config,
+            InstanceStore store,
+            ExecutorFeed feed,
+            FailureDetector detector,
+            ClusterClock clock,
+            Outbox outbox) {
+        membership = config.membership();
+        epoch = config.getEpoch();
+        self = config.self();
+        this.store = store;
+        this.feed = feed;
+        this.detector = detector;
+        this.clock = clock;
+        this.outbox = outbox;
+    }
+
+    public void onSealed(Seal seal) {
+        closingSeal = seal;
+    }
+
+    /** Returns the last timestamp that applies, as far as this replica knows. */
+    public long getEndMicros() {
+        if (closingSeal != null) {
+            return closingSeal.getEndMicros();
+        }
+        return noticedSeal == null ? Long.MAX_VALUE : noticedSeal.getEndMicros();
+    }
+
+    public void onSealReached(int sender) {
+        reachedMask |= 1 << sender;
+    }
+
+    /** Takes an envelope of another epoch, or any envelope while this replica is a newcomer. */
+    public void onForeignEnvelope(int senderId, Envelope envelope) {
+        for (Message message : envelope.messages()) {
+            if (message instanceof EpochNotice(Seal seal)) {
+                onNotice(seal);
+                return;
+            }
+        }
+        if (envelope.epoch().number() != epoch.number() && noticedSeal == null) {
+            notifyReplica(senderId);
+        }
+    }
+
+    /** Sends this replica's epoch, which draws a notice from a later one. */
+    public void notifyReplica(int memberId) {
+        long now = clock.getMonotonicMicros();
+        if (now - notifiedAtById.getOrDefault(memberId, -NOTICE_INTERVAL_MICROS) >= NOTICE_INTERVAL_MICROS) {
+            notifiedAtById.put(memberId, now);
+            Seal seal = membership.openingSeal();
+            outbox.sendToOtherEpoch(memberId, seal == null ? List.of() : List.of(new EpochNotice(seal)));
+        }
+    }
+
+    /**
+     * Reports the final state once the executor has it.
+     *
+     * @param isRepetitionDue whether to repeat an earlier report
+     */
+    public void reportIfReached(boolean isRepetitionDue) {
+        if (!hasFinalState() || (reachedAt != 0 && !isRepetitionDue)) {
+            return;
+        }
+        if (reachedAt == 0) {
+            reachedAt = clock.getMonotonicMicros();
+            // The executor has relied on them, and so must a replay.
+            store.logAnnouncements();
+        }
+        outbox.sendToAll(new SealReached());
+    }
+
+    /** Returns null while this replica must stay in its epoch. */
+    public @Nullable Departure findDeparture() {
+        if (noticedSeal != null) {
+            boolean isNext = membership.isMember() && noticedSeal.successor().number() == epoch.number() + 1;
+            boolean hasState = isNext && hasFinalState();
+            return hasState || !isNext || clock.getMonotonicMicros() - noticedAt >= getGraceMicros(noticedSeal)
+                    ? new Departure(noticedSeal, hasState)
+                    : null;
+        }
+        return closingSeal != null && reachedAt != 0 && canRetire(closingSeal.successor())
+                ? new Departure(closingSeal, true)
+                : null;
+    }
+
+    private void onNotice(Seal seal) {
+        Epoch successor = seal.successor();
+        long knownNumber =
+                noticedSeal == null ? epoch.number() : noticedSeal.successor().number();
+        // A newcomer can hear of an epoch that precedes its first.
+        if (successor.number() > knownNumber && membership.memberId() < successor.nextMemberId()) {
+            noticedSeal = seal;
+            noticedAt = clock.getMonotonicMicros();
+            // Its sender has executed through this time, and no peer may be left to confirm it.
+            clock.setLastKnownMicros(seal.getEndMicros());
+        }
+    }
+
+    private boolean hasFinalState() {
+        return closingSeal != null && feed.getProgress().watermark() == closingSeal.getEndMicros();
+    }
+
+    private long getGraceMicros(Seal seal) {
+        long missingMicros = seal.getEndMicros() - store.getDecidedWatermark();
+        if (missingMicros <= 0) {
+            return EXECUTION_GRACE_MICROS;
+        }
+        return missingMicros <= Proposal.STALENESS_BOUND_MICROS ? DECISION_GRACE_MICROS : 0;
+    }
+
+    /** A removed replica waits for a notice, since the others may need its votes until they have left. */
+    private boolean canRetire(Epoch successor) {
+        int continuingMask = SuccessorRules.listContinuingMembers(epoch, successor).stream()
+                .mapToInt(member -> 1 << epoch.findIndex(member.id()))
+                .sum();
+        int awaitedMask = continuingMask & ~reachedMask & ~detector.getSuspectedMask();
+        return (continuingMask >> self & 1) != 0
+                && Integer.bitCount(continuingMask & reachedMask) > successor.maxFailures()
+                && (awaitedMask == 0 || clock.getMonotonicMicros() - reachedAt >= PEER_GRACE_MICROS);
+    }
+}

@@ -1,0 +1,39 @@
+package io.seatlog.core.protocol.epoch;
+
+import io.seatlog.command.Epoch;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.core.model.Membership;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the epoch to a replica's status. */
+public final class EpochStatus {
+    private EpochStatus() {}
+
+    /** @param removingEpoch the first epoch without this replica, if it has stopped for that reason */
+    public static LogStatus extendStatus(
+            LogStatus status,
+            Membership membership,
+            @Nullable Epoch removingEpoch,
+            boolean isHolding,
+            HeldSubmissions held) {
+        Map<Metric, Long> metrics = new EnumMap<>(status.metrics());
+        metrics.put(Metric.EPOCH, membership.epoch().number());
+        metrics.merge(Metric.IN_FLIGHT_COMMANDS, held.getCommandCount(), Long::sum);
+        if (removingEpoch != null) {
+            String notice = "Is no member of epoch %d. Stop it, and delete its data directory."
+                    .formatted(removingEpoch.number());
+            return new LogStatus(LogStatus.State.STOPPING, List.of(), metrics, List.of(notice));
+        }
+        if (!membership.isMember()) {
+            String notice = "Waits to hear from a member that it has been added; see docs/membership.md.";
+            return new LogStatus(status.state(), List.of(), metrics, List.of(notice));
+        }
+        return isHolding
+                ? new LogStatus(LogStatus.State.SERVING, status.suspectedReplicas(), metrics, List.of())
+                : new LogStatus(status.state(), status.suspectedReplicas(), metrics, status.notices());
+    }
+}
