@@ -85,6 +85,11 @@ final class ConsensusChecker {
         return decisions.isEmpty() ? 0 : decisions.lastKey().timestamp();
     }
 
+    /** In the order of their IDs. */
+    List<Proposal> listCommittedProposals() {
+        return decisions.keySet().stream().map(this::getProposal).toList();
+    }
+
     int countCommittedCommands() {
         return decisions.keySet().stream()
                 .mapToInt(id -> getProposal(id).batch().commandCount())

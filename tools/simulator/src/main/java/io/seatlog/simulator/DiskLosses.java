@@ -124,7 +124,7 @@ final class DiskLosses {
         return true;
     }
 
-    private static boolean isSentByVoter(Message message) {
+    static boolean isSentByVoter(Message message) {
         return message instanceof Vote
                 || message instanceof Abstain
                 || (message instanceof Heartbeat heartbeat && heartbeat.announcement() != null);

@@ -66,12 +66,16 @@ final class Network {
     private Topology healedTopology = new Topology(0);
 
     Network(Context context, Receiver receiver) {
+        this(context, context.scenario().getReplicaCount(), receiver);
+    }
+
+    /** @param count the number of machines, which includes those of later epochs */
+    Network(Context context, int count, Receiver receiver) {
         this.context = context;
         this.random = context.random();
         this.receiver = receiver;
-        int count = context.scenario().getReplicaCount();
         long maxLatency = context.scenario().maxLatencyMicros();
-        decoder = new EnvelopeDecoder(count);
+        decoder = new EnvelopeDecoder(context.scenario().getReplicaCount());
         boolean isSymmetric = random.drawBoolean(0.7);
         busyUntilNanos = new long[count];
         latencyMicros = new long[count][count];
@@ -203,7 +207,7 @@ final class Network {
     }
 
     private byte[] encodeMessages(Envelope header, List<Message> messages) {
-        return encoder.encode(new Envelope(header.incarnation(), header.position(), messages));
+        return encoder.encode(header.withMessages(messages));
     }
 
     private void transmit(int sender, int destination, byte[] bytes, long extraMicros) {

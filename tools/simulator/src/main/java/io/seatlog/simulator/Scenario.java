@@ -3,9 +3,11 @@ package io.seatlog.simulator;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
+import io.seatlog.command.EpochSupport;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.HeapBudget;
 import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.model.Membership;
 import io.seatlog.core.model.Thresholds;
 import java.util.EnumSet;
 import java.util.List;
@@ -150,10 +152,11 @@ record Scenario(
         return retentionBytes + Math.round(INSTANCE_BYTES * instancesPerMicro * (2 * SECOND + 20 * maxLatencyMicros));
     }
 
+    /** @param replica a member ID, which is at least n for a newcomer */
     CoreConfig createConfig(int replica, Lookahead lookahead, int admissionStep) {
         return new CoreConfig(
                 thresholds,
-                replica,
+                replica < getReplicaCount() ? replica : 0,
                 1000 + replica,
                 retryWindowMicros,
                 maxBatchCommands,
@@ -162,6 +165,7 @@ record Scenario(
                 new HeapBudget(retentionBytes, getMaxStoreBytes(), 256L << 20, 1L << 40, 0),
                 ADMISSION_HEADROOM,
                 admissionStep,
-                filterBits);
+                filterBits,
+                Membership.createFirst(replica, thresholds, EpochSupport.DEFAULT));
     }
 }

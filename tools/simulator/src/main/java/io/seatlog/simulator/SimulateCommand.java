@@ -68,6 +68,16 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--catalog", description = "Send commands on events and carts, and check their key access.")
     boolean hasCatalog;
 
+    @Option(
+            names = "--epochs",
+            arity = "0..1",
+            fallbackValue = "NONE",
+            paramLabel = "BUG",
+            description =
+                    "Change members and the cluster version under faults; BUG is one of ${COMPLETION-CANDIDATES}.")
+    @Nullable
+    EpochBug epochBug;
+
     @Option(names = "--planted-bug", paramLabel = "BUG", description = "One of ${COMPLETION-CANDIDATES}.")
     PlantedBug bug = PlantedBug.NONE;
 
@@ -137,6 +147,9 @@ public final class SimulateCommand implements Callable<Integer> {
     private Simulation.Result runSeed(long seed, @Nullable Consumer<String> printer) {
         if (hasCatalog) {
             return Simulation.runCatalogSeed(seed, CatalogBug.NONE, printer);
+        }
+        if (epochBug != null) {
+            return EpochSimulation.runSeed(seed, epochBug, printer);
         }
         return faultSchedule == null
                 ? Simulation.runSeed(seed, bug, printer)

@@ -1,0 +1,98 @@
+package io.seatlog.simulator;
+
+import io.seatlog.command.EpochSupport;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.DiskState;
+import io.seatlog.core.model.Membership;
+import io.seatlog.core.model.Proposal;
+import java.util.function.IntConsumer;
+
+/** Shows the checkers everything that a replica of any epoch makes durable or reveals, and reports the steps of a seal. */
+final class EpochObserver {
+    /** What the simulation counts. The first four are the steps of a seal, at which it prefers to inject faults. */
+    enum Event {
+        SEAL_PROPOSED,
+        SEAL_REACHED,
+        START_APPENDED,
+        START_SYNCED,
+        FOUNDED,
+        STARTED_WITHOUT_FOUNDING,
+        STARTED_WITHOUT_STATE,
+        CHANGE_COMMITTED,
+        CHANGE_REFUSED,
+        CHANGE_LOST_RACE,
+        CHANGE_UNKNOWN,
+        OLD_BINARY_STOPPED,
+        REMOVED_MEMBER_RETURNED
+    }
+
+    final Coverage coverage = new Coverage();
+    final History history;
+    final ExecutionChecker executions;
+    final EpochChecker epochs;
+    final EpochBugInjector bugs;
+
+    /** The hosts that may have lost records, and have not voted in the latest epoch since. */
+    int lostMask;
+
+    private final Context context;
+    private IntConsumer stepListener = _ -> {};
+    private int reachedMask;
+
+    EpochObserver(Context context, EpochBug bug) {
+        this.context = context;
+        history = new History(context);
+        executions = new ExecutionChecker(context, history, PlantedBug.NONE);
+        epochs = new EpochChecker(Membership.createFirst(0, context.scenario().thresholds(), EpochSupport.DEFAULT)
+                .epoch());
+        bugs = new EpochBugInjector(bug, epochs);
+    }
+
+    /** @param listener receives the ID of the member that has taken a step */
+    void setStepListener(IntConsumer listener) {
+        stepListener = listener;
+    }
+
+    void onRecordAppended(Machine host, Envelope record) {
+        if (record.messages().getFirst() instanceof Message.EpochStarted) {
+            reportStep(host, Event.START_APPENDED);
+        }
+    }
+
+    void onRecordSynced(Machine host, Envelope record) {
+        context.trace().printMessages(() -> "R" + host.index + " syncs #" + record.position(), record.messages());
+        epochs.onRecordSynced(host.index, record);
+        host.onRecordSynced(record);
+        for (Message message : record.messages()) {
+            if (message instanceof Message.Payload(Proposal proposal) && proposal.seal() != null) {
+                reportStep(host, Event.SEAL_PROPOSED);
+            }
+        }
+        if (record.messages().getFirst() instanceof Message.EpochStarted started) {
+            boolean isFounder = record.messages().get(1) instanceof Message.MembershipState state
+                    && state.diskState() == DiskState.CURRENT;
+            coverage.addCount(isFounder ? Event.FOUNDED : Event.STARTED_WITHOUT_FOUNDING, 1);
+            coverage.addCount(Event.STARTED_WITHOUT_STATE, started.hasState() ? 0 : 1);
+            reachedMask &= ~(1 << host.index);
+            reportStep(host, Event.START_SYNCED);
+        }
+    }
+
+    void onEnvelopeSent(Machine host, Envelope envelope) {
+        epochs.onEnvelopeSent(host.index, envelope);
+        if (envelope.epoch().number() == epochs.getLatestEpoch().number() && EpochChecker.isSentByVoter(envelope)) {
+            lostMask &= ~(1 << host.index);
+        }
+        if ((reachedMask >> host.index & 1) == 0
+                && envelope.messages().stream().anyMatch(Message.SealReached.class::isInstance)) {
+            reachedMask |= 1 << host.index;
+            reportStep(host, Event.SEAL_REACHED);
+        }
+    }
+
+    private void reportStep(Machine host, Event step) {
+        coverage.addCount(step, 1);
+        stepListener.accept(host.index);
+    }
+}

@@ -1,0 +1,279 @@
+package io.seatlog.simulator;
+
+import io.seatlog.command.Batch;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.Epoch;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Results;
+import io.seatlog.command.chunk.ChunkStore.WritePace;
+import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointStore;
+import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.execution.ExecutorInput;
+import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.message.Envelope;
+import io.seatlog.core.message.EnvelopeDecoder;
+import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.InstanceId;
+import io.seatlog.core.model.LogPosition;
+import io.seatlog.core.model.Seal;
+import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.replica.ReplicaStorage;
+import io.seatlog.replica.pipeline.DurableStore;
+import io.seatlog.replica.pipeline.Environment;
+import io.seatlog.replica.pipeline.Pipeline;
+import io.seatlog.replica.pipeline.Stage;
+import io.seatlog.replica.pipeline.StageQueue;
+import io.seatlog.seats.SeatInventory;
+import io.seatlog.storage.SnapshotStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a replica whose epoch can change: the production pipeline on simulated threads, clocks and links. */
+final class EpochProcess implements Environment, History.Target {
+    final SeatInventory inventory;
+    final Pipeline pipeline;
+
+    private final Machine host;
+    private final EpochObserver observer;
+    private final Network network;
+    private final Context context;
+    private final EnvelopeDecoder decoder;
+    private final BottleneckCosts bottleneckCosts;
+    private final List<SimulatedThread<?>> threads = new ArrayList<>();
+    private final Queue<Snapshot> queuedSnapshots = new ArrayDeque<>();
+    private final ObservingListener listener;
+    private final long monotonicOriginMicros;
+
+    /** That of the last input that was released to the executor. */
+    private Epoch inputEpoch;
+
+    private boolean isStopped;
+
+    EpochProcess(Machine host, CoreConfig config, EpochObserver observer, Network network) {
+        this.host = host;
+        this.observer = observer;
+        this.network = network;
+        context = host.context;
+        Scenario scenario = context.scenario();
+        host.printEvent("starts with lookahead " + config.lookahead());
+        decoder = new EnvelopeDecoder(scenario.getReplicaCount());
+        bottleneckCosts = new BottleneckCosts(host);
+        inventory = new SeatInventory(scenario.seatCount());
+        ReplicaStorage storage = ReplicaStorage.open(
+                host.disk,
+                host,
+                config,
+                scenario.segmentBytes(),
+                context.random().drawLong(),
+                inventory,
+                new ObservingListener(config.getEpoch(), () -> readSnapshot(config)));
+        inputEpoch = storage.core().getConfig().getEpoch();
+        Seal openingSeal = storage.core().getConfig().membership().openingSeal();
+        if (openingSeal != null) {
+            // A sync that fails can still have written the record.
+            observer.epochs.checkStart(host.index, openingSeal);
+        }
+        listener = new ObservingListener(config.getEpoch(), queuedSnapshots::remove);
+        monotonicOriginMicros = host.getWallMicros() - context.getTime();
+        pipeline = new Pipeline(this, config, storage.core(), new UnthrottledStore(storage), inventory, listener);
+        threads.forEach(SimulatedThread::wakeUp);
+    }
+
+    LogStatus getStatus() {
+        return pipeline.getStatus();
+    }
+
+    long getMetric(Metric metric) {
+        return getStatus().metrics().getOrDefault(metric, 0L);
+    }
+
+    int getExecutedCount() {
+        return listener.view.getExecutedCount();
+    }
+
+    /** Stalls or resumes some of the threads. */
+    void setStalled(int threadMask, boolean isStalled) {
+        for (int index = 0; index < threads.size(); index++) {
+            if ((threadMask >> index & 1) != 0) {
+                threads.get(index).setStalled(isStalled);
+            }
+        }
+    }
+
+    void receivePacket(int senderId, byte[] packet) {
+        Envelope envelope = decoder.decode(packet);
+        context.trace()
+                .printMessages(
+                        () -> "R" + senderId + "->R" + host.index + " e"
+                                + envelope.epoch().number(),
+                        envelope.messages());
+        observer.bugs.deliverEnvelope(senderId, envelope, host.index, pipeline, packet.length);
+    }
+
+    void stop() {
+        isStopped = true;
+        threads.forEach(SimulatedThread::stop);
+        observer.coverage.addCount(Metric.SNAPSHOTS_INSTALLED_TOTAL, getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL));
+    }
+
+    @Override
+    public boolean isStopped() {
+        return isStopped;
+    }
+
+    @Override
+    public CommandLog getLog() {
+        return pipeline;
+    }
+
+    @Override
+    public void submitCommands(Batch commands, Consumer<Results> resultListener) {
+        pipeline.submit(commands, resultListener);
+    }
+
+    @Override
+    public <T> StageQueue<T> scheduleStage(Stage<T> stage) {
+        var thread = new SimulatedThread<>(context, host, stage, bottleneckCosts);
+        threads.add(thread);
+        return thread;
+    }
+
+    @Override
+    public Executor createDeduplicationExecutor() {
+        return Runnable::run;
+    }
+
+    @Override
+    public long readMonotonicMicros() {
+        return monotonicOriginMicros + context.getTime();
+    }
+
+    @Override
+    public long readWallMicros() {
+        return host.getWallMicros();
+    }
+
+    @Override
+    public void sendMessage(Output.Transmission transmission, byte[] message) {
+        if (!isStopped) {
+            observer.onEnvelopeSent(host, transmission.envelope());
+            network.sendPacket(host.index, transmission.peer(), transmission.isBulk(), message);
+        }
+    }
+
+    @Override
+    public void observeOutput(Output output) {
+        ResultComparisonChecker.checkNoAlarm(host.index, pipeline.getStatus());
+    }
+
+    @Override
+    public void observeDurableOutput(Output output) {
+        for (ExecutorInput input : output.executorInputs()) {
+            if (input instanceof ExecutorInput.StartEpoch start) {
+                inputEpoch = start.seal().successor();
+            } else if (input instanceof ExecutorInput.RestoreSnapshot(Snapshot snapshot)) {
+                queuedSnapshots.add(snapshot);
+            }
+            observer.epochs.onExecutorInput(host.index, inputEpoch, input);
+        }
+        observer.bugs.rewriteExecutorInputs(host.index, output.executorInputs());
+    }
+
+    private Snapshot readSnapshot(CoreConfig config) {
+        var store = new SnapshotStore(host.disk.copy(), config.identity());
+        return Objects.requireNonNull(new CheckpointStore(store, store.readRoots(), 0).readSavedCheckpoint())
+                .snapshot();
+    }
+
+    /** Gives the {@link ExecutionChecker} member IDs in place of indexes. */
+    private final class ObservingListener implements ExecutionListener {
+        final ExecutionChecker.ReplicaView view;
+        private Epoch epoch;
+
+        ObservingListener(Epoch firstEpoch, Supplier<Snapshot> getRestoredSnapshot) {
+            epoch = firstEpoch;
+            view = observer.executions.createView(host.index, () -> replaceIndexes(getRestoredSnapshot.get()));
+        }
+
+        @Override
+        public void onEpochStarted(Epoch newEpoch) {
+            epoch = newEpoch;
+        }
+
+        @Override
+        public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
+            observer.epochs.onExecuted(host.index, epoch, timestampMicros);
+            view.onExecuted(epoch.getMemberId(coordinator), timestampMicros, batch, results);
+        }
+
+        @Override
+        public void onWatermarkAdvanced(long watermarkMicros) {
+            observer.epochs.onExecuted(host.index, epoch, watermarkMicros);
+        }
+
+        @Override
+        public void onSnapshotRestored(long watermarkMicros, long horizonMicros) {
+            view.onSnapshotRestored(watermarkMicros, horizonMicros);
+        }
+
+        private Snapshot replaceIndexes(Snapshot snapshot) {
+            var executed = new TreeMap<InstanceId, BitSet>();
+            snapshot.executedCommands()
+                    .forEach((id, indexes) ->
+                            executed.put(new InstanceId(epoch.getMemberId(id.coordinator()), id.timestamp()), indexes));
+            return new Snapshot(snapshot.watermark(), executed, List.of());
+        }
+    }
+
+    /** Shows the checkers what is synced. Nothing can block in virtual time, so there is no throttle. */
+    private final class UnthrottledStore implements DurableStore {
+        private final DurableStore store;
+        private final List<Envelope> unsyncedRecords = new ArrayList<>();
+
+        UnthrottledStore(DurableStore store) {
+            this.store = store;
+        }
+
+        @Override
+        public void appendRecord(Output.LogRecord record, byte[] bytes) {
+            context.trace().hashBytes(bytes);
+            store.appendRecord(record, bytes);
+            unsyncedRecords.add(record.envelope());
+            observer.onRecordAppended(host, record.envelope());
+        }
+
+        @Override
+        public void syncLog() {
+            store.syncLog();
+            unsyncedRecords.forEach(record -> observer.onRecordSynced(host, record));
+            unsyncedRecords.clear();
+        }
+
+        @Override
+        public void truncateLog(long through) {
+            store.truncateLog(through);
+        }
+
+        @Override
+        public void writeMarker(LogPosition position) {
+            store.writeMarker(position);
+        }
+
+        @Override
+        public @Nullable CheckpointEvent runCheckpointTask(CheckpointTask task, WritePace pace) {
+            return store.runCheckpointTask(task, new WritePace(pace.isUrgent(), () -> {}));
+        }
+    }
+}

@@ -1,0 +1,359 @@
+package io.seatlog.simulator;
+
+import static io.seatlog.simulator.Scheduler.MILLISECOND;
+import static io.seatlog.simulator.Scheduler.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.command.ChangeResult;
+import io.seatlog.command.Epoch;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Member;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.core.message.Message;
+import io.seatlog.core.model.Lookahead;
+import io.seatlog.core.model.Thresholds;
+import io.seatlog.simulator.Network.Effect;
+import io.seatlog.simulator.Network.Impairment;
+import io.seatlog.simulator.Violation.Property;
+import io.seatlog.storage.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of members and version under load, over round trips of 200 ms. The checkers of the sweep apply too. */
+@SuppressWarnings("NullAway.Init") // runScript sets the fields
+class EpochChangeTest {
+    private EpochSimulation simulation;
+    private EpochCluster cluster;
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 40 * MILLISECOND, 150 * MILLISECOND})
+    void onlyOneOfTwoConcurrentChangesTakesEffect(long gapMicros) {
+        runScript(5, () -> {
+            List<ChangeResult> results = new ArrayList<>();
+            simulation.operator.requestChange(getHost(0), planMembers(0, 1, 2, 3), results::add);
+            advanceTime(gapMicros);
+            simulation.operator.requestChange(getHost(1), planMembers(0, 1, 2, 4), results::add);
+            waitUntil(() -> results.size() == 2 && getEpoch().number() == 2);
+
+            assertThat(results)
+                    .containsExactlyInAnyOrder(
+                            new ChangeResult.Committed(getEpoch()),
+                            new ChangeResult.Refused("another change was decided first"));
+        });
+    }
+
+    @Test
+    void isolatedReplicaCannotRemoveItsPeers() {
+        runScript(3, () -> {
+            isolateHost(0, 15 * SECOND);
+
+            assertThat(requestChange(0, planMembers(0))).isEqualTo(new ChangeResult.Unknown());
+
+            assertThat(getProcess(0).pipeline.getEpoch().number()).isEqualTo(1);
+            assertThat(getProcess(0).getStatus().state()).isEqualTo(LogStatus.State.NO_QUORUM);
+        });
+    }
+
+    @Test
+    void refusesChangeThatWouldLeaveNoQuorum() {
+        runScript(3, () -> {
+            assertThat(requestChange(0, planMembers(0, 3, 4)).toString())
+                    .contains("no quorum would be left: 3 members need 2 votes, but only 1 of them are members now");
+            getHost(2).stopProcess();
+            assertThat(requestChange(0, planMembers(0, 1, 2, 3, 4)).toString())
+                    .contains("the next epoch needs 3 votes, but these members do not serve: member-2");
+            getHost(2).startProcess();
+        });
+    }
+
+    @Test
+    void idOfRemovedMemberStaysUsedAfterCompaction() {
+        runScript(4, () -> {
+            changeEpoch(planMembers(0, 1, 2));
+            advanceTime(5 * SECOND);
+            cluster.listMembers().forEach(EpochHost::stopProcess);
+            cluster.listMembers().forEach(EpochHost::startProcess);
+            waitUntil(simulation::areAllMembersServing);
+
+            assertThat(requestChange(0, planMembers(0, 1, 2, 3)))
+                    .isEqualTo(
+                            new ChangeResult.Refused("member-3 has the ID 3 of a removed member, expected at least 4"));
+        });
+    }
+
+    @Test
+    void removedMemberWithOldDiskStaysRemovedAndWipedMemberLearnsTheEpoch() {
+        runScript(3, () -> {
+            SimulatedDisk oldDisk = getHost(2).disk.copy();
+            changeEpoch(planMembers(0, 1, 3));
+            changeEpoch(getEpoch().createSuccessor());
+
+            assertThat(simulation.faults.replaceDisk(getHost(2), oldDisk)).isTrue();
+            assertThat(simulation.faults.replaceDisk(getHost(1), new SimulatedDisk(1)))
+                    .isTrue();
+            getHost(2).cutPower();
+            getHost(2).startProcess();
+            getHost(1).startProcess();
+            waitUntil(simulation::areAllMembersServing);
+
+            assertThat(getProcess(1).pipeline.getEpoch()).isEqualTo(getEpoch());
+            assertThat(getProcess(2).getStatus().notices())
+                    .containsExactly("Is no member of epoch 3. Stop it, and delete its data directory.");
+        });
+    }
+
+    @Test
+    void memberThatSleepsThroughTwoChangesRejoins() {
+        runScript(5, () -> {
+            getHost(4).stopProcess();
+            advanceTime(SECOND);
+            for (int number = 2; number <= 3; number++) {
+                assertThat(requestChange(0, getEpoch().createSuccessor())).isInstanceOf(ChangeResult.Committed.class);
+                advanceTime(3 * SECOND);
+            }
+            getHost(4).startProcess();
+            waitUntil(simulation::areAllMembersServing);
+
+            assertThat(getProcess(4).getMetric(Metric.EPOCH)).isEqualTo(3);
+        });
+    }
+
+    @Test
+    void allMembersRestartBeforeTheFirstSnapshotOfAnEpoch() {
+        runScript(3, () -> {
+            requestChange(0, getEpoch().createSuccessor());
+            waitUntil(() -> cluster.allMembersMatch(
+                    process -> process.pipeline.getEpoch().number() == 2));
+            advanceTime(10 * MILLISECOND);
+            cluster.hosts.forEach(EpochHost::stopProcess);
+            cluster.hosts.forEach(EpochHost::startProcess);
+            waitUntil(simulation::areAllMembersServing);
+
+            assertThat(cluster.listMembers())
+                    .allMatch(host -> getProcess(host.index).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) == 0);
+        });
+    }
+
+    @Test
+    void versionRisesOnlyIfEveryMemberSupportsItAndNeverFalls() {
+        runScript(3, () -> {
+            installBinary(0, 2);
+            installBinary(1, 2);
+            Epoch upgraded = getEpoch().createSuccessor().withClusterVersion(2);
+            assertThat(requestChange(0, upgraded).toString())
+                    .contains("member-2 objects: its binary supports cluster versions up to 1, not 2");
+            getHost(2).stopProcess();
+            assertThat(requestChange(0, upgraded).toString()).contains("these do not answer: member-2");
+
+            installBinary(2, 2);
+            changeEpoch(upgraded);
+
+            assertThat(requestChange(0, getEpoch().createSuccessor().withClusterVersion(1)))
+                    .isEqualTo(new ChangeResult.Refused("the cluster version is 2, and cannot go back to 1"));
+        });
+    }
+
+    @Test
+    void oldBinaryThatStartsDuringTheFinalizationStopsBeforeItVotes() {
+        runScript(3, () -> {
+            cluster.hosts.forEach(host -> installBinary(host.index, 2));
+            requestChange(0, getEpoch().createSuccessor().withClusterVersion(2));
+            getHost(2).stopProcess();
+            getHost(2).maxClusterVersion = 1;
+            getHost(2).startProcess();
+
+            waitUntil(() -> getHost(2).isTooOld);
+            assertThat(cluster.epochs.hasVoted(2, getEpoch())).isFalse();
+
+            installBinary(2, 2);
+            getHost(2).stopProcess();
+            getHost(2).maxClusterVersion = 1;
+            getHost(2).startProcess();
+            assertThat(getHost(2).isTooOld).as("stops at once on its own files").isTrue();
+            installBinary(2, 2);
+        });
+    }
+
+    @Test
+    void newcomerTakesTheVersionOfTheClusterAndNotOfItsBinary() {
+        runScript(3, () -> {
+            cluster.addHost().maxClusterVersion = 7;
+            changeEpoch(planMembers(0, 1, 2, 3));
+            installBinary(3, 7);
+
+            assertThat(getProcess(3).pipeline.getEpoch().clusterVersion()).isEqualTo(1);
+        });
+    }
+
+    @Test
+    void everyCommandOfAContinuingMemberExecutesWithinTheTargetDelay() {
+        runScript(3, () -> {
+            var latencies = new LongSummaryStatistics();
+            List<Outcome> outcomes = new ArrayList<>();
+            boolean[] isStopped = {false};
+            repeatProbes(latencies, outcomes, () -> isStopped[0]);
+
+            changeEpoch(planMembers(0, 1, 2, 3, 4));
+            changeEpoch(planMembers(0, 1, 3, 4, 5));
+            changeEpoch(planMembers(0, 1, 5));
+            isStopped[0] = true;
+            advanceTime(2 * SECOND);
+
+            assertThat(outcomes).hasSizeGreaterThan(1000).containsOnly(Outcome.EXECUTED);
+            assertThat(latencies.getMax()).isLessThan(1500 * MILLISECOND);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FOUNDING_TWICE, 'FOUNDING: R1 founds epoch 2, in which it has voted'",
+        "RETURNING_MEMBER, 'starts, but the lowest committed seal is'",
+        "IGNORED_SEAL, 'SEAL: R0 applies'",
+        "EARLY_RETIREMENT, 'retires epoch 1, whose final state only 1 members'"
+    })
+    void checksFindThePlantedBug(EpochBug bug, String expectedOutcome) {
+        Simulation.Result result = runWithBug(3, bug, () -> {
+            getHost(2).stopProcess();
+            advanceTime(SECOND);
+            simulation.operator.requestChange(getHost(1), planMembers(0, 1, 3), _ -> {});
+            advanceTime(4 * SECOND);
+            getHost(3).startProcess();
+            getHost(2).startProcess();
+            waitUntil(simulation::areAllMembersServing);
+            simulation.faults.replaceDisk(getHost(1), new SimulatedDisk(1));
+            cluster.observer.bugs.onDiskWiped(getHost(1), getHost(1).createConfig(Lookahead.AUTO));
+            getHost(1).startProcess();
+        });
+
+        assertThat(result.describeOutcome()).contains(expectedOutcome);
+    }
+
+    @Test
+    void seedDeterminesTheRun() {
+        Runnable script = () -> changeEpoch(planMembers(0, 1));
+
+        assertThat(runWithBug(3, EpochBug.NONE, script).traceHash())
+                .isEqualTo(runWithBug(3, EpochBug.NONE, script).traceHash());
+    }
+
+    private void repeatProbes(LongSummaryStatistics latencies, List<Outcome> outcomes, BooleanSupplier isStopped) {
+        if (!isStopped.getAsBoolean()) {
+            for (int memberId = 0; memberId < 2; memberId++) {
+                simulation.submitRequests(getHost(memberId), List.of(simulation.createRequest()), (request, reply) -> {
+                    outcomes.add(reply.outcome());
+                    latencies.accept(cluster.context.getTime() - request.submittedAt);
+                });
+            }
+            cluster.context.scheduler().schedule(30 * MILLISECOND, () -> repeatProbes(latencies, outcomes, isStopped));
+        }
+    }
+
+    private void runScript(int replicaCount, Runnable script) {
+        Simulation.Result result = runWithBug(replicaCount, EpochBug.NONE, script);
+        assertThat(result.violation()).as(result.describeOutcome()).isNull();
+    }
+
+    private Simulation.Result runWithBug(int replicaCount, EpochBug bug, Runnable script) {
+        var scenario = new Scenario(
+                Thresholds.createDefault(replicaCount),
+                200,
+                8192,
+                List.of(Lookahead.AUTO),
+                60 * SECOND,
+                2 * SECOND,
+                256L << 20,
+                8192,
+                10,
+                50 * MILLISECOND,
+                2,
+                100 * MILLISECOND,
+                2 * MILLISECOND,
+                MILLISECOND,
+                Set.of(),
+                SECOND,
+                0,
+                Scenario.ClockFaults.SKEW,
+                false,
+                false,
+                false);
+        return EpochSimulation.runScript(1, scenario, new SeededRandom(1), bug, null, started -> {
+            simulation = started;
+            cluster = started.cluster;
+            cluster.network.setLatencies((_, _) -> 100 * MILLISECOND);
+            cluster.hosts.forEach(EpochHost::startProcess);
+            simulation.startLoad();
+            waitUntil(simulation::areAllMembersServing);
+            advanceTime(SECOND);
+            script.run();
+        });
+    }
+
+    private Epoch planMembers(int... memberIds) {
+        Thresholds thresholds = Thresholds.createDefault(memberIds.length);
+        return getEpoch()
+                .createSuccessor()
+                .withMembers(
+                        Arrays.stream(memberIds).mapToObj(Member::new).toList(),
+                        thresholds.maxFailures(),
+                        thresholds.maxFastPathFailures());
+    }
+
+    private ChangeResult requestChange(int memberId, Epoch successor) {
+        List<ChangeResult> results = new ArrayList<>();
+        simulation.operator.requestChange(getHost(memberId), successor, results::add);
+        waitUntil(() -> !results.isEmpty());
+        return results.getFirst();
+    }
+
+    /** Returns once all members of {@code successor} serve. */
+    private void changeEpoch(Epoch successor) {
+        assertThat(requestChange(0, successor)).isInstanceOf(ChangeResult.Committed.class);
+        waitUntil(() -> getEpoch().number() == successor.number());
+        advanceTime(SECOND);
+        cluster.listMembers().forEach(EpochHost::startProcess);
+        waitUntil(simulation::areAllMembersServing);
+    }
+
+    private void installBinary(int memberId, int maxClusterVersion) {
+        getHost(memberId).stopProcess();
+        getHost(memberId).maxClusterVersion = maxClusterVersion;
+        getHost(memberId).startProcess();
+        waitUntil(simulation::areAllMembersServing);
+    }
+
+    private void isolateHost(int memberId, long durationMicros) {
+        int mask = 1 << memberId;
+        cluster.network.addImpairment(new Impairment(Effect.DROP, mask, ~mask, Message.class, 1, 0), durationMicros);
+        cluster.network.addImpairment(new Impairment(Effect.DROP, ~mask, mask, Message.class, 1, 0), durationMicros);
+    }
+
+    private Epoch getEpoch() {
+        return cluster.epochs.getLatestEpoch();
+    }
+
+    private EpochHost getHost(int memberId) {
+        return cluster.hosts.get(memberId);
+    }
+
+    private EpochProcess getProcess(int memberId) {
+        return Objects.requireNonNull(getHost(memberId).getProcess());
+    }
+
+    private void advanceTime(long micros) {
+        cluster.context.scheduler().advanceTime(micros);
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        simulation.waitUntil(condition, 30 * SECOND, Property.PROGRESS, "the script still waits");
+    }
+}

@@ -1,0 +1,18 @@
+package io.seatlog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.simulator.EpochObserver.Event;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EpochSweepTest {
+    @Test
+    void firstSeedsPassAndReachEveryStep() {
+        Sweep sweep = Sweep.runSeeds(1, 12, seed -> EpochSimulation.runSeed(seed, EpochBug.NONE, null), 2, 1);
+
+        assertThat(sweep.getFailures()).map(Simulation.Result::describeOutcome).isEmpty();
+        assertThat(List.of(Event.FOUNDED, Event.STARTED_WITHOUT_FOUNDING, Event.STARTED_WITHOUT_STATE))
+                .allMatch(event -> sweep.getCoverage().getCounts().getOrDefault(event, 0L) > 0);
+    }
+}
