@@ -32,6 +32,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Emulating the WAN on datagrams](datagram-emulation.md)
 - [Layout of the deduplication table](deduplication-table.md)
 - [Sending past a slow sync](early-messages.md)
+- [Changing members without stopping](epochs.md)
 - [A feed cursor that works on any replica](feed-cursor.md)
 - [Threads and encoding in the front end](front-end-threading.md)
 - [Hedging and credits in the client](hedging.md)

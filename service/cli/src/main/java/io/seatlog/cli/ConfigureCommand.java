@@ -86,10 +86,7 @@ final class ConfigureCommand implements Callable<Integer> {
         for (String member : members) {
             String[] parts = member.split("=", 2);
             checkArgument(parts.length == 2, "replica is '%s', expected NAME=HOST", member);
-            long offset = replicas.stream()
-                    .filter(replica -> replica.host().equalsIgnoreCase(parts[1]))
-                    .count();
-            replicas.add(PortLayout.createReplica(parts[0], parts[1], basePort + (int) offset));
+            replicas.add(PortLayout.createReplicaBeside(replicas, parts[0], parts[1], basePort));
         }
         return replicas;
     }

@@ -41,6 +41,8 @@ public final class SeatlogCommand {
             WatchCommand.class,
             OwnerCommand.class,
             StatusCommand.class,
+            MemberCommand.class,
+            UpgradeCommand.class,
             BackupCommand.class,
             VerifyBackupCommand.class,
             ExportBackupCommand.class,

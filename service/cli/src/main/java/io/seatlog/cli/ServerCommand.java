@@ -94,7 +94,7 @@ final class ServerCommand implements Callable<Integer> {
         }
     }
 
-    /** The other log lines name peers by index. */
+    /** The other log lines name peers by member ID. */
     private void logIdentity(ClusterConfig config, String name) {
         Logger log = LoggerFactory.getLogger(ServerCommand.class);
         ReplicaConfig self = config.getReplica(name);
@@ -113,7 +113,7 @@ final class ServerCommand implements Callable<Integer> {
                 "Cluster {} has the replicas {}",
                 config.clusterId(),
                 config.getReplicaNames().stream()
-                        .map(peer -> config.getReplicaIndex(peer) + "=" + peer)
+                        .map(peer -> config.getMemberId(peer) + "=" + peer)
                         .toList());
     }
 }

@@ -55,7 +55,7 @@ class DocumentedCommandsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"../README.md", "cli.md", "deployment.md", "feed.md", "operations.md"})
+    @ValueSource(strings = {"../README.md", "cli.md", "deployment.md", "feed.md", "membership.md", "operations.md"})
     void commandLinesHaveValidOptions(String page) throws IOException {
         List<String> commandLines = COMMAND_LINE
                 .matcher(String.join("", Manual.readBlocks(page, "sh|console")))

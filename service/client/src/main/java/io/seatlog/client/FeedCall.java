@@ -1,6 +1,7 @@
 package io.seatlog.client;
 
 import io.grpc.CallOptions;
+import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -51,6 +52,10 @@ final class FeedCall implements AutoCloseable {
         call.sendMessage(request);
         call.halfClose();
         call.request(1);
+    }
+
+    Channel getChannel() {
+        return channel;
     }
 
     /**

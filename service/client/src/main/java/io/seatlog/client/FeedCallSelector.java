@@ -18,6 +18,7 @@ final class FeedCallSelector {
     private static final int MAX_ATTEMPT_TIMEOUTS_PER_CALL = 5;
 
     private final ClientOptions options;
+    private final EndpointSlots slots;
     private final EventLoopGroup loopGroup;
     private final Map<Integer, FeedCall> callsByEndpoint = new HashMap<>();
     private final Map<FeedCall, Long> attemptStartNanos = new LinkedHashMap<>();
@@ -25,6 +26,7 @@ final class FeedCallSelector {
 
     FeedCallSelector(ClientOptions options, EventLoopGroup loopGroup) {
         this.options = options;
+        slots = new EndpointSlots(options.endpoints());
         this.loopGroup = loopGroup;
     }
 
@@ -47,8 +49,8 @@ final class FeedCallSelector {
             call = null;
         }
         if (call == null) {
-            var channel = ChannelFactory.createChannel(
-                    options.endpoints().get(endpointIndex), options.credentials(), loopGroup.next());
+            Endpoint endpoint = slots.getEndpoint(endpointIndex);
+            var channel = ChannelFactory.createChannel(endpoint, options.credentials(), loopGroup.next());
             call = new FeedCall(endpointIndex, channel, request, callEvents::release);
             callsByEndpoint.put(endpointIndex, call);
         }
@@ -71,6 +73,9 @@ final class FeedCallSelector {
                 .orElse(null);
         if (call != null) {
             callsByEndpoint.remove(call.endpointIndex);
+            if (options.endpoints().size() > 1) {
+                slots.queryMembersIfDue(slots.getEndpoint(call.endpointIndex), call.getChannel());
+            }
             closeCalls();
         }
         return call;

@@ -16,6 +16,7 @@ import java.lang.System.Logger.Level;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC channel to one replica, with the emulated delay of its endpoint. Confined to the event loop. */
@@ -25,22 +26,39 @@ final class GrpcChannel implements ReplicaChannel {
     /** A stream takes no further batch while this much waits for the socket or the flow control window. */
     private static final int MAX_UNSENT_BYTES = 4 << 20;
 
-    private final Endpoint endpoint;
+    private final Supplier<Endpoint> getEndpoint;
+    private final ClientCredentials credentials;
     private final EventLoop loop;
-    private final ManagedChannel channel;
+    private final Runnable onStreamClosed;
     private final MethodDescriptor<ByteString, ByteString> streamMethod;
+    private Endpoint endpoint;
+    private ManagedChannel channel;
     private boolean credentialFailureLogged;
 
-    GrpcChannel(Endpoint endpoint, ClientCredentials credentials, EventLoop loop, MethodDescriptor<?, ?> streamMethod) {
+    /** @param getEndpoint is asked again for each stream */
+    GrpcChannel(
+            Supplier<Endpoint> getEndpoint,
+            ClientCredentials credentials,
+            EventLoop loop,
+            MethodDescriptor<?, ?> streamMethod,
+            Runnable onStreamClosed) {
         this.streamMethod = streamMethod.toBuilder(new EncodedMessageMarshaller(), new EncodedMessageMarshaller())
                 .build();
-        this.endpoint = endpoint;
+        this.getEndpoint = getEndpoint;
+        this.credentials = credentials;
+        this.onStreamClosed = onStreamClosed;
+        endpoint = getEndpoint.get();
         this.loop = loop;
         channel = ChannelFactory.createChannel(endpoint, credentials, loop);
     }
 
     @Override
     public Stream openStream(StreamListener listener) {
+        if (!getEndpoint.get().equals(endpoint)) {
+            channel.shutdown();
+            endpoint = getEndpoint.get();
+            channel = ChannelFactory.createChannel(endpoint, credentials, loop);
+        }
         // Discards gRPC's backoff, which grows to two minutes, and its cached address, which may have moved.
         if (channel.getState(/* requestConnection= */ false) == ConnectivityState.TRANSIENT_FAILURE) {
             channel.enterIdle();
@@ -56,6 +74,14 @@ final class GrpcChannel implements ReplicaChannel {
     @Override
     public void resetConnection() {
         channel.enterIdle();
+    }
+
+    boolean isConnected() {
+        return channel.getState(/* requestConnection= */ false) == ConnectivityState.READY;
+    }
+
+    void queryMembersIfDue(EndpointSlots slots) {
+        slots.queryMembersIfDue(endpoint, channel);
     }
 
     void closeChannel() {
@@ -160,6 +186,7 @@ final class GrpcChannel implements ReplicaChannel {
 
         @Override
         public void onClose(Status status, Metadata trailers) {
+            onStreamClosed.run();
             if (ClientCredentials.isCredentialFailure(status)) {
                 String message = reportCredentialFailure(status);
                 runUnlessCancelled(() -> listener.onAccessDenied(message));

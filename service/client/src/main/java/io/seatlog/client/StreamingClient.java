@@ -9,8 +9,10 @@ import io.seatlog.client.internal.TaskScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Streams batches of commands to the nearest live replica, and retries them under the same request ID.
@@ -25,13 +27,25 @@ public abstract class StreamingClient implements AutoCloseable {
 
     private final EventLoopGroup loopGroup = ChannelFactory.createEventLoopGroup();
     private final EventLoop loop = loopGroup.next();
+    private final EndpointSlots slots;
     private final List<GrpcChannel> channels;
     private boolean closed;
 
     StreamingClient(ClientOptions options, MethodDescriptor<?, ?> streamMethod) {
-        channels = options.endpoints().stream()
-                .map(endpoint -> new GrpcChannel(endpoint, options.credentials(), loop, streamMethod))
+        slots = new EndpointSlots(options.endpoints());
+        channels = IntStream.range(0, options.endpoints().size())
+                .mapToObj(index -> new GrpcChannel(
+                        () -> slots.getEndpoint(index), options.credentials(), loop, streamMethod, this::queryMembers))
                 .toList();
+    }
+
+    /** A replica that has failed may have been replaced. Any one that is asked can lag, or can have been removed too. */
+    private void queryMembers() {
+        List<GrpcChannel> connected =
+                channels.stream().filter(GrpcChannel::isConnected).toList();
+        if (!connected.isEmpty()) {
+            connected.get(ThreadLocalRandom.current().nextInt(connected.size())).queryMembersIfDue(slots);
+        }
     }
 
     final <C> C createCore(CoreFactory<C> factory) {

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -22,6 +24,7 @@ import java.util.UUID;
  * @param emulation if present, enables WAN emulation and fault injection
  * @param security if present, enables TLS on all ports and token authentication of clients
  * @param backupChecksum identifies the backup from which the cluster starts, if it does not start empty
+ * @param epoch absent until the members change for the first time
  */
 public record ClusterConfig(
         UUID clusterId,
@@ -30,7 +33,8 @@ public record ClusterConfig(
         Map<Setting, Long> settings,
         Optional<EmulationConfig> emulation,
         Optional<SecurityConfig> security,
-        Optional<String> backupChecksum) {
+        Optional<String> backupChecksum,
+        Optional<EpochConfig> epoch) {
     public static final int MAX_REPLICA_COUNT = Thresholds.MAX_REPLICA_COUNT;
 
     public ClusterConfig {
@@ -47,7 +51,10 @@ public record ClusterConfig(
         }
         settings = Collections.unmodifiableMap(allSettings);
         if (emulation.isPresent()) {
-            emulation.get().checkReplicas(replicas);
+            emulation.get().checkReplicas(replicas, listFirstNames(replicas, epoch));
+        }
+        if (epoch.isPresent() && epoch.get().memberIds().size() != replicas.size()) {
+            throw Checks.createError("replicas.id", epoch.get().memberIds(), "one for each replica");
         }
         if (backupChecksum.isPresent() && !backupChecksum.get().matches("[0-9a-f]{64}")) {
             throw Checks.createError("backup_checksum", backupChecksum.get(), "64 lower-case hexadecimal digits");
@@ -67,35 +74,97 @@ public record ClusterConfig(
                 Map.of(),
                 Optional.empty(),
                 Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
     }
 
     public ClusterConfig withSetting(Setting setting, long value) {
         var newSettings = new EnumMap<>(settings);
         newSettings.put(setting, value);
-        return new ClusterConfig(clusterId, replicas, thresholds, newSettings, emulation, security, backupChecksum);
+        return new ClusterConfig(
+                clusterId, replicas, thresholds, newSettings, emulation, security, backupChecksum, epoch);
     }
 
     public ClusterConfig withThresholds(Thresholds newThresholds) {
-        return new ClusterConfig(clusterId, replicas, newThresholds, settings, emulation, security, backupChecksum);
+        return new ClusterConfig(
+                clusterId, replicas, newThresholds, settings, emulation, security, backupChecksum, epoch);
     }
 
     public ClusterConfig withEmulation(EmulationConfig newEmulation) {
         return new ClusterConfig(
-                clusterId, replicas, thresholds, settings, Optional.of(newEmulation), security, backupChecksum);
+                clusterId, replicas, thresholds, settings, Optional.of(newEmulation), security, backupChecksum, epoch);
     }
 
     public ClusterConfig withSecurity(SecurityConfig newSecurity) {
         return new ClusterConfig(
-                clusterId, replicas, thresholds, settings, emulation, Optional.of(newSecurity), backupChecksum);
+                clusterId, replicas, thresholds, settings, emulation, Optional.of(newSecurity), backupChecksum, epoch);
     }
 
     public ClusterConfig withBackupChecksum(String checksum) {
-        return new ClusterConfig(clusterId, replicas, thresholds, settings, emulation, security, Optional.of(checksum));
+        return new ClusterConfig(
+                clusterId, replicas, thresholds, settings, emulation, security, Optional.of(checksum), epoch);
     }
 
     public ClusterConfig withReplicas(List<ReplicaConfig> newReplicas) {
-        return new ClusterConfig(clusterId, newReplicas, thresholds, settings, emulation, security, backupChecksum);
+        return new ClusterConfig(
+                clusterId, newReplicas, thresholds, settings, emulation, security, backupChecksum, epoch);
+    }
+
+    /** Returns the configuration of a later epoch of this cluster. */
+    public ClusterConfig withEpoch(long number, SortedMap<Integer, ReplicaConfig> replicasById, int f, int e) {
+        return new ClusterConfig(
+                clusterId,
+                List.copyOf(replicasById.values()),
+                new Thresholds(replicasById.size(), f, e),
+                settings,
+                emulation,
+                security,
+                backupChecksum,
+                Optional.of(new EpochConfig(
+                        number, List.copyOf(replicasById.keySet()), getFirstNames(), getFirstThresholds())));
+    }
+
+    public int getMaxFailures() {
+        return thresholds.maxFailures();
+    }
+
+    public int getMaxFastPathFailures() {
+        return thresholds.maxFastPathFailures();
+    }
+
+    public long getEpochNumber() {
+        return epoch.map(EpochConfig::number).orElse(1L);
+    }
+
+    /** Returns the replicas with which the cluster was created, by member ID. */
+    public List<String> getFirstNames() {
+        return listFirstNames(replicas, epoch);
+    }
+
+    public Thresholds getFirstThresholds() {
+        return epoch.map(EpochConfig::firstThresholds).orElse(thresholds);
+    }
+
+    /** @throws IllegalArgumentException if no replica has that name */
+    public int getMemberId(String name) {
+        int index = getReplicaIndex(name);
+        return epoch.map(later -> later.memberIds().get(index)).orElse(index);
+    }
+
+    /** Whether the replica was added after the cluster's creation. */
+    public boolean isAddedLater(String name) {
+        return getMemberId(name) >= getFirstThresholds().replicaCount();
+    }
+
+    public SortedMap<Integer, ReplicaConfig> getReplicasById() {
+        var replicasById = new TreeMap<Integer, ReplicaConfig>();
+        replicas.forEach(replica -> replicasById.put(getMemberId(replica.name()), replica));
+        return replicasById;
+    }
+
+    private static List<String> listFirstNames(List<ReplicaConfig> replicas, Optional<EpochConfig> epoch) {
+        return epoch.map(EpochConfig::firstNames)
+                .orElseGet(() -> replicas.stream().map(ReplicaConfig::name).toList());
     }
 
     /** @throws IllegalArgumentException if traffic would leave this machine without TLS and authentication */
@@ -153,12 +222,13 @@ public record ClusterConfig(
     }
 
     /**
-     * Returns a hash of everything on which replicas must agree. Addresses and tuning may differ between them.
+     * Returns a hash of everything on which replicas must agree. Addresses and tuning may differ between them, and no epoch changes it.
      * Data directories store it, so the formula is part of their format.
      */
     public long computeFingerprint() {
-        var text = new StringBuilder(
-                getReplicaNames() + " f=" + thresholds.maxFailures() + " e=" + thresholds.maxFastPathFailures());
+        Thresholds first = getFirstThresholds();
+        var text =
+                new StringBuilder(getFirstNames() + " f=" + first.maxFailures() + " e=" + first.maxFastPathFailures());
         settings.forEach((setting, value) -> {
             // The data directories of earlier releases have a fingerprint without catalog_seats.
             if (setting.isAgreementRequired()
@@ -176,9 +246,9 @@ public record ClusterConfig(
         var lines = new ArrayList<>(List.of(
                 "cluster_id = " + clusterId,
                 "backup_checksum = " + backupChecksum.orElse("none"),
-                "replicas = " + getReplicaNames(),
-                "f = " + thresholds.maxFailures(),
-                "e = " + thresholds.maxFastPathFailures()));
+                "replicas = " + getFirstNames(),
+                "f = " + getFirstThresholds().maxFailures(),
+                "e = " + getFirstThresholds().maxFastPathFailures()));
         settings.forEach((setting, value) -> {
             if (setting.isAgreementRequired()) {
                 lines.add(setting.getKey() + " = " + value);

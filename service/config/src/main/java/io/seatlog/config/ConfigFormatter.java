@@ -17,6 +17,7 @@ final class ConfigFormatter {
         var lines = new StringJoiner("\n", "", "\n");
         lines.add("cluster_id = \"" + config.clusterId() + "\"");
         config.backupChecksum().ifPresent(checksum -> lines.add("backup_checksum = \"" + checksum + "\""));
+        config.epoch().ifPresent(epoch -> lines.add("epoch = " + epoch.number()));
         lines.add("# The cluster survives f crashes, and keeps its fast path with up to e.");
         lines.add("f = " + config.thresholds().maxFailures());
         lines.add("e = " + config.thresholds().maxFastPathFailures());
@@ -26,15 +27,25 @@ final class ConfigFormatter {
         });
         for (ReplicaConfig replica : config.replicas()) {
             lines.add("\n[[replicas]]");
+            config.epoch().ifPresent(_ -> lines.add("id = " + config.getMemberId(replica.name())));
             lines.add("name = \"" + replica.name() + "\"");
             lines.add("host = \"" + replica.host() + "\"");
             lines.add("peer_port = " + replica.peerPort());
             lines.add("grpc_port = " + replica.grpcPort());
             lines.add("http_port = " + replica.httpPort());
         }
+        config.epoch().ifPresent(epoch -> appendFirstEpoch(lines, epoch));
         config.security().ifPresent(security -> appendSecurity(lines, security, file));
-        config.emulation().ifPresent(emulation -> appendEmulation(lines, emulation, config.getReplicaNames(), file));
+        config.emulation().ifPresent(emulation -> appendEmulation(lines, emulation, config.getFirstNames(), file));
         return lines.toString();
+    }
+
+    private static void appendFirstEpoch(StringJoiner lines, EpochConfig epoch) {
+        lines.add("\n# The cluster as it was created. Its data directories depend on this table, so never edit it.");
+        lines.add("[first_epoch]");
+        lines.add("replicas = [\"" + String.join("\", \"", epoch.firstNames()) + "\"]");
+        lines.add("f = " + epoch.firstThresholds().maxFailures());
+        lines.add("e = " + epoch.firstThresholds().maxFastPathFailures());
     }
 
     private static void appendSecurity(StringJoiner lines, SecurityConfig security, Path file) {

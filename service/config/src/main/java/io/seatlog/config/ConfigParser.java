@@ -95,7 +95,15 @@ final class ConfigParser {
         List<TomlTable> replicaTables = table.findTables("replicas");
         Optional<TomlTable> emulationTable = table.findTable("emulation");
         Optional<TomlTable> securityTable = table.findTable("security");
+        Optional<Long> epochNumber = table.findLong("epoch");
+        Optional<TomlTable> firstEpochTable = table.findTable("first_epoch");
         table.rejectUnknownKeys();
+        Optional<EpochConfig> epoch = epochNumber.isEmpty() && firstEpochTable.isEmpty()
+                ? Optional.empty()
+                : Optional.of(parseEpoch(
+                        table.requireValue("epoch", epochNumber),
+                        table.requireValue("first_epoch", firstEpochTable),
+                        replicaTables));
         var config = new ClusterConfig(
                 parseClusterId(table.requireValue("cluster_id", clusterId)),
                 replicaTables.stream().map(ConfigParser::parseReplica).toList(),
@@ -103,10 +111,26 @@ final class ConfigParser {
                 settings,
                 Optional.empty(),
                 securityTable.map(security -> parseSecurity(security, file)),
-                backupChecksum);
+                backupChecksum,
+                epoch);
         return emulationTable
-                .map(emulation -> config.withEmulation(parseEmulation(emulation, config.getReplicaNames(), file)))
+                .map(emulation -> config.withEmulation(parseEmulation(emulation, config.getFirstNames(), file)))
                 .orElse(config);
+    }
+
+    private static EpochConfig parseEpoch(long number, TomlTable firstEpoch, List<TomlTable> replicaTables) {
+        Optional<List<String>> names = firstEpoch.findStrings("replicas");
+        Optional<Integer> f = firstEpoch.findInt("f");
+        Optional<Integer> e = firstEpoch.findInt("e");
+        firstEpoch.rejectUnknownKeys();
+        List<String> firstNames = firstEpoch.requireValue("replicas", names);
+        return new EpochConfig(
+                number,
+                replicaTables.stream()
+                        .map(table -> table.requireValue("id", table.findInt("id")))
+                        .toList(),
+                firstNames,
+                new Thresholds(firstNames.size(), firstEpoch.requireValue("f", f), firstEpoch.requireValue("e", e)));
     }
 
     private static Thresholds resolveThresholds(int replicaCount, Optional<Integer> f, Optional<Integer> e) {

@@ -9,7 +9,7 @@ import java.util.Optional;
 /**
  * The emulated network of a cluster on one machine.
  *
- * @param rttMillis a symmetric matrix of round-trip times by replica index
+ * @param rttMillis a symmetric matrix of round-trip times between the first replicas. Later member IDs reuse their regions in turn.
  * @param lossRatio the share of peer packets that is lost
  * @param lossBurstLength the mean number of consecutive packets that a link loses; at 1, losses are independent
  * @param jitterMillis the largest random addition to a one-way delay
@@ -44,22 +44,23 @@ public record EmulationConfig(
         return "emulation.rtt_ms." + firstName + "." + secondName;
     }
 
-    void checkReplicas(List<ReplicaConfig> replicas) {
-        int count = replicas.size();
+    void checkReplicas(List<ReplicaConfig> replicas, List<String> firstNames) {
+        int count = firstNames.size();
         if (rttMillis.length != count || Arrays.stream(rttMillis).anyMatch(row -> row.length != count)) {
             throw Checks.createError(
                     "emulation.rtt_ms", Arrays.deepToString(rttMillis), "a matrix of " + count + " by " + count);
         }
-        for (int row = 0; row < count; row++) {
-            ReplicaConfig replica = replicas.get(row);
+        for (ReplicaConfig replica : replicas) {
             if (!replica.isLoopback()) {
                 throw Checks.createError(
                         "replicas." + replica.name() + ".host",
                         replica.host(),
                         "a loopback address, because [emulation] lets any client inject faults");
             }
+        }
+        for (int row = 0; row < count; row++) {
             for (int column = 0; column < count; column++) {
-                String key = getRttKey(replica.name(), replicas.get(column).name());
+                String key = getRttKey(firstNames.get(row), firstNames.get(column));
                 int value = rttMillis[row][column];
                 Checks.checkRange(key, value, 0, row == column ? 0 : MAX_DELAY_MILLIS);
                 if (column < row && value != rttMillis[column][row]) {

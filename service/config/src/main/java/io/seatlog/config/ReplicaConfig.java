@@ -16,9 +16,7 @@ public record ReplicaConfig(String name, String host, int peerPort, int grpcPort
     private static final Pattern DNS_LABEL_PATTERN = Pattern.compile("(?!-)[A-Za-z0-9-]{1,63}(?<!-)");
 
     public ReplicaConfig {
-        if (!NAME_PATTERN.matcher(name).matches()) {
-            throw Checks.createError("replicas.name", name, "1 to 63 letters, digits, hyphens or underscores");
-        }
+        checkName("replicas.name", name);
         String prefix = "replicas." + name + ".";
         if (!HOST_PATTERN.matcher(host).matches()) {
             throw Checks.createError(prefix + "host", host, "a host name or an IP address, without a port");
@@ -26,6 +24,12 @@ public record ReplicaConfig(String name, String host, int peerPort, int grpcPort
         Checks.checkRange(prefix + "peer_port", peerPort, 1, MAX_PORT);
         Checks.checkRange(prefix + "grpc_port", grpcPort, 1, MAX_PORT);
         Checks.checkRange(prefix + "http_port", httpPort, 1, MAX_PORT);
+    }
+
+    static void checkName(String key, String name) {
+        if (!NAME_PATTERN.matcher(name).matches()) {
+            throw Checks.createError(key, name, "1 to 63 letters, digits, hyphens or underscores");
+        }
     }
 
     public ReplicaConfig withHost(String newHost) {

@@ -24,6 +24,14 @@ final class TomlTable {
         return findNode(key, JsonNode::isString, "a string in quotes").map(JsonNode::stringValue);
     }
 
+    Optional<List<String>> findStrings(String key) {
+        return findNode(
+                        key,
+                        value -> value.isArray() && value.valueStream().allMatch(JsonNode::isString),
+                        "a list of strings")
+                .map(array -> array.valueStream().map(JsonNode::stringValue).toList());
+    }
+
     Optional<Integer> findInt(String key) {
         return findNode(key, JsonNode::isInt, "a 32-bit integer without quotes").map(JsonNode::intValue);
     }

@@ -59,6 +59,24 @@ class ClusterConfigTest {
     }
 
     @Test
+    void laterEpochKeepsTheFingerprintAndSurvivesASave() throws IOException {
+        ClusterConfig first = loadText(SAMPLE);
+        var replicas = first.getReplicasById();
+        replicas.remove(1);
+        replicas.put(7, createReplicas(1).getFirst());
+        ClusterConfig later = first.withEpoch(4, replicas, 1, 0);
+        Path file = directory.resolve("later.toml");
+        ConfigFile.saveConfig(later, file);
+
+        assertThat(ConfigFile.loadConfig(file)).isEqualTo(later);
+        assertThat(later.computeFingerprint()).isEqualTo(first.computeFingerprint());
+        assertThat(later.getMemberId("r0")).isEqualTo(7);
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> loadText(Files.readString(file).replace("id = 7", "id = 2")))
+                .withMessageContaining("replicas[2].id = 2");
+    }
+
+    @Test
     void appliesDefaultsAndMirrorsRttMatrix() throws IOException {
         ClusterConfig config = loadText(SAMPLE);
         assertThat(config.getReplica("sydney")).isEqualTo(new ReplicaConfig("sydney", "127.0.0.1", 7200, 7100, 7000));

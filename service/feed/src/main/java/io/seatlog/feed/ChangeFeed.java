@@ -238,6 +238,13 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     public record Statistics(
             long diskBytes, long maxDiskBytes, long retainedMicros, long undurableMicros, int gapCount) {}
 
+    /** Whether a peer has reported changes that this feed lacks. */
+    public boolean hasObtainableGap() {
+        FeedStore store = writer.getStore();
+        RangeSet<Long> obtainable = replicator.getReports().findObtainableRanges();
+        return store != null && replicator.findGaps(store).asRanges().stream().anyMatch(obtainable::intersects);
+    }
+
     public Statistics collectStatistics() {
         FeedStore store = writer.getStore();
         long headMicros = recent.getHeadMicros();

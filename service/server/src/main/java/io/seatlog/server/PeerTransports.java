@@ -1,5 +1,6 @@
 package io.seatlog.server;
 
+import com.google.common.collect.Maps;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.EmulationConfig;
 import io.seatlog.config.ReplicaConfig;
@@ -31,8 +32,8 @@ public final class PeerTransports {
         var options = new TransportOptions(
                 config.clusterId(),
                 config.computeFingerprint(),
-                config.getReplicaIndex(name),
-                config.replicas().stream().map(ReplicaConfig::getPeerAddress).toList(),
+                config.getMemberId(name),
+                Maps.transformValues(config.getReplicasById(), ReplicaConfig::getPeerAddress),
                 SecurityFiles.preparePeerCredentials(config, name));
         Carrier carrier = Carrier.valueOf(Setting.PEER_CARRIER
                 .getChoice(config.getSetting(Setting.PEER_CARRIER))

@@ -1,12 +1,15 @@
 package io.seatlog.server;
 
+import com.google.common.collect.Maps;
 import io.grpc.ServerInterceptors;
 import io.seatlog.api.ResponseSizeHeader;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.CommandLog;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.replica.Replica;
 import io.seatlog.server.access.Access;
@@ -27,12 +30,14 @@ import io.seatlog.server.http.Route;
 import io.seatlog.server.map.SeatMapReader;
 import io.seatlog.server.map.SeatMapRoute;
 import io.seatlog.server.map.SeatMapService;
+import io.seatlog.server.membership.MemberDirectory;
 import io.seatlog.server.metrics.MetricsExporter;
 import io.seatlog.server.page.Overview;
 import io.seatlog.server.page.PageFiles;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -43,9 +48,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a replica serves from its own state, without the log: maps, events, the change feed and the live page. */
 final class ReadSide implements AutoCloseable {
-    private final ClusterConfig config;
-    private final String name;
-    private final int replicaCount;
+    private final int memberId;
     private final ExecutionProgress progress;
     private final ChangeFeed feed;
     private final FeedServices feedServices;
@@ -64,11 +67,14 @@ final class ReadSide implements AutoCloseable {
 
     private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
+    private volatile boolean isCopyingFeed = true;
+
+    /** The epoch for which the feed is connected. Only the sampler uses it. */
+    private long epochNumber;
+
     ReadSide(ClusterConfig config, String name, Path dataDirectory, Inventory inventory) {
-        this.config = config;
-        this.name = name;
-        replicaCount = config.replicas().size();
-        progress = new ExecutionProgress(replicaCount);
+        memberId = config.getMemberId(name);
+        progress = new ExecutionProgress(ClusterConfig.MAX_REPLICA_COUNT);
         feed = FeedServices.createFeed(config, dataDirectory);
         feedServices = new FeedServices(
                 config,
@@ -89,7 +95,7 @@ final class ReadSide implements AutoCloseable {
                         () -> getUngatedStatus.get(),
                         progress::getWatermarkMicros,
                         () -> readClusterMicros.getAsLong()));
-        salesMetrics = new SalesMetrics(config.getReplicaIndex(name), System.currentTimeMillis() * 1000);
+        salesMetrics = new SalesMetrics(memberId, System.currentTimeMillis() * 1000);
         overview = new Overview(name, config.getReplicaNames(), config.getSeatCount());
     }
 
@@ -125,21 +131,39 @@ final class ReadSide implements AutoCloseable {
         metrics.addCollector(salesMetrics);
     }
 
-    void startSampling(CommandLog log, Replica replica, FrontEnd frontEnd) {
+    void startSampling(CommandLog log, Replica replica, MemberDirectory members, FrontEnd frontEnd) {
         readClusterMicros = replica::readClusterMicros;
         getUngatedStatus = replica::getStatus;
         getStatus = log::getStatus;
         feed.startFeed();
-        feedPeers.connectPeers(
-                config.replicas().stream()
-                        .filter(peer -> !peer.name().equals(name))
-                        .toList(),
-                config.thresholds().maxFailures());
         var _ = sampler.scheduleWithFixedDelay(
-                () -> takeSample(log, frontEnd), 0, Overview.SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                () -> takeSample(log, followEpoch(replica.getEpoch(), members), frontEnd),
+                0,
+                Overview.SAMPLE_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
-    private void takeSample(CommandLog log, FrontEnd frontEnd) {
+    /** Whether the feed lacks changes that a peer has. Does not block. */
+    boolean isCopyingFeed() {
+        return isCopyingFeed;
+    }
+
+    /** Returns the number of members. */
+    private int followEpoch(Epoch epoch, MemberDirectory members) {
+        if (epoch.number() != epochNumber && epoch.hasMember(memberId)) {
+            epochNumber = epoch.number();
+            SortedMap<Integer, ReplicaConfig> replicas = members.getReplicas(epoch);
+            if (epochNumber != Epoch.FIRST_NUMBER) {
+                overview.setMembers(Maps.transformValues(replicas, ReplicaConfig::name));
+            }
+            feedPeers.connectPeers(
+                    List.copyOf(Maps.filterKeys(replicas, id -> id != memberId).values()), epoch.maxFailures());
+        }
+        isCopyingFeed = feed.hasObtainableGap();
+        return epoch.members().size();
+    }
+
+    private void takeSample(CommandLog log, int replicaCount, FrontEnd frontEnd) {
         LogStatus status = log.getStatus();
         if (status.hasDiverged()) {
             feed.markDiverged();

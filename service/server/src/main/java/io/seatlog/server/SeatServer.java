@@ -1,5 +1,7 @@
 package io.seatlog.server;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.config.ClusterConfig;
@@ -19,6 +21,9 @@ import io.seatlog.server.grpc.GrpcService;
 import io.seatlog.server.history.HistoryRecorder;
 import io.seatlog.server.history.HistoryService;
 import io.seatlog.server.http.Route;
+import io.seatlog.server.membership.MemberDirectory;
+import io.seatlog.server.membership.MembersService;
+import io.seatlog.server.membership.ServerEpochSupport;
 import io.seatlog.server.warmup.Warmup;
 import io.seatlog.storage.WrongOwnerException;
 import io.seatlog.transport.NetworkEmulation;
@@ -40,14 +45,19 @@ public final class SeatServer implements AutoCloseable {
     private final Warmup warmup;
 
     private SeatServer(
-            Replica replica, Warmup warmup, FrontEnd frontEnd, ReadSide readSide, SpareHeapMonitor heapMonitor) {
+            Replica replica,
+            MemberDirectory members,
+            Warmup warmup,
+            FrontEnd frontEnd,
+            ReadSide readSide,
+            SpareHeapMonitor heapMonitor) {
         this.heapMonitor = heapMonitor;
         this.warmup = warmup;
         this.replica = replica;
         this.frontEnd = frontEnd;
         this.readSide = readSide;
         readSide.registerMetrics(frontEnd.getMetrics());
-        readSide.startSampling(readSide.guardLog(warmup.getGatedLog()), replica, frontEnd);
+        readSide.startSampling(readSide.guardLog(warmup.getGatedLog()), replica, members, frontEnd);
     }
 
     /**
@@ -55,7 +65,8 @@ public final class SeatServer implements AutoCloseable {
      * starts on an empty directory rejoins from its peers, and this one would vote as if it had never voted.
      */
     public static void initializeDataDirectory(ClusterConfig config, String name, Path dataDirectory) {
-        if (config.backupChecksum().isPresent()) {
+        requireNewMember(config, name);
+        if (config.backupChecksum().isPresent() && !config.isAddedLater(name)) {
             throw new IllegalArgumentException(
                     "backup_checksum = \"" + config.backupChecksum().get()
                             + "\": the cluster starts from a backup, so pass it to 'init --backup'");
@@ -67,9 +78,21 @@ public final class SeatServer implements AutoCloseable {
     /** Like {@link #initializeDataDirectory}, for a new cluster that starts from {@code backupFile}. */
     public static void restoreDataDirectory(ClusterConfig config, String name, Path dataDirectory, Path backupFile)
             throws IOException {
+        checkArgument(
+                config.epoch().isEmpty(),
+                "epoch = %s: only a new cluster starts from a backup, so omit --backup",
+                config.getEpochNumber());
         Replica.restoreDataDirectory(
                 createReplicaOptions(config, name, dataDirectory), BackupFile.loadBackup(backupFile, config));
         new FixedKeysFile(config, name, dataDirectory).saveValues();
+    }
+
+    private static void requireNewMember(ClusterConfig config, String name) {
+        checkArgument(
+                config.epoch().isEmpty() || config.isAddedLater(name),
+                "%s has been a member since before epoch %s, so it would forget its votes. Start it on the empty directory to rejoin",
+                name,
+                config.getEpochNumber());
     }
 
     /** See {@link Replica#trustDataDirectory}. */
@@ -90,6 +113,12 @@ public final class SeatServer implements AutoCloseable {
         return startWithWarmup(config.withSetting(Setting.WARMUP_MS, 0), name, dataDirectory);
     }
 
+    /** Like {@link #start}, as a binary that supports the cluster versions up to {@code maxClusterVersion}. */
+    public static SeatServer start(ClusterConfig config, String name, Path dataDirectory, int maxClusterVersion)
+            throws IOException {
+        return startWithWarmup(config.withSetting(Setting.WARMUP_MS, 0), name, dataDirectory, maxClusterVersion);
+    }
+
     /** Implements {@link io.seatlog.server.warmup.ServerLauncher}. */
     public static Runnable startNewServer(ClusterConfig config, String name, Path dataDirectory) throws IOException {
         initializeDataDirectory(config, name, dataDirectory);
@@ -100,6 +129,11 @@ public final class SeatServer implements AutoCloseable {
 
     /** Like {@link #start}, and runs the {@link Warmup} in the background. */
     public static SeatServer startWithWarmup(ClusterConfig config, String name, Path dataDirectory) throws IOException {
+        return startWithWarmup(config, name, dataDirectory, ServerEpochSupport.MAX_CLUSTER_VERSION);
+    }
+
+    private static SeatServer startWithWarmup(
+            ClusterConfig config, String name, Path dataDirectory, int maxClusterVersion) throws IOException {
         config.requireSecurityBeyondLoopback();
         ClientSecurity security = config.security().isPresent()
                 ? new ClientSecurity(config.security().get(), name)
@@ -116,7 +150,9 @@ public final class SeatServer implements AutoCloseable {
         Replica replica;
         try {
             replica = Replica.start(
-                    createReplicaOptions(config, name, dataDirectory),
+                    createReplicaOptions(config, name, dataDirectory)
+                            .withEpochSupport(
+                                    new ServerEpochSupport(config, maxClusterVersion, readSide::isCopyingFeed)),
                     inventory,
                     PeerTransports.createTransport(config, name, network),
                     ExecutionListener.combineListeners(history, readSide.getListener()));
@@ -130,10 +166,12 @@ public final class SeatServer implements AutoCloseable {
         inventory.setCorruptionHandler(replica::stopAfterFailure);
         new FixedKeysFile(config, name, dataDirectory).saveValues();
         try {
+            var members = new MemberDirectory(config, replica::getEpoch);
+            services.add(MembersService.createService(replica, members, config.getMemberId(name), maxClusterVersion));
             config.emulation()
                     .ifPresent(emulation -> services.add(GrpcService.create(
                             new FaultInjectionService(
-                                    config.getReplicaNames(),
+                                    members.getNamesById(),
                                     emulation.lossRatio(),
                                     network.orElseThrow(),
                                     replica.getFaults()),
@@ -143,7 +181,7 @@ public final class SeatServer implements AutoCloseable {
             ReplicaConfig self = config.getReplica(name);
             var options = new FrontEndOptions(
                     name,
-                    config.getReplicaNames(),
+                    members.getNamesById(),
                     config.getSeatCount(),
                     self.getGrpcAddress(),
                     self.getHttpAddress(),
@@ -153,7 +191,8 @@ public final class SeatServer implements AutoCloseable {
             var warmup = new Warmup(replica, config, dataDirectory, SeatServer::startNewServer);
             FrontEnd frontEnd = FrontEnd.start(readSide.guardLog(warmup.getGatedLog()), options, readSide.listRoutes());
             warmup.start(replica::announceWarm);
-            return new SeatServer(replica, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus));
+            return new SeatServer(
+                    replica, members, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus));
         } catch (IOException | RuntimeException exception) {
             replica.close();
             readSide.close();
@@ -169,12 +208,13 @@ public final class SeatServer implements AutoCloseable {
                 clusterId.getMostSignificantBits() ^ config.computeFingerprint(), clusterId.getLeastSignificantBits());
         return new ReplicaOptions(
                 storedId,
-                config.thresholds(),
-                config.getReplicaIndex(name),
+                config.getFirstThresholds(),
+                config.getMemberId(name),
                 dataDirectory,
                 config.getRetryWindow(),
                 config.getMaxBatchCommands(),
-                Lookahead.valueOf(config.getLookahead().toUpperCase(Locale.ROOT)));
+                Lookahead.valueOf(config.getLookahead().toUpperCase(Locale.ROOT)),
+                new ServerEpochSupport(config, ServerEpochSupport.MAX_CLUSTER_VERSION, () -> false));
     }
 
     /**

@@ -47,8 +47,8 @@ final class FaultInjector {
 
     private void trackFault(Fault.Action action, List<String> targets) {
         switch (action) {
-            case KILL, POWER_LOSS, WIPE -> stoppedReplicas.addAll(targets);
-            case RESTART -> {
+            case KILL, POWER_LOSS, WIPE, REMOVE_MEMBER -> stoppedReplicas.addAll(targets);
+            case RESTART, ADD_MEMBER -> {
                 targets.forEach(stoppedReplicas::remove);
                 restartedReplicas.addAll(targets);
             }

@@ -7,6 +7,10 @@ import io.seatlog.api.Faults;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.api.members.Epoch;
+import io.seatlog.api.members.EpochStatus;
+import io.seatlog.api.members.GetEpochRequest;
+import io.seatlog.api.members.MembersGrpc;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ReplicaConfig;
 import java.time.Duration;
@@ -41,6 +45,16 @@ public final class AdminConnection implements AutoCloseable {
         return SeatLogGrpc.newBlockingStub(channel)
                 .withDeadlineAfter(timeout)
                 .getStatus(GetStatusRequest.getDefaultInstance());
+    }
+
+    EpochStatus getEpoch(Duration timeout) {
+        return MembersGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(timeout)
+                .getEpoch(GetEpochRequest.getDefaultInstance());
+    }
+
+    void changeEpoch(Epoch successor, Duration timeout) {
+        var _ = MembersGrpc.newBlockingStub(channel).withDeadlineAfter(timeout).changeEpoch(successor);
     }
 
     /** Has no deadline: a paused replica could apply an abandoned call after a later one. */

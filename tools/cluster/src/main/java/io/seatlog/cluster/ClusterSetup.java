@@ -29,7 +29,8 @@ record ClusterSetup(ClusterDirectory directory, LocalClusterOptions options) {
     private ClusterConfig createDirectory() throws IOException, InterruptedException {
         ClusterConfig config = createConfig();
         directory.beginCreation(config);
-        new ReplicaLauncher(directory, options, true).initializeReplicas(config.getReplicaNames());
+        new ReplicaLauncher(directory, options, true)
+                .initializeReplicas(config.getReplicaNames(), directory.getProvisionalConfigFile());
         directory.finishCreation();
         return config;
     }

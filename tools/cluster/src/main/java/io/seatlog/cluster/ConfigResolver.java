@@ -51,9 +51,11 @@ final class ConfigResolver {
         }
         String wan = options.wan();
         if (wan != null || options.lossRatio() != null || options.lossBurstLength() != null) {
-            EmulationConfig emulation = stored.emulation().orElse(EmulationConfig.createWithoutDelay(replicaCount));
+            EmulationConfig emulation = stored.emulation()
+                    .orElse(EmulationConfig.createWithoutDelay(
+                            stored.getFirstNames().size()));
             config = config.withEmulation(new EmulationConfig(
-                    wan == null ? emulation.rttMillis() : WanMatrix.load(wan).getRttMillis(names),
+                    wan == null ? emulation.rttMillis() : WanMatrix.load(wan).getRttMillis(stored.getFirstNames()),
                     requireNonNullElse(options.lossRatio(), emulation.lossRatio()),
                     requireNonNullElse(options.lossBurstLength(), emulation.lossBurstLength()),
                     emulation.jitterMillis(),

@@ -22,6 +22,10 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         RESTART,
         /** For one target after another: sends SIGTERM, starts it after its exit, and waits until it is ready. */
         ROLLING_RESTART,
+        /** Changes the epoch to one without the targets, and stops them. */
+        REMOVE_MEMBER,
+        /** Adds the targets as newcomers, and waits until they are ready. One that is a member is killed and replaced. */
+        ADD_MEMBER,
         /** Kills the replica if it runs, and empties its directory. */
         WIPE,
         /** Sends SIGKILL and deletes the position marker, as a reboot does. Unsynced writes survive. */
@@ -53,6 +57,7 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         boolean isProcessFault() {
             return switch (this) {
                 case KILL, POWER_LOSS, RESTART, ROLLING_RESTART, WIPE, PAUSE, RESUME -> true;
+                case REMOVE_MEMBER, ADD_MEMBER -> true;
                 case PARTITION, ISOLATE, CUT, HEAL, LOSS, BANDWIDTH, DISK_DELAY, DISK_BANDWIDTH, CLOCK_OFFSET -> false;
             };
         }
@@ -72,7 +77,7 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
                     targets.size() == 2 && !targets.get(0).equals(targets.get(1))
                             ? ""
                             : "two different replica names, as sender;receiver";
-                case KILL, POWER_LOSS, RESTART, WIPE, PAUSE, RESUME, PARTITION, ISOLATE ->
+                case KILL, POWER_LOSS, RESTART, WIPE, PAUSE, RESUME, PARTITION, ISOLATE, REMOVE_MEMBER, ADD_MEMBER ->
                     targets.isEmpty() ? "one or more replica names, joined by ;" : "";
                 case ROLLING_RESTART, HEAL, LOSS, BANDWIDTH, DISK_DELAY, DISK_BANDWIDTH, CLOCK_OFFSET -> "";
             };

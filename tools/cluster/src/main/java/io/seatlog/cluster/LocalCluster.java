@@ -243,20 +243,34 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Applies {@code fault} now, whatever its offset. Only a rolling restart waits for the replicas to be ready, and no
+     * Applies {@code fault} now, whatever its offset. Only a rolling restart or an added member waits for the replicas to be ready, and no
      * network, disk or clock fault waits for their confirmation: see {@link #awaitReady} and
      * {@link #awaitFaultsDelivered}.
      */
     public void applyFault(Fault fault) throws IOException, InterruptedException {
         checkFault(fault);
-        if (fault.action() != Fault.Action.ROLLING_RESTART) {
-            applyImmediateFault(fault);
-            return;
-        }
-        for (String name : fault.resolveTargets(config.getReplicaNames())) {
-            stopGracefully(name);
-            applyImmediateFault(Fault.of(Fault.Action.RESTART, name));
-            awaitReady(List.of(name));
+        switch (fault.action()) {
+            case ROLLING_RESTART -> {
+                for (String name : fault.resolveTargets(config.getReplicaNames())) {
+                    stopGracefully(name);
+                    applyImmediateFault(Fault.of(Fault.Action.RESTART, name));
+                    awaitReady(List.of(name));
+                }
+            }
+            case REMOVE_MEMBER -> {
+                new LocalMemberChanges(configFile, config).removeMembers(fault.targets());
+                for (String name : fault.targets()) {
+                    stopGracefully(name);
+                }
+            }
+            case ADD_MEMBER -> {
+                applyImmediateFault(new Fault(0, Fault.Action.WIPE, fault.targets(), 0));
+                new LocalMemberChanges(configFile, config).addMembers(fault.targets());
+                launcher.initializeReplicas(fault.targets(), configFile);
+                applyImmediateFault(new Fault(0, Fault.Action.RESTART, fault.targets(), 0));
+                awaitReady(fault.targets());
+            }
+            default -> applyImmediateFault(fault);
         }
     }
 

@@ -32,6 +32,17 @@ public final class PortLayout {
         return new ReplicaConfig(name, host, httpPort + PEER_OFFSET, httpPort + GRPC_OFFSET, httpPort);
     }
 
+    /** Takes the first HTTP port from {@code basePort} that none of {@code others} has on that host. */
+    public static ReplicaConfig createReplicaBeside(
+            List<ReplicaConfig> others, String name, String host, int basePort) {
+        int httpPort = IntStream.iterate(basePort, port -> port + 1)
+                .filter(port -> others.stream()
+                        .noneMatch(other -> other.host().equalsIgnoreCase(host) && other.httpPort() == port))
+                .findFirst()
+                .orElseThrow();
+        return createReplica(name, host, httpPort);
+    }
+
     static List<ReplicaConfig> assignPorts(List<String> names, int basePort) {
         int maxBasePort = MAX_PORT - PEER_OFFSET - names.size() + 1;
         checkArgument(

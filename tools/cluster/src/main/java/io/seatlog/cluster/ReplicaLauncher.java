@@ -66,15 +66,15 @@ final class ReplicaLauncher {
         return options;
     }
 
-    /** Initializes the directories of a new cluster, in parallel. */
-    void initializeReplicas(List<String> names) throws IOException, InterruptedException {
+    /** Initializes the directories of new members, in parallel. */
+    void initializeReplicas(List<String> names, Path configFile) throws IOException, InterruptedException {
         if (program.initializeArguments().isEmpty()) {
             return;
         }
         List<Child> children = new ArrayList<>();
         try {
             for (String name : names) {
-                children.add(startChild(name, program.initializeArguments(), directory.getProvisionalConfigFile()));
+                children.add(startChild(name, program.initializeArguments(), configFile));
             }
             for (Child child : children) {
                 if (child.process().waitFor() != 0) {

@@ -14,6 +14,7 @@ import io.seatlog.catalog.ResultCodec;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteReader;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
@@ -33,17 +34,26 @@ public final class SalesMetrics implements ExecutionListener, MultiCollector {
     private static final Set<CatalogOperation> SEAT_OPERATIONS =
             EnumSet.range(CatalogOperation.HOLD, CatalogOperation.SCAN);
 
-    private final int replicaIndex;
+    private final int memberId;
     private final long startMicros;
     private final BatchReader commands = new BatchReader();
     private final ByteReader resultReader = new ByteReader();
     private final AtomicLongArray commandCounts = new AtomicLongArray(OPERATIONS.size() * STATUSES.size());
     private final AtomicLongArray seatCounts = new AtomicLongArray(OPERATIONS.size());
 
+    /** The index of this replica in the current epoch. In the first one, it equals the member ID. */
+    private int replicaIndex;
+
     /** @param startMicros earlier commands are replayed, and were counted before the restart */
-    public SalesMetrics(int replicaIndex, long startMicros) {
-        this.replicaIndex = replicaIndex;
+    public SalesMetrics(int memberId, long startMicros) {
+        this.memberId = memberId;
         this.startMicros = startMicros;
+        replicaIndex = memberId;
+    }
+
+    @Override
+    public void onEpochStarted(Epoch epoch) {
+        replicaIndex = epoch.findIndex(memberId);
     }
 
     @Override

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * @param name this replica's name
- * @param replicaNames the names of all replicas, by index
+ * @param replicaNames the names of all replicas by member ID; a view that may change with the epoch
  * @param grpcAddress port 0 selects a free port, as it does for {@code httpAddress}
  * @param extraServices served next to the seat service; their methods run on an event loop and must not block
  * @param security null for plaintext without authentication, which requires loopback addresses; the front end closes it
@@ -24,7 +24,6 @@ public record FrontEndOptions(
         @Nullable ClientSecurity security,
         @Nullable UUID clusterId) {
     public FrontEndOptions {
-        replicaNames = List.copyOf(replicaNames);
         extraServices = List.copyOf(extraServices);
         for (InetSocketAddress address : List.of(grpcAddress, httpAddress)) {
             if (security == null

@@ -1,5 +1,7 @@
 package io.seatlog.server.connection;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.seatlog.config.ClusterConfig;
@@ -33,9 +35,22 @@ public final class SecurityFiles {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         var authority = CertificateAuthority.create(config.clusterId(), security.directory());
         for (ReplicaConfig replica : config.replicas()) {
-            authority.issueCredentials(config.getReplicaIndex(replica.name()), replica.name(), List.of(replica.host()));
+            authority.issueCredentials(config.getMemberId(replica.name()), replica.name(), List.of(replica.host()));
         }
         security.generateToken();
+    }
+
+    /** Writes the certificate and key of a member that {@code config} adds, with the existing authority. Returns both files. */
+    public static List<Path> issueCertificate(ClusterConfig config, String name) throws IOException {
+        ReplicaConfig replica = config.getReplica(name);
+        replica.requireConnectableHost();
+        SecurityConfig security = config.security().orElseThrow();
+        for (Path file : List.of(security.getCertificateFile(name), security.getPrivateKeyFile(name))) {
+            checkArgument(Files.notExists(file), "%s exists; delete it if it is left from a removed member", file);
+        }
+        PeerCredentials credentials = CertificateAuthority.load(config.clusterId(), security.directory())
+                .issueCredentials(config.getMemberId(name), name, List.of(replica.host()));
+        return List.of(credentials.certificate(), credentials.privateKey());
     }
 
     /** Returns null for plaintext. The first replica of an emulated cluster to start generates the files for all. */
@@ -55,15 +70,20 @@ public final class SecurityFiles {
             DurableFiles.createDirectories(parent);
             generatePeerFiles(config, Files.createTempDirectory(parent, "new"), directory);
         }
-        return getPeerCredentials(new SecurityConfig(directory), getPeerFileName(config.getReplicaIndex(replicaName)));
+        int memberId = config.getMemberId(replicaName);
+        PeerCredentials credentials = getPeerCredentials(new SecurityConfig(directory), getPeerFileName(memberId));
+        return Files.exists(credentials.certificate())
+                ? credentials
+                : CertificateAuthority.load(config.clusterId(), directory)
+                        .issueCredentials(memberId, getPeerFileName(memberId), List.of());
     }
 
     /** Of the replicas that start together, one renames its {@code stagingDirectory}, and the others discard theirs. */
     private static void generatePeerFiles(ClusterConfig config, Path stagingDirectory, Path directory)
             throws IOException {
         var authority = CertificateAuthority.create(config.clusterId(), stagingDirectory);
-        for (int index = 0; index < config.replicas().size(); index++) {
-            authority.issueCredentials(index, getPeerFileName(index), List.of());
+        for (int memberId : config.getReplicasById().keySet()) {
+            authority.issueCredentials(memberId, getPeerFileName(memberId), List.of());
         }
         try {
             DurableFiles.renamePath(stagingDirectory, directory);
@@ -76,8 +96,8 @@ public final class SecurityFiles {
     }
 
     /** A region of a WAN file may be named "ca", like the files of the authority. */
-    private static String getPeerFileName(int replicaIndex) {
-        return "replica-" + replicaIndex;
+    private static String getPeerFileName(int memberId) {
+        return "replica-" + memberId;
     }
 
     static PeerCredentials getPeerCredentials(SecurityConfig security, String replicaName) {

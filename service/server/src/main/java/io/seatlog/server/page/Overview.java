@@ -13,6 +13,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,9 +54,9 @@ public final class Overview {
     private static final long MAX_CURRENT_LAG_MICROS = 1_000_000;
 
     private final String name;
-    private final List<String> replicaNames;
     private final int seatCount;
     private final Queue<Sample> samples = new ArrayDeque<>();
+    private SortedMap<Integer, String> namesById = new TreeMap<>();
     private @Nullable Reading previous;
     private volatile Document document;
     private @Nullable Document renderedDocument;
@@ -62,9 +64,16 @@ public final class Overview {
 
     public Overview(String name, List<String> replicaNames, int seatCount) {
         this.name = name;
-        this.replicaNames = replicaNames;
+        replicaNames.forEach(replicaName -> namesById.put(namesById.size(), replicaName));
         this.seatCount = seatCount;
         document = createDocument(LogStatus.State.STARTING, List.of());
+    }
+
+    /** Drops the samples, whose rates are by index. Call it from the thread that adds readings. */
+    public void setMembers(SortedMap<Integer, String> newNamesById) {
+        namesById = new TreeMap<>(newNamesById);
+        samples.clear();
+        previous = null;
     }
 
     /** Call from one thread. */
@@ -80,10 +89,12 @@ public final class Overview {
     }
 
     private Document createDocument(LogStatus.State state, List<Integer> suspectedReplicas) {
-        List<Region> regions = IntStream.range(0, replicaNames.size())
-                .mapToObj(index -> new Region(
-                        replicaNames.get(index),
-                        suspectedReplicas.contains(index) ? Boolean.TRUE : state.isServing() ? Boolean.FALSE : null))
+        List<Region> regions = namesById.entrySet().stream()
+                .map(member -> new Region(
+                        member.getValue(),
+                        suspectedReplicas.contains(member.getKey())
+                                ? Boolean.TRUE
+                                : state.isServing() ? Boolean.FALSE : null))
                 .toList();
         return new Document(name, state, seatCount, regions, List.copyOf(samples));
     }

@@ -1,0 +1,44 @@
+# Epochs
+
+## Problem
+
+Every upgrade stopped all replicas, and going from three to five took a backup and a new cluster. The replica count is in every
+dependency vector, ballot, mask and quorum, and the log has no exact cut: it orders only conflicting commands.
+
+## Options
+
+None of the rejected ones was built; the figures for them are estimates for round trips of 250 ms.
+
+| Option | Pause | Why not |
+|---|---|---|
+| Change quorums in place, by timestamp | None | Visibility, recovery, leases, limits and the clock majority each need an argument across two quorum systems. |
+| Seal, save a snapshot, and `init` a new log from it | The save, and about 2 s of a cold start | Grows with the state. |
+| Seal, and run both epochs side by side | About none | Two cores share one state machine and one chunk store. A member whose old epoch cannot finish must switch between two sources of state, and back again if the new source fails. |
+| **Seal, and replace the core in the same log** | Three and a half round trips | Chosen. Founding is one log record; executor, table, files and marker continue. |
+
+## What trying to break it changed
+
+- **"Found if the disk is current in the old epoch" is unsafe.** A member founds, votes and is wiped; it rejoins the *old* epoch through
+  members that have not left yet, is current again, and founds again. `founding.pml -DFOUND_TWICE` shows it. My first repair, "no rejoin after the
+  seal's timestamp", depended on the size of limits. The seal now names the incarnations that may found, from a query just before it.
+- **A replica must not leave as soon as it has the final state.** It withdraws its votes, so its disk would be the only copy
+  (`-DLEAVE_ALONE`). It waits for f+1 continuing members, which costs one message delay. Removed members wait for a notice (`-DREMOVED_LEAVES_EARLY`).
+- **A member without the state must not decide the earlier timestamps as Nop.** Abstentions from a newcomer reach back to 0, and would have let it execute on
+  an empty state. The instance store ignores Nops before the epoch's start, so that range is a gap, and catch-up fetches a snapshot.
+- **Newcomers on empty disks count as lost.** From three to five, one more lost disk then exceeds f, and nothing can rejoin. After `init` they
+  are only unverified.
+- The model first reported a lost final state after two wipes. That was its own error: a rejoin decides everything up to the highest limit,
+  which is past the end.
+- The simulator first told requests apart by a capacity value. That made every change need all members, so no change ran with a member down.
+  A scripted test showed it; 600 seeds had passed.
+
+## The fence
+
+The first idea was to block nodes in the graph. It is enough to treat an undecided seal as *unknown*: everything after its end covers it,
+and nothing executes before all that it covers is known, early execution included. `Fence` has under 100 lines and the graph is unchanged.
+
+## The pause
+
+A cold core needs a probe, clock samples with a grace of 400 ms, a limit, and 600 ms to suspect a silent newcomer. A founder skips the probe, inherits its
+clock, and starts with the non-founders suspected. Commands that arrive meanwhile are held with their arrival time, since an aged request ID
+would cost a round trip to verify the clock.

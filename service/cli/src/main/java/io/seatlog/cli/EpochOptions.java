@@ -1,0 +1,109 @@
+package io.seatlog.cli;
+
+import io.grpc.StatusRuntimeException;
+import io.seatlog.api.members.Epoch;
+import io.seatlog.cluster.ClusterCredentials;
+import io.seatlog.cluster.EpochAdmin;
+import io.seatlog.cluster.EpochView;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** What the commands that read or change the epoch share. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class EpochOptions {
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+
+    /** A command's work, which returns its exit code. */
+    interface Action {
+        int runAction(EpochView view) throws IOException, InterruptedException;
+    }
+
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec spec;
+
+    @Option(
+            names = "--config",
+            paramLabel = "F",
+            required = true,
+            defaultValue = "${env:SEATLOG_CONFIG}",
+            description = "The cluster.toml, or its directory. Default: the environment variable SEATLOG_CONFIG.")
+    private Path configPath;
+
+    private ClusterConfig storedConfig;
+    private EpochAdmin admin;
+
+    /** Runs {@code action} on the cluster's current epoch. */
+    int runOnCurrentEpoch(Action action) throws IOException, InterruptedException {
+        storedConfig = ConnectionOptions.loadConfig(configPath);
+        admin = new EpochAdmin(ClusterCredentials.loadCredentials(storedConfig));
+        EpochView view;
+        try {
+            view = admin.fetchView(storedConfig);
+        } catch (StatusRuntimeException exception) {
+            printError("no replica reports the epoch: " + ReplicaProbe.describeFailure(exception.getStatus()));
+            return ExitCode.REFUSED;
+        }
+        return action.runAction(view);
+    }
+
+    /** Changes the epoch, updates the configuration file if the members change, and returns the exit code. */
+    int changeEpoch(EpochView view, Epoch successor) throws IOException, InterruptedException {
+        ClusterConfig nextConfig = view.planConfig(successor);
+        try {
+            admin.requestChange(view, successor);
+        } catch (StatusRuntimeException exception) {
+            String reason = ReplicaProbe.describeFailure(exception.getStatus());
+            if (EpochAdmin.isRefusal(exception.getStatus())) {
+                printError("nothing has changed: " + reason);
+                return ExitCode.REFUSED;
+            }
+            printError("the outcome is unknown: " + reason + ". See 'seatlog member list'.");
+            return ExitCode.OUTCOME_UNKNOWN;
+        }
+        saveConfig(nextConfig);
+        if (!admin.waitUntilStarted(nextConfig, START_TIMEOUT)) {
+            printError(("epoch %d is decided, but has not started. Keep every member of epoch %d running until"
+                            + " 'seatlog member list' shows it.")
+                    .formatted(successor.getNumber(), view.epoch().getNumber()));
+            return ExitCode.OUTCOME_UNKNOWN;
+        }
+        getWriter()
+                .printf(
+                        "Epoch %d has started with %s (f = %d) and cluster version %d.%n",
+                        successor.getNumber(),
+                        String.join(", ", nextConfig.getReplicaNames()),
+                        successor.getF(),
+                        successor.getClusterVersion());
+        return ExitCode.OK;
+    }
+
+    boolean isOutdated(ClusterConfig current) {
+        return !storedConfig.getReplicasById().equals(current.getReplicasById());
+    }
+
+    /** Keeps the previous file, since comments are lost. */
+    void saveConfig(ClusterConfig current) throws IOException {
+        if (isOutdated(current)) {
+            Path file = ConnectionOptions.resolveConfigFile(configPath);
+            Path previous = file.resolveSibling(file.getFileName() + ".epoch-" + storedConfig.getEpochNumber());
+            ConfigFile.copyConfig(file, previous);
+            ConfigFile.saveConfig(current, file);
+            getWriter().printf("Updated %s, and kept its previous content in %s.%n", file, previous.getFileName());
+        }
+    }
+
+    PrintWriter getWriter() {
+        return spec.commandLine().getOut();
+    }
+
+    void printError(String message) {
+        spec.commandLine().getErr().println("seatlog: " + message);
+    }
+}

@@ -1,0 +1,179 @@
+package io.seatlog.cli;
+
+import static io.seatlog.cli.TestDeployment.requireSuccess;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import com.google.common.collect.ObjectArrays;
+import io.seatlog.client.Change;
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.FeedSubscription;
+import io.seatlog.client.RequestIds;
+import io.seatlog.client.SeatClient;
+import io.seatlog.cluster.PortLayout;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
+import io.seatlog.server.SeatServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/membership.md with replicas in this JVM. */
+@Timeout(240)
+@SuppressWarnings("NullAway.Init") // each test creates the deployment
+class MembershipTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @TempDir
+    Path directory;
+
+    private final Map<String, SeatServer> servers = new HashMap<>();
+    private TestDeployment deployment;
+    private @Nullable SeatClient earlierClient;
+
+    @AfterEach
+    void stopServers() {
+        if (earlierClient != null) {
+            earlierClient.close();
+        }
+        servers.values().parallelStream().forEach(SeatServer::close);
+    }
+
+    @Test
+    void requestIdsTokensAndCursorsOutliveTheReplacementOfAMember() throws Exception {
+        deployment = TestDeployment.createWithTls(directory);
+        startCluster();
+        String requestId = RequestIds.createRequestId().toString();
+        String cursor;
+        try (SeatClient client = deployment.openClient(List.of("sydney"))) {
+            cursor = client.getSeatMap(0, 1).join().getCursor();
+        }
+        CliResult firstHold = runCommand("hold", "1", "--owner", "42", "--request-id", requestId, "--json");
+        int port = PortLayout.assignFreePorts(List.of("osaka")).getFirst().httpPort();
+
+        CliResult refused = runCommand(
+                "member", "add", "a=127.0.0.1", "b=127.0.0.1", "--replace", "tokyo", "--replace", "frankfurt");
+        CliResult added = runCommand("member", "add", "osaka=127.0.0.1", "--replace", "tokyo", "--base-port", port);
+
+        assertThat(refused.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(refused.errors()).contains("nothing has changed: no quorum would be left");
+        assertThat(directory.resolve("security/a.pem")).doesNotExist();
+        assertThat(added.output()).as(added.errors()).contains("Epoch 2 has started with sydney, frankfurt, osaka");
+        assertThat(deployment.runInit("sydney").errors()).contains("it would forget its votes");
+        stopServer("tokyo");
+        earlierClient = deployment.openClient(List.of("sydney", "tokyo"));
+        requireSuccess(deployment.runInit("osaka"));
+        startServer("osaka", 1);
+        requireSuccess(runCommand("status", "--wait", "2m"));
+        // The newcomer is now needed for a quorum.
+        stopServer("frankfurt");
+        CliResult retry = runCommand(
+                "hold",
+                "1",
+                "--owner",
+                "42",
+                "--request-id",
+                requestId,
+                "--json",
+                "--replica",
+                "osaka",
+                "--timeout",
+                "60s");
+        assertThat(retry.parseJson().get("expiresAtMs"))
+                .isNotNull()
+                .isEqualTo(firstHold.parseJson().get("expiresAtMs"));
+        requireSuccess(runCommand("purchase", "1", "--owner", "42", "--timeout", "60s"));
+        assertThat(readChanges(cursor, 2)).hasSize(2);
+        assertThat(runCommand("member", "list").output())
+                .containsPattern("2 +frankfurt +\\S+ +UNREACHABLE +-\n3 +osaka +\\S+ +SERVING +2");
+
+        // A member with the first configuration file finds the epoch in its data directory.
+        servers.put("frankfurt", SeatServer.start(deployment.config, "frankfurt", directory.resolve("frankfurt")));
+        requireSuccess(runCommand("status", "--wait", "2m"));
+        assertThat(runCommand("member", "remove", "sydney").output())
+                .contains("Epoch 3 has started with frankfurt, osaka");
+        stopServer("sydney");
+        assertThat(runCommand("get", "1", "--timeout", "60s").output()).contains("SOLD");
+        // Both of its endpoints have been removed.
+        assertThat(earlierClient.refund(42, 1).join().toString()).contains("OK");
+    }
+
+    @Test
+    void upgradeCanBeRolledBackUntilItIsFinalized() throws Exception {
+        deployment = TestDeployment.createPlaintext(directory);
+        startCluster();
+        requireSuccess(runCommand("hold", "1", "--owner", "42"));
+        restartServer("sydney", 2);
+        restartServer("tokyo", 2);
+
+        assertThat(runCommand("upgrade", "finalize").errors()).contains("Version 1 is the highest that every member");
+        restartServer("tokyo", 1);
+        restartServer("tokyo", 2);
+        restartServer("frankfurt", 2);
+        assertThat(runCommand("upgrade", "status", "--json")
+                        .parseJson()
+                        .get("canFinalize")
+                        .asBoolean())
+                .isTrue();
+        assertThat(runCommand("upgrade", "finalize").output()).contains("cluster version 2");
+
+        requireSuccess(runCommand("purchase", "1", "--owner", "42", "--replica", "tokyo", "--timeout", "60s"));
+        stopServer("tokyo");
+        assertThatIllegalStateException()
+                .isThrownBy(() -> startServer("tokyo", 1))
+                .withMessageContaining("epoch 2 has the cluster version 2, but this binary supports at most 1");
+        startServer("tokyo", 2);
+        requireSuccess(runCommand("status", "--wait", "2m"));
+        assertThat(runCommand("get", "1", "--replica", "tokyo").output()).contains("SOLD");
+    }
+
+    private List<Change> readChanges(String cursor, int changeCount) throws Exception {
+        List<Change> changes = new ArrayList<>();
+        ClientOptions options =
+                deployment.createClientOptions(List.of("sydney")).withAttemptTimeout(TIMEOUT);
+        try (var feed = new FeedSubscription(options, cursor)) {
+            while (changes.size() < changeCount) {
+                changes.addAll(feed.pollChanges(TIMEOUT).orElseThrow().listChanges());
+            }
+        }
+        return changes;
+    }
+
+    private void startCluster() throws IOException {
+        deployment.initializeReplicas();
+        for (String name : TestDeployment.NAMES) {
+            startServer(name, 1);
+        }
+        requireSuccess(runCommand("status", "--wait", "2m"));
+    }
+
+    private void restartServer(String name, int maxClusterVersion) throws IOException {
+        stopServer(name);
+        startServer(name, maxClusterVersion);
+        requireSuccess(runCommand("status", "--wait", "2m"));
+    }
+
+    private void startServer(String name, int maxClusterVersion) throws IOException {
+        ClusterConfig config = ConfigFile.loadConfig(deployment.configFile);
+        servers.put(name, SeatServer.start(config, name, directory.resolve(name), maxClusterVersion));
+    }
+
+    private void stopServer(String name) {
+        Objects.requireNonNull(servers.remove(name)).close();
+    }
+
+    private CliResult runCommand(Object... arguments) {
+        return CliResult.runCommand(
+                ObjectArrays.concat(arguments, new Object[] {"--config", deployment.configFile}, Object.class));
+    }
+}
