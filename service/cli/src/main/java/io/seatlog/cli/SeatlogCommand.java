@@ -44,6 +44,8 @@ public final class SeatlogCommand {
             MemberCommand.class,
             UpgradeCommand.class,
             BackupCommand.class,
+            BackupFeedCommand.class,
+            AdvanceBackupCommand.class,
             VerifyBackupCommand.class,
             ExportBackupCommand.class,
             RewindBackupCommand.class,

@@ -2,45 +2,34 @@ package io.seatlog.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.protobuf.TextFormat;
-import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeFilter;
-import io.seatlog.client.Change;
 import io.seatlog.client.Changes;
 import io.seatlog.client.CursorExpiredException;
+import io.seatlog.client.ExpirySubscription;
+import io.seatlog.client.ExpirySubscription.Update;
 import io.seatlog.client.FeedQuery;
 import io.seatlog.client.FeedSubscription;
-import io.seatlog.client.SeatCommand;
-import io.seatlog.client.SeatResult;
-import io.seatlog.server.feed.ChangeJson;
 import io.seatlog.server.feed.QueryParameters;
 import io.seatlog.server.submission.InvalidInputException;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
 
 @Command(name = "watch", description = "Print executed commands with their results, in per-seat order.")
 final class WatchCommand extends ClientCommand {
     private static final Duration IDLE_CURSOR_INTERVAL = Duration.ofSeconds(1);
 
-    private static final TextFormat.Printer TEXT_PRINTER = TextFormat.printer().emittingSingleLine(true);
-    private static final Duration DIAGNOSIS_DELAY = Duration.ofSeconds(3);
-
-    private static final JsonFactory JSON_FACTORY =
-            JsonFactory.builder().rootValueSeparator("").build();
+    private interface UpdateSource {
+        Optional<Update> pollUpdate(Duration timeout) throws CursorExpiredException, InterruptedException;
+    }
 
     @Option(
             names = "--cursor",
@@ -68,6 +57,13 @@ final class WatchCommand extends ClientCommand {
     private boolean isSuccessfulOnly;
 
     @Option(
+            names = "--expiries",
+            paramLabel = "MAX_TTL",
+            converter = DurationConverter.class,
+            description = "Also print the holds that expire, given the longest TTL in use. Not with a filter.")
+    private @Nullable Duration maxTtl;
+
+    @Option(
             names = "--duration",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
@@ -76,8 +72,17 @@ final class WatchCommand extends ClientCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (var subscription = new FeedSubscription(connection.loadClientOptions(), createQuery())) {
-            return printFeed(subscription);
+        try {
+            if (maxTtl != null) {
+                try (var feed = new ExpirySubscription(connection.loadClientOptions(), createQuery(), maxTtl)) {
+                    return printFeed(feed::pollUpdate, feed::getLastFailure);
+                }
+            }
+            try (var feed = new FeedSubscription(connection.loadClientOptions(), createQuery())) {
+                return printFeed(
+                        timeout -> feed.pollChanges(timeout).map(changes -> new Update(changes, List.of())),
+                        feed::getLastFailure);
+            }
         } catch (CursorExpiredException e) {
             output.printError(e.getMessage() + "; to rebuild a copy of the seats, see docs/feed.md#copying-the-seats");
             return ExitCode.CURSOR_EXPIRED;
@@ -112,7 +117,7 @@ final class WatchCommand extends ClientCommand {
         }
     }
 
-    private int printFeed(FeedSubscription subscription)
+    private int printFeed(UpdateSource source, Supplier<String> getLastFailure)
             throws CursorExpiredException, InterruptedException, IOException {
         PrintWriter writer = output.getWriter();
         long startNanos = System.nanoTime();
@@ -121,16 +126,18 @@ final class WatchCommand extends ClientCommand {
         for (boolean isFirst = true; !OutputOptions.hasWriteError(writer) && !isLast; isFirst = false) {
             Optional<Changes> changes =
                     isFirst ? pollFirstChanges(subscription) : subscription.pollChanges(connection.getTimeout());
-            if (changes.isEmpty()) {
-                String lastFailure =
-                        subscription.getLastFailure().lines().findFirst().orElse("");
+            if (update.isEmpty()) {
+                String lastFailure = getLastFailure.get().lines().findFirst().orElse("");
                 output.printError("the feed has not advanced for "
                         + connection.getTimeout().toMillis() + " ms (" + lastFailure + ")");
                 return ReplicaProbe.selectExitCode(printUnavailableReplicas());
             }
             isLast = duration != null && System.nanoTime() - startNanos >= duration.toNanos();
-            if (isLast || changes.get().getCommandCount() > 0 || System.nanoTime() - cursorDueNanos >= 0) {
-                printChanges(writer, changes.get());
+            if (isLast
+                    || update.get().changes().getCommandCount() > 0
+                    || !update.get().expiredHolds().isEmpty()
+                    || System.nanoTime() - cursorDueNanos >= 0) {
+                printUpdate(writer, update.get());
                 cursorDueNanos = System.nanoTime() + IDLE_CURSOR_INTERVAL.toNanos();
             }
         }
@@ -144,7 +151,7 @@ final class WatchCommand extends ClientCommand {
             return subscription.pollChanges(connection.getTimeout());
         }
         long startNanos = System.nanoTime();
-        Optional<Changes> changes = subscription.pollChanges(DIAGNOSIS_DELAY);
+        Optional<Update> update = source.pollUpdate(DIAGNOSIS_DELAY);
         if (changes.isPresent()) {
             return changes;
         }
@@ -153,58 +160,13 @@ final class WatchCommand extends ClientCommand {
     }
 
     /** A writer continues after a failed write, so the cursor follows only once the changes are known to be written. */
-    private void printChanges(PrintWriter writer, Changes changes) {
-        writer.print(output.isJson() ? formatJson(changes) : formatText(changes));
+    private void printUpdate(PrintWriter writer, Update update) {
+        Changes changes = update.changes();
+        writer.print(output.isJson() ? ChangeFormatter.formatJson(update) : ChangeFormatter.formatText(update));
         if (!OutputOptions.hasWriteError(writer)) {
             output.printResult(
                     "cursor " + changes.cursor(),
                     OutputOptions.createJsonObject().put("cursor", changes.cursor()));
         }
-    }
-
-    private static String formatText(Changes changes) {
-        var text = new StringBuilder();
-        for (Change change : changes.listChanges()) {
-            SeatCommand command = change.command();
-            SeatResult.Executed result = change.result();
-            text.append(change.timestamp())
-                    .append(' ')
-                    .append(formatOperation(command))
-                    .append(' ')
-                    .append(command.seats())
-                    .append(", owner ")
-                    .append(command.owner())
-                    .append(": ")
-                    .append(result.status());
-            result.expiresAt().ifPresent(expiry -> text.append(", until ").append(expiry));
-            result.failedSeat().ifPresent(seat -> text.append(", seat ").append(seat));
-            text.append('\n');
-        }
-        for (CatalogChange change : changes.listCatalogChanges()) {
-            text.append(Instant.EPOCH.plus(change.getTimestampMicros(), ChronoUnit.MICROS))
-                    .append(' ')
-                    .append(TEXT_PRINTER
-                            .printToString(change.getRequest().toBuilder().clearRequestId())
-                            .strip())
-                    .append(": ")
-                    .append(TEXT_PRINTER
-                            .printToString(change.getResponse())
-                            .strip()
-                            .replaceFirst("^status: ", ""))
-                    .append('\n');
-        }
-        return text.toString();
-    }
-
-    private static String formatJson(Changes changes) {
-        var text = new StringWriter();
-        try (JsonGenerator json = JSON_FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
-            changes.batches().forEach(batch -> ChangeJson.writeChanges(json, batch, () -> json.writeRaw('\n')));
-        }
-        return text.toString();
-    }
-
-    private static String formatOperation(SeatCommand command) {
-        return command.operation().name().toLowerCase(Locale.ROOT);
     }
 }

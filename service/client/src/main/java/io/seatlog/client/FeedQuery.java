@@ -2,6 +2,7 @@ package io.seatlog.client;
 
 import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.WatchRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 
@@ -52,6 +53,12 @@ public final class FeedQuery {
                 .setSection(section)
                 .addAllSeats(seats)
                 .build());
+    }
+
+    /** Starts {@code duration} before {@code cursor} instead, and ends a batch exactly at it. */
+    FeedQuery withReplayBefore(String cursor, Duration duration) {
+        return new FeedQuery(
+                request.toBuilder().clearCursor().setBoundaryCursor(cursor).setBeforeBoundaryMs(duration.toMillis()));
     }
 
     public FeedQuery withFilter(ChangeFilter filter) {

@@ -17,11 +17,15 @@ public final class CatchUpBenchmark {
             var options = new ClientOptions(List.of(new Endpoint("127.0.0.1", Integer.parseInt(port))));
             try (var feed =
                     new FeedSubscription(options, FeedQuery.startAtOldest().withoutFailedCommands())) {
-                feed.pollChanges(Duration.ofMinutes(10)).orElseThrow();
+                long cursorMicros = feed.pollChanges(Duration.ofMinutes(10))
+                        .orElseThrow()
+                        .batches()
+                        .get(0)
+                        .getCursorMicros();
                 long startNanos = System.nanoTime();
                 long changeCount = 0;
                 long requestIdSum = 0;
-                for (long cursorMicros = 0; cursorMicros < endMicros; ) {
+                while (cursorMicros < endMicros) {
                     Changes changes = feed.pollChanges(Duration.ofMinutes(10)).orElseThrow();
                     changeCount += changes.getCommandCount();
                     for (ChangeBatch batch : changes.batches()) {

@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.collect.ImmutableRangeSet;
-import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import java.io.IOException;
@@ -61,12 +60,11 @@ public final class FeedArchive {
             var store = new FeedStore(new FeedOptions(
                     directory, clusterId, schemas, 0, Long.MAX_VALUE, ChronoUnit.FOREVER.getDuration()));
             var filler = new GapFiller(store, () -> false);
-            Range<Long> span = missingRanges.span();
             do {
                 store.checkFreeSpace();
                 missingRanges.removeAll(store.getSegmentMap().getCoverage());
                 // A head this far ahead makes one slice of each range.
-            } while (filler.fillSlice(missingRanges, reports, 2 * span.upperEndpoint()));
+            } while (filler.fillSlice(missingRanges, reports, Long.MAX_VALUE));
             missingRanges.removeAll(store.getSegmentMap().getCoverage());
             return new Update(store.getSegmentMap().getCoverage(), missingRanges, store.countBytes());
         }

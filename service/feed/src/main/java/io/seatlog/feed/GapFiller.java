@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class GapFiller {
     private static final Logger LOGGER = LoggerFactory.getLogger(GapFiller.class);
     private static final long MIN_SLICE_MICROS = 10_000_000;
+    /** Beyond this age one slice takes the rest. Retention would delete separate slices from before the cluster existed. */
+    private static final long MAX_SLICE_MICROS = 3_600_000_000L;
+
     private static final int MAX_BLOCKS_PER_SYNC = 32;
 
     private final FeedStore store;
@@ -50,6 +53,9 @@ final class GapFiller {
         }
         Range<Long> last = availableRanges.asDescendingSetOfRanges().iterator().next();
         long lengthMicros = Math.max(MIN_SLICE_MICROS, headMicros - last.upperEndpoint());
+        if (lengthMicros > MAX_SLICE_MICROS) {
+            return last;
+        }
         return Range.openClosed(
                 Math.max(last.lowerEndpoint(), last.upperEndpoint() - lengthMicros), last.upperEndpoint());
     }

@@ -125,6 +125,23 @@ class ChangeFeedTest {
     }
 
     @Test
+    void rebuiltReplicaDoesNotExpireTheTimeBeforeTheClusterExisted() throws Exception {
+        int firstSecond = 1_700_000_000;
+        try (TestFeed holder = openFeed("a");
+                TestFeed wiped = openFeed("b")) {
+            holder.writeSeconds(firstSecond, firstSecond + 5);
+            wiped.restoreSnapshot(firstSecond + 5);
+            wiped.feed.setPeers(List.of(holder), 1);
+            waitUntil(() -> wiped.feed.collectStatistics().gapCount() == 0);
+            // The writer applies the retention before it writes.
+            wiped.writeSeconds(firstSecond + 6, firstSecond + 7);
+            wiped.writeSeconds(firstSecond + 8, firstSecond + 9);
+
+            assertThat(wiped.readSuccessfulIds(0)).isEqualTo(listExpectedIds(firstSecond, firstSecond + 9));
+        }
+    }
+
+    @Test
     void rangeThatNoReplicaHasIsAPermanentError() throws Exception {
         try (TestFeed replica = openFeed("a");
                 TestFeed peer = openFeed("b")) {

@@ -110,7 +110,7 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
         return new CursorCodec(UUID.fromString(header.getClusterId())).formatCursor(header.getWatermarkMicros());
     }
 
-    static long getCatalogSeats(BackupHeader header) {
+    public static long getCatalogSeats(BackupHeader header) {
         return header.getCatalogSeats() != 0 ? header.getCatalogSeats() : Setting.CATALOG_SEATS.getDefaultValue();
     }
 

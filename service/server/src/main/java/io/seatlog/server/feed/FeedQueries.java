@@ -48,7 +48,7 @@ final class FeedQueries {
     }
 
     private long findStartMicros(WatchRequest request) throws InvalidInputException, StatusException {
-        boolean hasFrom = request.getFromOldest() || request.hasFromMs();
+        boolean hasFrom = request.getFromOldest() || request.hasFromMs() || request.hasBeforeBoundaryMs();
         if (!request.getCursor().isEmpty()) {
             if (hasFrom) {
                 throw new InvalidInputException("from", "present", "none together with a cursor");
@@ -60,6 +60,13 @@ final class FeedQueries {
             return Math.max(0, request.getFromMs() * 1000 - 1);
         }
         try {
+            if (request.hasBeforeBoundaryMs()) {
+                checkTime("before_boundary_ms", request.getBeforeBoundaryMs());
+                long boundaryMicros = cursors.parseCursor(request.getBoundaryCursor());
+                long startMicros =
+                        Math.max(feed.findOldestCursorMicros(), boundaryMicros - request.getBeforeBoundaryMs() * 1000);
+                return Math.min(boundaryMicros, startMicros);
+            }
             return hasFrom ? feed.findOldestCursorMicros() : getCurrentCursorMicros();
         } catch (MissingChangesException exception) {
             throw FeedErrors.convertException(exception);

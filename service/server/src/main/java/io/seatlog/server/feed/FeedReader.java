@@ -32,6 +32,7 @@ final class FeedReader {
     private final ChangeSelection selection;
     private final ForwardScan scan;
     private final FailedCommands failedCommands;
+    private final long boundaryMicros;
     /** The last cursor that was returned. */
     private long returnedMicros;
     /** Every selected command through this rank is in a batch. */
@@ -57,6 +58,7 @@ final class FeedReader {
         if (failedCommands == FailedCommands.UNRECOGNIZED) {
             throw new InvalidInputException("failed_commands", request.getFailedCommandsValue(), "0 to 2");
         }
+        boundaryMicros = request.getBoundaryCursor().isEmpty() ? 0 : cursors.parseCursor(request.getBoundaryCursor());
         returnedMicros = cursorMicros;
         completeMicros = cursorMicros;
     }
@@ -89,7 +91,7 @@ final class FeedReader {
             }
         }
         boolean isDue = batch.getCommandCount() > 0
-                || isContinuing
+                || isCursorOwed()
                 || blockCount == MAX_BLOCKS_PER_POLL
                 || completeMicros - returnedMicros >= HEARTBEAT_MICROS;
         return isDue ? addCursor(batch.finishColumns()) : null;
@@ -105,14 +107,19 @@ final class FeedReader {
         return batch;
     }
 
+    /** After a rank that the last batch left open, and at the boundary, a cursor precedes all further changes and errors. */
+    private boolean isCursorOwed() {
+        return isContinuing || (completeMicros == boundaryMicros && returnedMicros < boundaryMicros);
+    }
+
     /** Returns false at the head of the feed. */
     private boolean loadBlock() throws StatusException {
-        if (isContinuing) {
-            // The rank that the last batch left open is complete, and its cursor comes before any error.
+        if (isCursorOwed()) {
             return false;
         }
         ChangeFeed.Changes next = readChanges();
-        ChangeBlock block = next.block();
+        ChangeBlock block =
+                completeMicros < boundaryMicros ? next.block().selectRange(0, boundaryMicros) : next.block();
         if (block.throughMicros() == completeMicros) {
             return false;
         }

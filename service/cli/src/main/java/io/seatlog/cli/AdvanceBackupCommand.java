@@ -1,0 +1,49 @@
+package io.seatlog.cli;
+
+import io.seatlog.server.backup.BackupFile;
+import io.seatlog.server.feed.FeedBackups;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "advance-backup", description = "Copy a backup with the changes until a later time, to restore that.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields
+final class AdvanceBackupCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(index = "0", paramLabel = "FILE", description = "A file from 'seatlog backup'.")
+    private Path file;
+
+    @Parameters(index = "1", paramLabel = "OUTPUT", description = "The file to create.")
+    private Path outputFile;
+
+    @Option(
+            names = "--feed",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "From 'seatlog backup-feed', or the subdirectory feed of a data directory.")
+    private Path feedDirectory;
+
+    @Option(
+            names = "--time",
+            paramLabel = "TIME",
+            converter = TimeConverter.class,
+            description = "In ISO 8601 or Unix milliseconds. Default: the end of the feed.")
+    private @Nullable Instant time;
+
+    @Override
+    public Integer call() throws IOException {
+        BackupCommand.checkOutputFile(outputFile);
+        BackupFile advanced = FeedBackups.advanceBackup(file, feedDirectory, time, outputFile);
+        spec.commandLine().getOut().printf("Wrote %s: %s%n", outputFile, VerifyBackupCommand.formatText(advanced));
+        return ExitCode.OK;
+    }
+}

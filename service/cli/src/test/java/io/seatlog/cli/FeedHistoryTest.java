@@ -1,0 +1,213 @@
+package io.seatlog.cli;
+
+import static io.seatlog.cli.InProcessCluster.TIMEOUT;
+import static io.seatlog.cli.TestDeployment.requireSuccess;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.api.CartItem;
+import io.seatlog.api.CatalogRequest;
+import io.seatlog.api.SectionLayout;
+import io.seatlog.client.CatalogClient;
+import io.seatlog.client.ExpiredHold;
+import io.seatlog.client.ExpirySubscription;
+import io.seatlog.client.FeedQuery;
+import io.seatlog.client.SeatResult;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ConfigFile;
+import io.seatlog.server.SeatServer;
+import io.seatlog.server.backup.BackupFile;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What users do with the history of a real replica. */
+@Timeout(120)
+class FeedHistoryTest {
+    private static final Duration LONG_TTL = Duration.ofHours(1);
+    private static final Duration SHORT_TTL = Duration.ofMillis(1500);
+    private static final SectionLayout SECTION = SectionLayout.newBuilder()
+            .setKind(SectionLayout.Kind.SEATED)
+            .setCapacity(10)
+            .build();
+    private static final CartItem TWO_SEATS =
+            CartItem.newBuilder().setEvent(7).setCount(2).build();
+
+    @TempDir
+    Path directory;
+
+    private static void purchaseCart(CatalogClient catalog, long cartId) {
+        var purchase = CatalogRequest.ChangeCart.newBuilder()
+                .setCartId(cartId)
+                .setOwner(42)
+                .addEvents(7);
+        catalog.submit(CatalogRequest.newBuilder().setPurchase(purchase).build())
+                .join();
+    }
+
+    private static JsonNode readJson(URI uri) throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return JsonMapper.shared()
+                    .readTree(http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+                            .body());
+        }
+    }
+
+    /** Returns a time after every command so far, and before every later one. */
+    private static long separateCommands(InProcessCluster cluster) throws Exception {
+        long timeMillis = cluster.waitForCurrentSeatMap(0).getAsOf().toEpochMilli();
+        cluster.waitForCurrentSeatMap(0);
+        return timeMillis;
+    }
+
+    @Test
+    void backupAndArchiveRestoreTheStateBeforeAMistake() throws Exception {
+        Path backup = directory.resolve("tour.backup");
+        Path archive = directory.resolve("archive");
+        Path advanced = directory.resolve("advanced.backup");
+        SeatResult purchase;
+        long timeMillis;
+        try (var cluster = new InProcessCluster(directory, 10, 1, "sydney");
+                var catalog = new CatalogClient(cluster.createClientOptions().withRequestTimeout(TIMEOUT))) {
+            cluster.client.hold(42, LONG_TTL, 1).join();
+            catalog.createEvent(7, SECTION).join();
+            requireSuccess(CliResult.runCommand("backup", backup, "--config", directory));
+            requireSuccess(CliResult.runCommand("backup-feed", archive, "--config", directory));
+            purchase = cluster.client.purchase(42, 1).join();
+            catalog.holdCart(9, 42, LONG_TTL, TWO_SEATS).join();
+            purchaseCart(catalog, 9);
+            timeMillis = separateCommands(cluster);
+            cluster.client.refund(42, 1).join();
+            catalog.cancelEvent(7, 0).join();
+
+            assertThat(CliResult.runCommand("advance-backup", backup, advanced, "--feed", archive, "--time", timeMillis)
+                            .errors())
+                    .contains("lacks the changes after");
+            long endMillis = separateCommands(cluster);
+            while (CliResult.runCommand("backup-feed", archive, "--config", directory, "--json")
+                            .parseJson()
+                            .at("/ranges/0/throughMs")
+                            .asLong()
+                    < endMillis) {
+                Thread.sleep(200);
+            }
+            assertThat(readJson(cluster.createUri("/v1/changes?from=oldest&event=7&section=0&seat=1"))
+                            .at("/changes/1")
+                            .toString())
+                    .contains(
+                            "\"operation\":\"purchase\",\"cartId\":9,\"owner\":42",
+                            "\"items\":[{\"event\":7,\"section\":0,\"firstSeat\":0,\"count\":2}]",
+                            "\"timeMs\":");
+        }
+
+        assertThat(CliResult.runCommand("advance-backup", backup, advanced, "--feed", archive, "--time", 1000)
+                        .errors())
+                .contains("has commands until");
+        requireSuccess(
+                CliResult.runCommand("advance-backup", backup, advanced, "--feed", archive, "--time", timeMillis));
+        checkRestoredCluster(advanced, purchase);
+    }
+
+    private void checkRestoredCluster(Path backup, SeatResult purchase) throws Exception {
+        ClusterConfig config = BackupFile.verifyFile(backup)
+                .applyTo(ClusterConfig.create(
+                        ConfigFile.loadConfig(directory.resolve("cluster.toml")).replicas()));
+        Path configFile = directory.resolve("restored.toml");
+        ConfigFile.saveConfig(config, configFile);
+        SeatServer.restoreDataDirectory(config, "sydney", directory.resolve("restored"), backup);
+        try (var _ = SeatServer.start(config, "sydney", directory.resolve("restored"))) {
+            // The retry of a request from the feed gets its first result.
+            assertThat(CliResult.runCommand(
+                                    "purchase",
+                                    1,
+                                    "--owner",
+                                    42,
+                                    "--request-id",
+                                    purchase.requestId(),
+                                    "--config",
+                                    configFile,
+                                    "--timeout",
+                                    "60s")
+                            .output())
+                    .startsWith("OK");
+            assertThat(CliResult.runCommand("get", 1, "--config", configFile).output())
+                    .contains("SOLD");
+            JsonNode event = readJson(URI.create(
+                    "http://127.0.0.1:" + config.replicas().getFirst().httpPort() + "/v1/events/7"));
+            assertThat(event.path("state").asString()).isEqualTo("OPEN");
+            assertThat(event.at("/sections/0/sold").asInt()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void noticeOfEachExpiredHoldArrivesOnceFromAnyCursor() throws Exception {
+        try (var cluster = new InProcessCluster(directory, 10, 1, "sydney");
+                var catalog = new CatalogClient(cluster.createClientOptions().withRequestTimeout(TIMEOUT))) {
+            catalog.createEvent(7, SECTION).join();
+            cluster.client.hold(1, Duration.ofMillis(1), 0).join();
+            Thread.sleep(20);
+            cluster.client.hold(2, LONG_TTL, 0).join();
+            cluster.client.hold(3, SHORT_TTL, 1, 2, 3, 4).join();
+            cluster.client.purchase(3, 1).join();
+            cluster.client.extend(3, LONG_TTL, 2).join();
+            catalog.holdCart(8, 42, LONG_TTL, TWO_SEATS).join();
+            purchaseCart(catalog, 8);
+            catalog.holdCart(9, 42, SHORT_TTL, TWO_SEATS).join();
+            List<String> expectedNotices = List.of("1 [0] 0", "3 [3, 4] 0", "42 [] 9");
+
+            Map<String, Integer> noticeCountsByCursor = new LinkedHashMap<>();
+            assertThat(readNotices(cluster, FeedQuery.startAtOldest(), 3, noticeCountsByCursor))
+                    .isEqualTo(expectedNotices);
+            List<String> cursors = List.copyOf(noticeCountsByCursor.keySet());
+            for (String cursor :
+                    List.of(cursors.get(1), cursors.get(cursors.size() / 2), cursors.get(cursors.size() - 2))) {
+                List<String> laterNotices = expectedNotices.subList(noticeCountsByCursor.get(cursor), 3);
+                assertThat(readNotices(
+                                cluster, FeedQuery.startAfter(cursor), laterNotices.size(), new LinkedHashMap<>()))
+                        .isEqualTo(laterNotices);
+            }
+            assertThat(CliResult.runCommand(
+                                    "watch",
+                                    "--config",
+                                    directory,
+                                    "--from",
+                                    "oldest",
+                                    "--expiries",
+                                    "1m",
+                                    "--duration",
+                                    "2s",
+                                    "--json")
+                            .output())
+                    .containsOnlyOnce("\"seats\":[3,4]")
+                    .containsPattern("\"operation\":\"expire\".*\"cartId\":9");
+        }
+    }
+
+    private static List<String> readNotices(
+            InProcessCluster cluster, FeedQuery query, int noticeCount, Map<String, Integer> noticeCountsByCursor)
+            throws Exception {
+        List<String> notices = new ArrayList<>();
+        try (var subscription = new ExpirySubscription(cluster.createClientOptions(), query, LONG_TTL)) {
+            while (notices.size() < noticeCount) {
+                ExpirySubscription.Update update =
+                        subscription.pollUpdate(TIMEOUT).orElseThrow();
+                for (ExpiredHold hold : update.expiredHolds()) {
+                    notices.add(hold.owner() + " " + hold.seats() + " " + hold.cartId());
+                }
+                noticeCountsByCursor.put(update.changes().cursor(), notices.size());
+            }
+        }
+        return notices;
+    }
+}
