@@ -12,7 +12,6 @@ import io.seatlog.client.SeatResult;
 import io.seatlog.server.catalog.CatalogJson;
 import io.seatlog.server.feed.ChangeJson;
 import java.io.StringWriter;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
@@ -23,7 +22,6 @@ import tools.jackson.core.json.JsonFactory;
 /** Formats changes and notices for {@code watch}, one per line. */
 final class ChangeFormatter {
     private static final TextFormat.Printer TEXT_PRINTER = TextFormat.printer().emittingSingleLine(true);
-    private static final Duration DIAGNOSIS_DELAY = Duration.ofSeconds(3);
 
     private static final JsonFactory JSON_FACTORY =
             JsonFactory.builder().rootValueSeparator("").build();

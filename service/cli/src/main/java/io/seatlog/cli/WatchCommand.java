@@ -27,6 +27,8 @@ import picocli.CommandLine.Option;
 final class WatchCommand extends ClientCommand {
     private static final Duration IDLE_CURSOR_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration DIAGNOSIS_DELAY = Duration.ofSeconds(3);
+
     private interface UpdateSource {
         Optional<Update> pollUpdate(Duration timeout) throws CursorExpiredException, InterruptedException;
     }
@@ -124,8 +126,7 @@ final class WatchCommand extends ClientCommand {
         long cursorDueNanos = startNanos;
         boolean isLast = false;
         for (boolean isFirst = true; !OutputOptions.hasWriteError(writer) && !isLast; isFirst = false) {
-            Optional<Changes> changes =
-                    isFirst ? pollFirstChanges(subscription) : subscription.pollChanges(connection.getTimeout());
+            Optional<Update> update = isFirst ? pollFirstUpdate(source) : source.pollUpdate(connection.getTimeout());
             if (update.isEmpty()) {
                 String lastFailure = getLastFailure.get().lines().findFirst().orElse("");
                 output.printError("the feed has not advanced for "
@@ -145,18 +146,18 @@ final class WatchCommand extends ClientCommand {
     }
 
     /** Names the unavailable replicas early, since the cause can be a configuration that no retry repairs. */
-    private Optional<Changes> pollFirstChanges(FeedSubscription subscription)
+    private Optional<Update> pollFirstUpdate(UpdateSource source)
             throws CursorExpiredException, InterruptedException, IOException {
         if (connection.getTimeout().compareTo(DIAGNOSIS_DELAY.multipliedBy(2)) < 0) {
-            return subscription.pollChanges(connection.getTimeout());
+            return source.pollUpdate(connection.getTimeout());
         }
         long startNanos = System.nanoTime();
         Optional<Update> update = source.pollUpdate(DIAGNOSIS_DELAY);
-        if (changes.isPresent()) {
-            return changes;
+        if (update.isPresent()) {
+            return update;
         }
         printUnavailableReplicas();
-        return subscription.pollChanges(connection.getTimeout().minusNanos(System.nanoTime() - startNanos));
+        return source.pollUpdate(connection.getTimeout().minusNanos(System.nanoTime() - startNanos));
     }
 
     /** A writer continues after a failed write, so the cursor follows only once the changes are known to be written. */
