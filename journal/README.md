@@ -34,6 +34,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Sending past a slow sync](early-messages.md)
 - [Changing members without stopping](epochs.md)
 - [A feed cursor that works on any replica](feed-cursor.md)
+- [The change feed on disk](feed-on-disk.md)
+- [Applying the feed to a backup](feed-replay.md)
 - [Threads and encoding in the front end](front-end-threading.md)
 - [Hedging and credits in the client](hedging.md)
 - [Checking a whole run online](history-checker.md)
