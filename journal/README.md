@@ -14,6 +14,8 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Isolated regions and random faults in the benchmark](bench-faults.md)
 - [Bounded memory beside a slow replica](bounded-memory.md)
 - [The interfaces of the catalog](catalog-api.md)
+- [The catalog's state machine](catalog-state.md)
+- [No shards](no-shards.md)
 - [Catching up](catch-up.md)
 - [Check values for seats and stored results](check-values.md)
 - [The time of CI on two cores](ci-time.md)

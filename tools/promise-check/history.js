@@ -103,6 +103,7 @@
  * @property {Backup[]} [backups]
  * @property {BackgroundSecond[]} [backgroundSeconds]
  * @property {CliCall[]} [cliCalls]
+ * @property {import('./catalog-checker.js').CatalogHistory} [catalog]
  * @property {Sample[]} [samples]
  * @property {Resources} [resourceLimits]
  *

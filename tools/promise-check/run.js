@@ -9,6 +9,8 @@ import { checkBackgroundStatuses, summarizeBackgroundLoad } from './background-c
 import { MAX_RATE_PER_SECOND, startBackgroundLoad } from './background-load.js';
 import { restoreBackup } from './backup.js';
 import { checkBadInput } from './bad-input.js';
+import { checkCatalog } from './catalog-checker.js';
+import { startCatalogWorkload } from './catalog-workload.js';
 import { checkHistory } from './checker.js';
 import { Client } from './client.js';
 import { Cluster } from './cluster.js';
@@ -30,6 +32,7 @@ const DEFAULT_FAULT_COUNT = 10;
 const USAGE = `Usage: tools/promise-check/run.js [OPTION]...
   --seed TEXT           Fixes the selection, order and targets of the faults, and the clients' choices (default 1)
   --background-rate N   Additional commands per second, on other seats (default 0)
+  --catalog             Also sells a tour through events and carts
   --lookahead MODE      auto, on or off (default auto)
   --faults A,B          Only these faults, in this order: ${Object.keys(FAULTS).join(', ')}
   --faults all          All but the last two of those, in a random order (default: ${DEFAULT_FAULT_COUNT} of them)
@@ -58,6 +61,7 @@ function parseOptions() {
         seed: { type: 'string', default: '1' },
         'background-rate': { type: 'string', default: '0' },
         lookahead: { type: 'string', default: 'auto' },
+        catalog: { type: 'boolean' },
         faults: { type: 'string' },
         'heap-mib': { type: 'string', default: '4096' },
         launcher: { type: 'string', default: path.join(import.meta.dirname, '../../bin/seatlog') },
@@ -99,6 +103,7 @@ async function recordHistory(
     seed,
     lookahead,
     faults,
+    catalog: hasCatalog,
     'background-rate': backgroundRate,
     'time-limit-s': timeLimitSeconds,
     'base-port': basePort,
@@ -121,6 +126,7 @@ async function recordHistory(
     cluster.endpoints,
     Number(backgroundRate),
   );
+  const stopCatalog = hasCatalog ? await startCatalogWorkload(cluster.endpoints, seed) : async () => undefined;
   const recordAbort = (/** @type {Error} */ { message }) =>
     violations.push({ kind: 'RUN_ABORTED', atMs: getTimeMs(), message });
   try {
@@ -137,7 +143,7 @@ async function recordHistory(
   } catch (error) {
     recordAbort(/** @type {Error} */ (error));
   }
-  const [background] = await Promise.all([stopBackgroundLoad(), workload.stopLoad()]);
+  const [background, catalog] = await Promise.all([stopBackgroundLoad(), stopCatalog(), workload.stopLoad()]);
   const seatMaps = await stopSeatMapReaders();
   let lastRequestId;
   if (!violations.some(({ kind }) => kind === 'RUN_ABORTED')) {
@@ -166,11 +172,15 @@ async function recordHistory(
     backups,
     backgroundSeconds,
     cliCalls,
+    catalog,
     samples,
     resourceLimits: getResourceLimits(cluster.heapMib, Number(backgroundRate)),
   };
   return { history, violations };
 }
+
+/** @param {History} history */
+const listViolations = (history) => [...checkHistory(history), ...(history.catalog ? checkCatalog(history.catalog) : [])];
 
 /** @param {ReturnType<typeof parseOptions>} options */
 async function runCheck(options) {
@@ -193,7 +203,7 @@ async function runCheck(options) {
 
   const { history, violations: runViolations } = await recordHistory(cluster, options);
   fs.writeFileSync(path.join(outputDirectory, 'history.json'), JSON.stringify({ commit, options, ...history }));
-  const violations = [...runViolations, ...checkHistory(history)];
+  const violations = [...runViolations, ...listViolations(history)];
   fs.writeFileSync(path.join(outputDirectory, 'violations.json'), JSON.stringify(violations, null, 1));
   if (violations.length === 0) {
     for (const { file } of history.backups ?? []) fs.rmSync(file, { force: true });
@@ -206,7 +216,7 @@ async function runCheck(options) {
 /** @param {string} file @returns {{history: History, violations: Violation[]}} */
 function checkFile(file) {
   const history = JSON.parse(fs.readFileSync(file, 'utf8'));
-  return { history, violations: checkHistory(history) };
+  return { history, violations: listViolations(history) };
 }
 
 const options = parseOptions();

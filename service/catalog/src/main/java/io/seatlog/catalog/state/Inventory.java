@@ -124,6 +124,7 @@ public final class Inventory implements IncrementalStateMachine {
         }
     }
 
+    /** Also the size of a typical cart's result. Reserving that of the largest cart would admit a hundredth of the commands. */
     @Override
     public int getMaxResultBytes() {
         return seats.getMaxResultBytes();

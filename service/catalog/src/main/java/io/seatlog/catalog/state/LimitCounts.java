@@ -22,7 +22,9 @@ final class LimitCounts implements RecordTable {
 
     private final LimitGroups groups;
     private final long[][] segments;
-    private final int[] sizes;
+
+    /** With parity bits, since a probe of a full segment would not end. */
+    private final long[] sizes;
 
     /** The owner and the group's slot of each marked entry. */
     private final LongStack changedKeys = new LongStack();
@@ -33,7 +35,7 @@ final class LimitCounts implements RecordTable {
     LimitCounts(LimitGroups groups, int partitionCount) {
         this.groups = groups;
         segments = new long[partitionCount][];
-        sizes = new int[partitionCount];
+        sizes = new long[partitionCount];
         Arrays.fill(segments, EMPTY_SEGMENT);
     }
 
@@ -56,7 +58,7 @@ final class LimitCounts implements RecordTable {
 
     private void changeEntry(long owner, int groupSlot, int heldDifference, int boughtDifference, boolean marks) {
         int partition = getPartition(owner);
-        if (8L * (sizes[partition] + 1) > 3L * segments[partition].length) {
+        if (8 * (Parity.getLong(sizes, partition) + 1) > 3L * segments[partition].length) {
             rebuildSegment(partition, Math.max(16, 2 * segments[partition].length), false);
         }
         long[] segment = segments[partition];
@@ -72,7 +74,7 @@ final class LimitCounts implements RecordTable {
             changedKeys.pushValue(owner);
             changedKeys.pushValue(groupSlot);
         }
-        sizes[partition] += value == 0 ? 1 : 0;
+        Parity.addLong(sizes, partition, value == 0 ? 1 : 0);
         Parity.setLong(segment, position, owner);
         long mark = marks ? MARK : value & MARK;
         setValue(partition, position, (long) groupSlot << GROUP_SHIFT | mark | heldCount << COUNT_BITS | boughtCount);
@@ -85,7 +87,7 @@ final class LimitCounts implements RecordTable {
             Parity.setLong(segment, position + 1, value);
             return;
         }
-        sizes[partition]--;
+        Parity.addLong(sizes, partition, -1);
         int mask = segment.length - 1;
         int gap = position;
         for (int next = (gap + 2) & mask; segment[next] != 0; next = (next + 2) & mask) {
@@ -133,7 +135,7 @@ final class LimitCounts implements RecordTable {
 
     /** Drops the counts of retired groups. They need no tombstones: after a restore, they are dropped again. */
     void removeRetiredCounts(int partition) {
-        if (sizes[partition] > 0) {
+        if (Parity.getLong(sizes, partition) > 0) {
             rebuildSegment(partition, segments[partition].length, true);
         }
     }
@@ -147,7 +149,7 @@ final class LimitCounts implements RecordTable {
             int groupSlot = getGroupSlot(Parity.getLong(oldSegment, oldPosition + 1));
             if (owner != 0 && !(dropsRetiredGroups && groups.isRetired(groupSlot))) {
                 System.arraycopy(oldSegment, oldPosition, segment, findPosition(segment, owner, groupSlot), 2);
-                sizes[partition]++;
+                Parity.addLong(sizes, partition, 1);
             }
         }
         segments[partition] = segment;

@@ -30,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Encoded commands on the numbered seats and the catalog together. */
 class InventoryTest {
@@ -119,6 +120,12 @@ class InventoryTest {
             invalidCount += ResultCodec.readResult(ByteReader.wrap(result)).status() == INVALID ? 1 : 0;
         }
         assertThat(invalidCount).isBetween(10_000, 19_999);
+    }
+
+    @Test
+    @ExpectedToFail("Admission reserves the same bytes for each command; see docs/known-issues.md")
+    void admissionReservesTheLargestResult() {
+        assertThat(inventory.getMaxResultBytes()).isGreaterThanOrEqualTo(ResultCodec.MAX_RESULT_BYTES);
     }
 
     @Test
