@@ -41,6 +41,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** Generates one cluster's certificate authority and replica certificates (ECDSA P-256). Syncs each file, and overwrites none. */
 public final class CertificateAuthority {
     private static final Duration VALIDITY = Duration.ofDays(3650);
+    /** nginx verifies one name for all servers of a group, and no IP address. */
+    private static final String SHARED_HOST_NAME = "replica.seatlog.internal";
 
     private final UUID clusterId;
     private final Path outputDirectory;
@@ -109,6 +111,7 @@ public final class CertificateAuthority {
             boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
             names.add(new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host));
         }
+        names.add(new GeneralName(GeneralName.dNSName, SHARED_HOST_NAME));
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         try {
             KeyPair keys = generateKeys();

@@ -70,6 +70,10 @@ final class TestDeployment implements AutoCloseable {
         requireSuccess(CliResult.runCommand("status", "--wait", "2m", "--config", configFile));
     }
 
+    void stopReplica(String name) {
+        servers.get(NAMES.indexOf(name)).close();
+    }
+
     SeatClient openClient(List<String> names) throws IOException {
         return new SeatClient(createClientOptions(names));
     }
