@@ -2,24 +2,19 @@ package io.seatlog.cli;
 
 import static io.seatlog.cli.Manual.ROOT;
 import static io.seatlog.cli.Manual.readTestedBlocks;
+import static io.seatlog.cli.Programs.requirePrograms;
 import static io.seatlog.cli.TestDeployment.NAMES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.seatlog.client.RequestIds;
 import io.seatlog.client.SeatClient;
 import java.io.ByteArrayOutputStream;
-import java.io.File;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -145,94 +140,6 @@ class DocumentedExamplesTest {
     }
 
     @Test
-    void nodeExamplePurchasesSeatWithAndWithoutTls() throws Exception {
-        requirePrograms("node");
-        requireNodeModules();
-        // What this Node.js deprecates, a later one rejects.
-        String command = "node --throw-deprecation '" + ROOT + "/examples/node/purchase.js' 127.0.0.1:";
-        String expected = "HOLD: OK\nPURCHASE: OK\nseat 77: SOLD, owner 42\n";
-        assertThat(runScript(
-                        plaintext,
-                        command + plaintext.config.getReplica("tokyo").grpcPort() + " 77"))
-                .isEqualTo(expected);
-        assertThat(runScript(
-                        secure,
-                        "SEATLOG_SECURITY_DIR=security " + command
-                                + secure.config.getReplica("tokyo").grpcPort() + " 77"))
-                .isEqualTo(expected);
-    }
-
-    @Test
-    void nodeExamplesHedgePastASilentReplica() throws Exception {
-        requirePrograms("node");
-        requireNodeModules();
-        var tokyo = plaintext.config.getReplica("tokyo");
-        // Like a paused process, it completes the TCP handshake and sends nothing.
-        try (var silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-            String silentAddress = "127.0.0.1:" + silent.getLocalPort();
-            String block = readTestedBlocks("api.md", "js")
-                    .getFirst()
-                    .replace(
-                            "./hedge.js",
-                            ROOT.resolve("examples/node/hedge.js").toUri().toString())
-                    .replace("127.0.0.1:7000", silentAddress)
-                    .replace("127.0.0.1:7001", "127.0.0.1:" + tokyo.httpPort());
-            Files.writeString(
-                    plaintext.directory.resolve("example.mjs"),
-                    "const requestId = '%s';%n%sconsole.log(result.status);%nprocess.exit();"
-                            .formatted(RequestIds.createRequestId(), block));
-            assertThat(runScript(plaintext, "node example.mjs")).isEqualTo("OK\n");
-
-            String command = "node '%s/examples/node/purchase.js' %s,127.0.0.1:%d 78"
-                    .formatted(ROOT, silentAddress, tokyo.grpcPort());
-            assertThat(runScript(plaintext, command)).isEqualTo("HOLD: OK\nPURCHASE: OK\nseat 78: SOLD, owner 42\n");
-        }
-    }
-
-    @Test
-    void httpExampleHedgesPastTheErrorsOfAGateway() throws Exception {
-        requirePrograms("node");
-        String block = readTestedBlocks("api.md", "js")
-                .getFirst()
-                .replaceFirst("import .*", "")
-                .replace("\"127.0.0.1:7000\"", "`127.0.0.1:${gateway.address().port}`")
-                .replace("7001", "" + plaintext.config.getReplica("tokyo").httpPort())
-                .replace("[5]", "[79]");
-        Files.writeString(plaintext.directory.resolve("gateway.mjs"), """
-                import { createServer } from "node:http";
-                import { once } from "node:events";
-                import { submitHedged } from "%s";
-                const requestId = "%s";
-                for (const error of ['{"message": "timeout"}', '{"error": "timeout"}', '{"status": "NOT_HELD"}']) {
-                  const gateway = createServer((_, response) => response.writeHead(504).end(error)).listen(0, "127.0.0.1");
-                  await once(gateway, "listening");
-                  %s
-                  console.log(result.status);
-                }
-                process.exit();
-                """.formatted(
-                        ROOT.resolve("examples/node/hedge.js").toUri(), RequestIds.createRequestId(), block));
-
-        assertThat(runScript(plaintext, "node gateway.mjs")).isEqualTo("OK\nOK\nOK\n");
-    }
-
-    @Test
-    void nodeHedgeWaitsForEarlierAttemptAfterRejection() throws Exception {
-        requirePrograms("node");
-        Files.writeString(plaintext.directory.resolve("rejection.mjs"), """
-                import { setTimeout } from "node:timers/promises";
-                import { submitHedged } from "%s";
-                for (const status of ["OK", "OVERLOADED"]) {
-                  const sendAttempt = (replica) => replica ? Promise.reject({ status: "REJECTED" }) : setTimeout(300, { status });
-                  console.log((await submitHedged([0, 1], sendAttempt).catch((error) => error)).status);
-                }
-                """.formatted(
-                        ROOT.resolve("examples/node/hedge.js").toUri()));
-
-        assertThat(runScript(plaintext, "node rejection.mjs")).isEqualTo("OK\nREJECTED\n");
-    }
-
-    @Test
     void metricsAndAlertRulesPassPromtool() throws Exception {
         requirePrograms("curl", "promtool");
         String scrape =
@@ -291,35 +198,6 @@ class DocumentedExamplesTest {
     }
 
     private static String runScript(TestDeployment deployment, String script) throws Exception {
-        Path errorFile = directory.resolve("errors.log");
-        var builder = new ProcessBuilder("bash", "-euo", "pipefail", "-c", script)
-                .directory(deployment.directory.toFile())
-                .redirectError(errorFile.toFile());
-        builder.environment().put("no_proxy", "127.0.0.1");
-        Process process = builder.start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(process.waitFor())
-                .as("%s%n%s%s", script, output, Files.readString(errorFile))
-                .isZero();
-        return output;
-    }
-
-    private static void requirePrograms(String... programs) {
-        for (String program : programs) {
-            requireInstalled(
-                    Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-                            .anyMatch(entry -> Files.isExecutable(Path.of(entry, program))),
-                    "install " + program);
-        }
-    }
-
-    private static void requireNodeModules() {
-        requireInstalled(
-                Files.isDirectory(ROOT.resolve("examples/node/node_modules")), "run 'npm install' in examples/node");
-    }
-
-    private static void requireInstalled(boolean isInstalled, String remedy) {
-        assumeTrue(isInstalled || Boolean.getBoolean("seatlog.requireTools"), remedy);
-        assertThat(isInstalled).as(remedy).isTrue();
+        return Programs.runScript(deployment.directory, Map.of(), script);
     }
 }

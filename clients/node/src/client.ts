@@ -1,0 +1,238 @@
+import type { HttpCall } from "./attempt.js";
+import { UnavailableError } from "./errors.js";
+import { type ClientOptions, Failover } from "./failover.js";
+import { formatInteger, formatJson, parseJson } from "./json.js";
+import type { HttpResponse } from "./replica.js";
+import { createRequestId, getRequestTimeMs } from "./request-id.js";
+import { SeatMap } from "./seat-map.js";
+import type * as api from "./types.js";
+
+const HOLD_VALIDITY_MS = 60_000;
+
+type QueryValue = string | api.Id | readonly api.Id[] | undefined;
+
+/** Whether `result` has an expiry that has already passed on this machine's clock. */
+export function isExpired(result: { readonly expiresAtMs?: number }): boolean {
+  return result.expiresAtMs !== undefined && result.expiresAtMs <= Date.now();
+}
+
+/** A command executes at most once, however many replicas it is sent to. Create one client per process. */
+export class SeatlogClient {
+  readonly #failover: Failover;
+
+  constructor(options: ClientOptions) {
+    this.#failover = new Failover(options);
+  }
+
+  holdSeats(command: api.SeatCommand & { readonly ttlMs: number }): Promise<api.Result> {
+    return this.#submitSeatCommand("hold", command);
+  }
+
+  extendSeats(command: api.SeatCommand & { readonly ttlMs: number }): Promise<api.Result> {
+    return this.#submitSeatCommand("extend", command);
+  }
+
+  releaseSeats(command: api.SeatCommand): Promise<api.Result> {
+    return this.#submitSeatCommand("release", command);
+  }
+
+  purchaseSeats(command: api.SeatCommand): Promise<api.Result> {
+    return this.#submitSeatCommand("purchase", command);
+  }
+
+  refundSeats(command: api.SeatCommand): Promise<api.Result> {
+    return this.#submitSeatCommand("refund", command);
+  }
+
+  createEvent(command: api.NewEvent): Promise<api.Result> {
+    return this.#submitCommand("/v1/events", command);
+  }
+
+  openEvent(command: api.EventCommand & { readonly opensAtMs?: number }): Promise<api.Result> {
+    return this.#submitEventCommand("open", command);
+  }
+
+  closeEvent(command: api.EventCommand): Promise<api.Result> {
+    return this.#submitEventCommand("close", command);
+  }
+
+  cancelEvent(command: api.EventCommand): Promise<api.Result> {
+    return this.#submitEventCommand("cancel", command);
+  }
+
+  archiveEvent(command: api.EventCommand): Promise<api.Result> {
+    return this.#submitEventCommand("archive", command);
+  }
+
+  blockSeats(command: api.ChannelCommand): Promise<api.Result> {
+    return this.#submitEventCommand("block", command);
+  }
+
+  unblockSeats(command: api.ChannelCommand): Promise<api.Result> {
+    return this.#submitEventCommand("unblock", command);
+  }
+
+  async retireLimitGroup(command: api.Command & { readonly limitGroup: api.Id }): Promise<api.Result> {
+    return this.#submitCommand(`/v1/limit-groups/${formatInteger(command.limitGroup, "limitGroup")}/retire`, command);
+  }
+
+  importCarts(command: api.Command & { readonly carts: readonly api.CartContent[] }): Promise<api.Result> {
+    return this.#submitCommand("/v1/imports", command);
+  }
+
+  holdCart(command: api.CartHold): Promise<api.Result> {
+    const requestId = command.requestId ?? createRequestId();
+    // It follows from the ID, so that a repeated call has the same payload.
+    const notAfterMs = command.notAfterMs ?? getRequestTimeMs(requestId) + HOLD_VALIDITY_MS;
+    const hold: api.CartHold = { ...command, requestId, notAfterMs };
+    return this.#submitCartCommand("hold", hold);
+  }
+
+  extendCart(command: api.VersionedCartCommand & { readonly ttlMs: number }): Promise<api.Result> {
+    return this.#submitCartCommand("extend", command);
+  }
+
+  releaseCart(command: api.CartCommand): Promise<api.Result> {
+    return this.#submitCartCommand("release", command);
+  }
+
+  purchaseCart(command: api.CartCommand): Promise<api.Result> {
+    return this.#submitCartCommand("purchase", command);
+  }
+
+  refundCart(command: api.CartCommand): Promise<api.Result> {
+    return this.#submitCartCommand("refund", command);
+  }
+
+  transferCart(command: api.VersionedCartCommand & { readonly newOwner: api.Id }): Promise<api.Result> {
+    return this.#submitCartCommand("transfer", command);
+  }
+
+  exchangeCart(
+    command: api.VersionedCartCommand & { readonly items: readonly api.CartItem[]; readonly channel?: string },
+  ): Promise<api.Result> {
+    return this.#submitCartCommand("exchange", command);
+  }
+
+  /** `event` is optional if the cart has one event. */
+  scanCart(command: api.CartCommand & { readonly event?: api.Id }): Promise<api.Result> {
+    return this.#submitCartCommand("scan", command);
+  }
+
+  /** A linearizable read. */
+  async getSeat(seat: number): Promise<api.Seat> {
+    return this.#readValue({ path: `/v1/seats/${formatInteger(seat, "seat")}`, parseResponse: parseBody<api.Seat> });
+  }
+
+  async getSeatMap(range: { readonly firstSeat?: number; readonly seatCount?: number } = {}): Promise<SeatMap> {
+    const path = `/v1/seat-map${formatQuery(range)}`;
+    return this.#readValue({ path, parseResponse: ({ body, headers }) => new SeatMap(body, headers) });
+  }
+
+  /** A linearizable read. Resolves to undefined unless the owner has this cart. */
+  async findCart({ cartId, owner, events }: api.CartRef): Promise<api.Cart | undefined> {
+    return this.#findValue(`/v1/carts/${formatInteger(cartId, "cartId")}${formatQuery({ owner, events })}`);
+  }
+
+  async findEvent(eventId: api.Id, options: api.StaleRead = {}): Promise<api.EventInfo | undefined> {
+    return this.#findValue(`/v1/events/${formatInteger(eventId, "eventId")}${formatQuery({ ...options })}`);
+  }
+
+  async findSectionMap(
+    eventId: api.Id,
+    section: number,
+    options: api.StaleRead = {},
+  ): Promise<api.SectionMap | undefined> {
+    const path = `/v1/events/${formatInteger(eventId, "eventId")}/sections/${formatInteger(section, "section")}`;
+    return this.#findValue(path + formatQuery({ ...options }));
+  }
+
+  async listCarts(
+    owner: api.Id,
+    options: api.StaleRead & { readonly after?: api.Id; readonly limit?: number } = {},
+  ): Promise<api.CartPage> {
+    const path = `/v1/owners/${formatInteger(owner, "owner")}/carts${formatQuery({ ...options })}`;
+    return this.#readValue({ path, parseResponse: parseBody<api.CartPage> });
+  }
+
+  /** Returns one page of the successful changes. */
+  async readChanges(query: api.ChangeQuery): Promise<api.ChangePage> {
+    const path = `/v1/changes${formatQuery({ ...query })}`;
+    return this.#readValue({ path, waitMs: query.waitMs, parseResponse: parseBody<api.ChangePage> });
+  }
+
+  /** Closes all connections. Pending commands end as unknown. */
+  close(): void {
+    this.#failover.close();
+  }
+
+  #submitSeatCommand(operation: string, command: api.SeatCommand): Promise<api.Result> {
+    const fields = { ...command, operation };
+    return this.#submitCommand("/v1/commands", fields);
+  }
+
+  async #submitEventCommand(operation: string, command: api.EventCommand): Promise<api.Result> {
+    return this.#submitCommand(`/v1/events/${formatInteger(command.eventId, "eventId")}/${operation}`, command);
+  }
+
+  async #submitCartCommand(operation: string, command: api.CartHold | api.CartCommand): Promise<api.Result> {
+    return this.#submitCommand(`/v1/carts/${formatInteger(command.cartId, "cartId")}/${operation}`, command);
+  }
+
+  async #submitCommand(path: string, command: api.Command): Promise<api.Result> {
+    const requestId = command.requestId ?? createRequestId();
+    const attempt = await this.#failover.sendCall({
+      path,
+      body: formatJson({ ...command, requestId }),
+      parseResponse: (response) => {
+        const result = parseBody<Omit<api.Executed, "outcome">>(response);
+        if (result.requestId.toLowerCase() !== requestId.toLowerCase()) {
+          throw new Error(`requestId is ${result.requestId}; expected ${requestId}`);
+        }
+        return result;
+      },
+    });
+    switch (attempt.kind) {
+      case "answered":
+        return { outcome: "executed", ...attempt.value };
+      case "refused":
+        return {
+          outcome: "refused",
+          requestId,
+          status: attempt.status,
+          retryAfterMs: attempt.retryAfterMs,
+          cause: attempt.cause,
+        };
+      case "unknown":
+        return { outcome: "unknown", requestId, status: "OUTCOME_UNKNOWN", cause: attempt.cause };
+    }
+  }
+
+  #findValue<T>(path: string): Promise<T | undefined> {
+    return this.#readValue<T | undefined>({ path, parseResponse: parseBody<T>, missing: { value: undefined } });
+  }
+
+  async #readValue<T>(call: HttpCall<T>): Promise<T> {
+    const attempt = await this.#failover.sendCall(call);
+    if (attempt.kind !== "answered") throw new UnavailableError(attempt.cause);
+    return attempt.value;
+  }
+}
+
+// eslint-disable-next-line @typescript-eslint/no-unnecessary-type-parameters -- The route determines the type.
+function parseBody<T>(response: HttpResponse): T {
+  return parseJson(response.body) as T;
+}
+
+function formatQuery(parameters: Readonly<Record<string, QueryValue>>): string {
+  const query = new URLSearchParams();
+  for (const [name, value] of Object.entries(parameters)) {
+    if (value === undefined) continue;
+    const elements = typeof value === "object" ? value : [value];
+    query.set(
+      name,
+      elements.map((element) => (typeof element === "string" ? element : formatInteger(element, name))).join(),
+    );
+  }
+  return query.size === 0 ? "" : `?${query.toString()}`;
+}

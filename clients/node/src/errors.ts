@@ -1,0 +1,16 @@
+/** A command that fails with one of these errors has changed nothing. */
+export class SeatlogError extends Error {
+  override name = this.constructor.name;
+}
+
+/** The message names the field and the value. */
+export class InvalidRequestError extends SeatlogError {}
+
+/** No replica accepts the token or its scopes, or has a trusted certificate. */
+export class AccessDeniedError extends SeatlogError {}
+
+/** No replica answered a read in time. */
+export class UnavailableError extends SeatlogError {}
+
+/** No replica retains the changes after the cursor. */
+export class CursorExpiredError extends SeatlogError {}

@@ -1,0 +1,119 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type Server, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { afterEach, test } from "node:test";
+import {
+  AccessDeniedError,
+  CursorExpiredError,
+  InvalidRequestError,
+  SeatlogClient,
+  UnavailableError,
+} from "../src/index.js";
+
+type Script = (response: ServerResponse, requestId: string) => void;
+
+const HOLD = { seats: [1], owner: 1, ttlMs: 1000 };
+const servers: Server[] = [];
+let receivedBodies: string[] = [];
+
+function createScript(statusCode: number, body: object, isMarked = true): Script {
+  return (response, requestId) =>
+    response
+      .writeHead(statusCode, isMarked ? { "seatlog-response": "1" } : {})
+      .end(JSON.stringify({ requestId, ...body }));
+}
+
+const execute = createScript(200, { status: "OK" });
+const refuse = createScript(429, { status: "OVERLOADED", retryAfterMs: 1 });
+const reject = createScript(400, { error: "owner is 0" });
+const deny = createScript(401, { error: "wrong token" });
+const staySilent: Script = () => undefined;
+const disconnect: Script = (response) => response.destroy();
+
+/** An undefined script is a replica that does not listen. */
+async function connectClient(scripts: (Script | undefined)[], timeoutMs = 20_000): Promise<SeatlogClient> {
+  const endpoints = [];
+  for (const script of scripts) {
+    const server = createServer((request, response) => {
+      void text(request).then((body) => {
+        receivedBodies.push(body);
+        script?.(response, /"requestId":"(.*?)"/.exec(body)?.[1] ?? "");
+      });
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    servers.push(server);
+    endpoints.push(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  }
+  servers.slice(-scripts.length).forEach((server, index) => scripts[index] ?? server.close());
+  return new SeatlogClient({ endpoints, timeoutMs, hedgeDelayMs: 200 });
+}
+
+afterEach(() => {
+  for (const server of servers.splice(0)) server.close().closeAllConnections();
+  receivedBodies = [];
+});
+
+const FAILURES: Record<string, Script> = {
+  "a proxy's 504": createScript(504, { error: "upstream timeout" }, false),
+  "a proxy's 400": createScript(400, { error: "bad request" }, false),
+  "a proxy's 503": createScript(503, { status: "NO_QUORUM" }, false),
+  "a proxy's 200": createScript(200, { status: "NOT_HELD" }, false),
+  "another command's result": createScript(200, { requestId: "other", status: "NOT_HELD" }),
+  "an unknown outcome": createScript(504, { status: "OUTCOME_UNKNOWN" }),
+  "a closed connection": disconnect,
+  silence: staySilent,
+};
+
+for (const [name, failure] of Object.entries(FAILURES)) {
+  void test(`repeats the same request at the next replica after ${name}`, async () => {
+    const client = await connectClient([failure, execute]);
+    assert.equal((await client.holdCart({ cartId: 1, owner: 1, ttlMs: 1, items: [] })).status, "OK");
+    assert.equal(new Set(receivedBodies).size, 1);
+  });
+
+  void test(`stays unknown after ${name}, although the others refuse and reject`, async () => {
+    const client = await connectClient([failure, refuse, reject, deny], 600);
+    assert.equal((await client.holdSeats(HOLD)).outcome, "unknown");
+  });
+}
+
+void test("prefers the replica that answered", async () => {
+  let silentCount = 0;
+  const client = await connectClient([() => silentCount++, execute]);
+  await client.holdSeats(HOLD);
+  await client.holdSeats(HOLD);
+  assert.equal(silentCount, 1);
+});
+
+void test("is refused if every replica refuses or does not listen", async () => {
+  const result = await (await connectClient([refuse, undefined])).holdSeats(HOLD);
+  assert.equal(result.outcome, "refused");
+  assert.equal(receivedBodies.length, 3);
+});
+
+void test("tries another replica after a wrong token, but not after invalid input", async () => {
+  assert.equal((await (await connectClient([deny, execute])).holdSeats(HOLD)).status, "OK");
+  await assert.rejects((await connectClient([deny, deny])).holdSeats(HOLD), AccessDeniedError);
+  await assert.rejects((await connectClient([reject, execute])).holdSeats(HOLD), new InvalidRequestError("owner is 0"));
+});
+
+void test("a cursor has expired only if every replica says so", async () => {
+  const expire = createScript(410, { error: "expired" });
+  await assert.rejects((await connectClient([expire, expire])).readChanges({ cursor: "a" }), CursorExpiredError);
+  await assert.rejects((await connectClient([expire, refuse])).readChanges({ cursor: "a" }), UnavailableError);
+});
+
+void test("a proxy's 404 is no missing cart", async () => {
+  const client = await connectClient([createScript(404, { error: "not found" }, false)], 300);
+  await assert.rejects(client.findCart({ cartId: 1, owner: 1, events: [1] }), UnavailableError);
+});
+
+void test("rejects a rounded ID, and a token without TLS", async () => {
+  await assert.rejects(
+    (await connectClient([execute])).holdSeats({ ...HOLD, owner: 2 ** 53 }),
+    /owner is 9007199254740992/,
+  );
+  assert.throws(() => new SeatlogClient({ endpoints: ["http://seats.example"], token: "secret" }), /expected https/);
+});

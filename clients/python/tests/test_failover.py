@@ -1,0 +1,126 @@
+import json
+import threading
+import unittest
+from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import TypeAlias
+
+from seatlog import (
+    AccessDeniedError,
+    CartRef,
+    CursorExpiredError,
+    InvalidRequestError,
+    Refused,
+    Result,
+    SeatlogClient,
+    UnavailableError,
+    Unknown,
+)
+
+Script: TypeAlias = Callable[[BaseHTTPRequestHandler, str], object]
+
+
+def create_script(status_code: int, is_marked: bool = True, **fields: object) -> Script:
+    def send_response(handler: BaseHTTPRequestHandler, request_id: str) -> None:
+        handler.send_response_only(status_code)
+        if is_marked:
+            handler.send_header("Seatlog-Response", "1")
+        handler.end_headers()
+        handler.wfile.write(json.dumps({"requestId": request_id, **fields}).encode())
+
+    return send_response
+
+
+EXECUTE = create_script(200, status="OK")
+REFUSE = create_script(429, status="OVERLOADED", retryAfterMs=1)
+REJECT = create_script(400, error="owner is 0")
+DENY = create_script(401, error="wrong token")
+FAILURES: dict[str, Script] = {
+    "a proxy's 504": create_script(504, is_marked=False, error="upstream timeout"),
+    "a proxy's 400": create_script(400, is_marked=False, error="bad request"),
+    "a proxy's 503": create_script(503, is_marked=False, status="NO_QUORUM"),
+    "a proxy's 200": create_script(200, is_marked=False, status="NOT_HELD"),
+    "another command's result": create_script(200, requestId="other", status="NOT_HELD"),
+    "an unknown outcome": create_script(504, status="OUTCOME_UNKNOWN"),
+    "a closed connection": lambda *_: None,
+    "silence": lambda handler, _: handler.rfile.read(1),
+}
+
+
+def hold_seat(client: SeatlogClient) -> Result:
+    return client.hold_seats([1], owner=1, ttl_ms=1000)
+
+
+class FailoverTest(unittest.TestCase):
+    def start_replica(self, script: Script | None, received_bodies: list[bytes]) -> ThreadingHTTPServer:
+        class Handler(BaseHTTPRequestHandler):
+            def handle_request(self) -> None:
+                body = self.rfile.read(int(self.headers.get("content-length", 0)))
+                received_bodies.append(body)
+                if script:
+                    script(self, json.loads(body)["requestId"] if body else "")
+
+            do_GET = do_POST = handle_request  # noqa: N815
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self.addCleanup(server.server_close)
+        if script:
+            threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+            self.addCleanup(server.shutdown)
+        return server
+
+    def connect_client(self, *scripts: Script | None, timeout_s: float = 20) -> SeatlogClient:
+        """A script of None is a replica that does not listen."""
+        self.received_bodies: list[bytes] = []
+        servers = [self.start_replica(script, self.received_bodies) for script in scripts]
+        for script, server in zip(scripts, servers, strict=True):
+            if script is None:
+                server.server_close()
+        endpoints = [f"http://127.0.0.1:{server.server_port}" for server in servers]
+        return self.enterContext(SeatlogClient(endpoints, timeout_s=timeout_s, hedge_delay_s=0.2))
+
+    def test_repeats_the_same_request_at_the_next_replica(self) -> None:
+        for name, failure in FAILURES.items():
+            with self.subTest(name):
+                self.assertEqual(self.connect_client(failure, EXECUTE).hold_cart(1, [], owner=1, ttl_ms=1).status, "OK")
+                self.assertEqual(len(set(self.received_bodies)), 1)
+
+    def test_stays_unknown_although_the_others_refuse_and_reject(self) -> None:
+        for name, failure in FAILURES.items():
+            with self.subTest(name):
+                self.assertIsInstance(
+                    hold_seat(self.connect_client(failure, REFUSE, REJECT, DENY, timeout_s=0.6)), Unknown
+                )
+
+    def test_prefers_the_replica_that_answered(self) -> None:
+        requests: list[str] = []
+
+        def stay_silent(handler: BaseHTTPRequestHandler, request_id: str) -> None:
+            requests.append(request_id)
+            handler.rfile.read(1)
+
+        client = self.connect_client(stay_silent, EXECUTE)
+        hold_seat(client)
+        hold_seat(client)
+        self.assertEqual(len(requests), 1)
+
+    def test_is_refused_if_every_replica_refuses_or_does_not_listen(self) -> None:
+        self.assertIsInstance(hold_seat(self.connect_client(REFUSE, None)), Refused)
+        self.assertEqual(len(self.received_bodies), 3)
+
+    def test_tries_another_replica_after_a_wrong_token_but_not_after_invalid_input(self) -> None:
+        self.assertEqual(hold_seat(self.connect_client(DENY, EXECUTE)).status, "OK")
+        self.assertRaises(AccessDeniedError, hold_seat, self.connect_client(DENY, DENY))
+        self.assertRaisesRegex(InvalidRequestError, "owner is 0", hold_seat, self.connect_client(REJECT, EXECUTE))
+
+    def test_cursor_has_expired_only_if_every_replica_says_so(self) -> None:
+        expire = create_script(410, error="expired")
+        self.assertRaises(CursorExpiredError, self.connect_client(expire, expire).read_changes, cursor="a")
+        self.assertRaises(UnavailableError, self.connect_client(expire, REFUSE).read_changes, cursor="a")
+
+    def test_404_of_a_proxy_is_no_missing_cart(self) -> None:
+        client = self.connect_client(create_script(404, is_marked=False, error="not found"), timeout_s=0.3)
+        self.assertRaises(UnavailableError, client.find_cart, CartRef(cart_id=1, owner=1, events=[1]))
+
+    def test_rejects_a_token_without_tls(self) -> None:
+        self.assertRaisesRegex(ValueError, "expected https", SeatlogClient, ["http://seats.example"], token="secret")
