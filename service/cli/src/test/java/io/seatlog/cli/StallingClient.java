@@ -27,7 +27,9 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPOutputStream;
 
 /** Writes HTTP/2 frames, since a gRPC client cannot send a part of a message. */
@@ -163,17 +165,25 @@ final class StallingClient implements AutoCloseable {
         }
     }
 
-    /** Sends the pending frames, and reads responses of Submit, each of which has one DATA frame. */
+    /** Sends the pending frames, and reads responses of Submit. Flow control can split one into several frames. */
     List<Result> readResults(int resultCount) throws IOException {
         sendFrames();
         var input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         List<Result> results = new ArrayList<>();
+        Map<Integer, ByteString> messagesByStream = new HashMap<>();
         while (results.size() < resultCount) {
             int lengthAndType = input.readInt();
-            input.skipNBytes(Http2CodecUtil.FRAME_HEADER_LENGTH - Integer.BYTES);
+            input.skipNBytes(1);
+            int frameStreamId = input.readInt();
             var payload = ByteString.copyFrom(input.readNBytes(lengthAndType >>> 8));
             if ((byte) lengthAndType == Http2FrameTypes.DATA) {
-                results.add(Result.parseFrom(payload.substring(PREFIX_BYTES)));
+                ByteString message = messagesByStream.merge(frameStreamId, payload, ByteString::concat);
+                if (message.size() >= PREFIX_BYTES
+                        && message.size()
+                                == PREFIX_BYTES
+                                        + message.asReadOnlyByteBuffer().slice().getInt(1)) {
+                    results.add(Result.parseFrom(message.substring(PREFIX_BYTES)));
+                }
             }
         }
         return results;
