@@ -161,6 +161,12 @@ export class SeatlogClient {
     return this.#readValue({ path, waitMs: query.waitMs, parseResponse: parseBody<api.ChangePage> });
   }
 
+  /** Reads from the history who had a seat at a time. */
+  async getOwnership(query: api.OwnershipQuery): Promise<api.Ownership> {
+    const path = `/v1/ownership${formatQuery({ ...query })}`;
+    return this.#readValue({ path, parseResponse: parseBody<api.Ownership> });
+  }
+
   /** Closes all connections. Pending commands end as unknown. */
   close(): void {
     this.#failover.close();

@@ -12,5 +12,5 @@ export class AccessDeniedError extends SeatlogError {}
 /** No replica answered a read in time. */
 export class UnavailableError extends SeatlogError {}
 
-/** No replica retains the changes after the cursor. */
+/** No replica retains the changes after the cursor, or at the requested time. */
 export class CursorExpiredError extends SeatlogError {}

@@ -217,6 +217,27 @@ export interface CartPage extends StaleAnswer {
   readonly nextAfter?: Id;
 }
 
+export interface OwnershipQuery {
+  /** A numbered seat has no event and no section. */
+  readonly event?: Id;
+  readonly section?: number;
+  readonly seat: number;
+  /** Unix milliseconds. Default: the latest. */
+  readonly time?: number;
+}
+
+/** From `requestId` on, the fields describe the last command that changed the seat. */
+export interface Ownership {
+  readonly state: SeatState;
+  readonly owner?: Id;
+  readonly atMs: number;
+  readonly requestId?: string;
+  readonly operation?: string;
+  readonly changedAtMs?: number;
+  readonly cartId?: Id;
+  readonly expiresAtMs?: number;
+}
+
 export interface ChangeQuery {
   readonly cursor?: string;
   /** Instead of a cursor: "oldest", or a Unix time in milliseconds. Default: now. */

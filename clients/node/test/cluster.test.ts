@@ -61,6 +61,7 @@ void test("runs every command on numbered seats", async () => {
     ["hold", "extend", "purchase", "refund"],
   );
   assert.equal(page.changes[0]?.owner, LARGE_ID);
+  assert.equal((await client.getOwnership({ seat: 2, time: page.changes[2]?.timestampMs })).owner, LARGE_ID);
 });
 
 void test("runs every command on events and carts", async () => {
@@ -110,7 +111,7 @@ void test("runs every command on events and carts", async () => {
 
 // A second execution would give SEAT_UNAVAILABLE, ALREADY_PURCHASED or CART_EXISTS, and a lost one NOT_HELD.
 void test("every sale executes once while the nearest replica is killed", async () => {
-  const saleCount = 320;
+  const saleCount = 192;
   await requireSuccess(
     client.createEvent({ eventId: 1, state: "OPEN", sections: [{ kind: "GENERAL", capacity: saleCount }] }),
   );

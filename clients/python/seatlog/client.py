@@ -17,6 +17,7 @@ from seatlog.types import (
     ChangePage,
     EventInfo,
     Executed,
+    Ownership,
     Refused,
     Result,
     Seat,
@@ -271,6 +272,13 @@ class SeatlogClient:
             **{"from": start},
         )
         return self._read_value(HttpCall(path, _create_parser(ChangePage), wait_s=wait_ms / 1000))
+
+    def get_ownership(
+        self, seat: int, *, event: int | None = None, section: int | None = None, time_ms: int | None = None
+    ) -> Ownership:
+        """Reads from the history who had a seat at a time. A numbered seat has no event and no section."""
+        path = _append_query("/v1/ownership", seat=seat, event=event, section=section, time=time_ms)
+        return self._read_value(HttpCall(path, _create_parser(Ownership)))
 
     def _submit_seat_command(self, operation: str, request_id: str | None, **fields: object) -> Result:
         return self._submit_command("/v1/commands", request_id, operation=operation, **fields)

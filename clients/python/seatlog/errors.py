@@ -15,4 +15,4 @@ class UnavailableError(SeatlogError):
 
 
 class CursorExpiredError(SeatlogError):
-    """No replica retains the changes after the cursor."""
+    """No replica retains the changes after the cursor, or at the requested time."""

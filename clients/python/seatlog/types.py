@@ -216,6 +216,20 @@ class CartPage(StaleAnswer):
 
 
 @dataclass(frozen=True, kw_only=True)
+class Ownership:
+    """From request_id on, the fields describe the last command that changed the seat."""
+
+    state: SeatState
+    owner: int | None = None
+    at_ms: int
+    request_id: str | None = None
+    operation: str | None = None
+    changed_at_ms: int | None = None
+    cart_id: int | None = None
+    expires_at_ms: int | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
 class Change(Executed):
     """The fields of a command and of its result."""
 

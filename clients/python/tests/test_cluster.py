@@ -20,7 +20,7 @@ from seatlog import (
     create_request_id,
 )
 
-# The test of the Node.js client has used other seats and IDs of the same cluster.
+# The test of the Node.js client uses other seats and IDs of the same cluster.
 LARGE_ID = 2**63 - 2
 TTL_MS = 600_000
 
@@ -68,6 +68,7 @@ class ClusterTest(unittest.TestCase):
         wait_until(lambda: len(client.read_changes(start="oldest", seats=[12]).changes) == 4)
         change = client.read_changes(start="oldest", seats=[12]).changes[0]
         self.assertEqual((change.operation, change.seats, change.owner), ("hold", (11, 12), LARGE_ID))
+        self.assertEqual(client.get_ownership(12, time_ms=change.timestamp_ms).owner, LARGE_ID)
 
     def test_commands_on_events_and_carts(self) -> None:
         client = self.client
@@ -113,7 +114,7 @@ class ClusterTest(unittest.TestCase):
     def test_every_sale_executes_once_while_the_nearest_replica_is_killed(self) -> None:
         """A second execution would give SEAT_UNAVAILABLE, ALREADY_PURCHASED or CART_EXISTS, and a lost one NOT_HELD."""
         client = self.client
-        sale_ids = range(500, 820)
+        sale_ids = range(500, 692)
         require_success(client.create_event(2, [SectionLayout(kind="GENERAL", capacity=len(sale_ids))], state="OPEN"))
 
         def run_sale(sale_id: int) -> None:

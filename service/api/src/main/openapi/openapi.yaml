@@ -459,6 +459,23 @@ paths:
             Cache-Control: {schema: {const: no-store}}
           content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/ownership:
+    get:
+      operationId: getOwnership
+      summary: Read who had a seat at a time. 410 if this replica no longer retains that.
+      security: [token: [feed]]
+      parameters:
+        - {name: event, in: query, description: "Omit it for a numbered seat.", schema: {$ref: "#/components/schemas/Id"}}
+        - {name: section, in: query, description: "Omit it for a numbered seat.", schema: {type: integer}}
+        - {name: seat, in: query, required: true, example: 1, schema: {type: integer}}
+        - {name: time, in: query, description: "ISO 8601 or Unix milliseconds. Default: the latest.", schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          headers:
+            Cache-Control: {schema: {const: no-store}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Ownership"}}}
+        default: {$ref: "#/components/responses/Error"}
   /health/ready:
     get:
       operationId: getReadiness
@@ -829,6 +846,20 @@ components:
         hasMore: {type: boolean}
         stalenessMs: {type: integer, format: int64}
         omitsFailedCommands: {type: boolean}
+    Ownership:
+      description: From requestId on, the fields describe the last command that changed the seat.
+      x-proto-message: Ownership
+      type: object
+      required: [state, atMs]
+      properties:
+        state: {enum: [FREE, HELD, SOLD]}
+        owner: {$ref: "#/components/schemas/Id"}
+        atMs: {$ref: "#/components/schemas/TimeMs"}
+        requestId: {$ref: "#/components/schemas/RequestId"}
+        operation: {type: string}
+        changedAtMs: {$ref: "#/components/schemas/TimeMs"}
+        cartId: {$ref: "#/components/schemas/Id"}
+        expiresAtMs: {$ref: "#/components/schemas/TimeMs"}
     Readiness:
       type: object
       required: [state]

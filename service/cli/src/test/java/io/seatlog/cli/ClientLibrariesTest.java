@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.api.Status;
 import io.seatlog.client.Statuses;
-import io.seatlog.cluster.Fault;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
 import io.seatlog.config.ReplicaConfig;
@@ -15,9 +14,13 @@ import io.seatlog.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -50,32 +53,35 @@ class ClientLibrariesTest {
     void runEveryCommandAndSurviveAKill() throws Exception {
         Path dataDirectory = directory.resolve("data");
         LocalClusterOptions options = LocalClusterOptions.DEFAULTS
-                .withReplicaCount(3)
+                .withReplicaCount(5)
                 .withWan(LocalClusterOptions.NO_WAN)
                 .withSetting(Setting.SEAT_COUNT, 1000)
                 .withSetting(Setting.WARMUP_MS, 0);
         try (var cluster = LocalCluster.open(dataDirectory, options)) {
-            String nearest = cluster.getConfig().replicas().getFirst().name();
-            for (String script : List.of(
+            List<ReplicaConfig> replicas = cluster.getConfig().replicas();
+            List<String> scripts = List.of(
                     "node --throw-deprecation --test '" + NODE_CLIENT + "/dist/test/cluster.test.js'",
-                    "cd '" + PYTHON_CLIENT + "' && python3 -m unittest tests/test_cluster.py")) {
-                if (!cluster.isRunning(nearest)) {
-                    cluster.applyFault(new Fault(0, Fault.Action.RESTART, List.of(nearest), 0));
-                    cluster.awaitReady(List.of(nearest));
-                }
+                    "cd '" + PYTHON_CLIENT + "' && python3 -m unittest tests/test_cluster.py");
+            // Each client has its own nearest replica, and kills it.
+            List<Callable<String>> runs = new ArrayList<>();
+            for (int index = 0; index < scripts.size(); index++) {
+                String script = scripts.get(index);
+                Path pidFile = dataDirectory.resolve(replicas.get(index).name()).resolve("pid");
                 Map<String, String> environment = Map.of(
-                        "SEATLOG_ENDPOINTS",
-                                formatEndpoints("http", cluster.getConfig().replicas()),
-                        "SEATLOG_REPLICA_PID",
-                                Files.readString(dataDirectory.resolve(nearest + "/pid"))
-                                        .strip());
-
-                runScript(directory, environment, script);
-
-                assertThat(cluster.isRunning(nearest))
-                        .as("running after %s", script)
-                        .isFalse();
+                        "SEATLOG_ENDPOINTS", formatEndpoints("http", replicas.subList(index, replicas.size())),
+                        "SEATLOG_REPLICA_PID", Files.readString(pidFile).strip());
+                runs.add(() -> runScript(directory, environment, script));
             }
+
+            try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (Future<String> run : executor.invokeAll(runs)) {
+                    run.get();
+                }
+            }
+
+            assertThat(replicas)
+                    .map(replica -> cluster.isRunning(replica.name()))
+                    .containsExactly(false, false, true, true, true);
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.seatlog.api.CatalogRequest;
 import io.seatlog.api.Command;
+import io.seatlog.api.Ownership;
 import io.seatlog.api.Status;
 import io.seatlog.server.http.Route;
 import java.net.http.HttpResponse;
@@ -156,7 +157,7 @@ class OpenApiTest {
 
     private static Set<String> listFields(JsonNode schema) {
         String name = "seatlog.v1." + schema.get("x-proto-message").asString();
-        return Stream.of(Command.getDescriptor(), CatalogRequest.getDescriptor())
+        return Stream.of(Command.getDescriptor(), CatalogRequest.getDescriptor(), Ownership.getDescriptor())
                 .flatMap(message -> message.getFile().getMessageTypes().stream())
                 .flatMap(message -> Stream.concat(Stream.<Descriptor>of(message), message.getNestedTypes().stream()))
                 .filter(message -> message.getFullName().equals(name))
@@ -168,7 +169,8 @@ class OpenApiTest {
     @Test
     void examplesRunAndTheirResponsesMatchTheSchemas() throws Exception {
         // The cart is sold and scanned by then.
-        Map<String, String> expectedFailures = Map.of("releaseCart", "NOT_HELD", "refundCart", "ALREADY_SCANNED");
+        Map<String, String> expectedFailures =
+                Map.of("releaseCart", "ALREADY_PURCHASED", "refundCart", "ALREADY_SCANNED");
         for (Operation operation : listOperations()) {
             String body = "";
             if (operation.getBody().has("example")) {
