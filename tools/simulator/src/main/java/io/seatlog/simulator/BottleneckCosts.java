@@ -9,6 +9,7 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.replica.pipeline.EncodedOutput;
+import io.seatlog.replica.pipeline.QueuedInputs;
 import io.seatlog.replica.pipeline.Stage;
 import io.seatlog.simulator.Bottleneck.Resource;
 import java.util.HashMap;
@@ -36,7 +37,7 @@ final class BottleneckCosts {
         }
         if (kind == Stage.Kind.EXECUTOR && bottleneck.resource() == Resource.EXECUTOR) {
             return bottleneck.computeMicros(items.stream()
-                    .flatMap(inputs -> ((List<?>) inputs).stream())
+                    .flatMap(item -> ((QueuedInputs) item).inputs().stream())
                     .mapToLong(this::countCommittedCommands)
                     .sum());
         }

@@ -35,6 +35,11 @@ public record HeapBudget(
     /** The garbage collector needs free memory beside the live data. */
     private static final int COLLECTOR_DIVISOR = 8;
 
+    /** A large state changes in place, so its garbage does not grow with it. Only the unused ends of the heap's pages do. */
+    private static final long MAX_STATE_GARBAGE_BYTES = 256L << 20;
+
+    private static final int FRAGMENTATION_DIVISOR = 64;
+
     private static final long MAX_RETENTION_BYTES = 256L << 20;
 
     /** Leaves 3 GiB beside the reserves. */
@@ -105,7 +110,9 @@ public record HeapBudget(
                 stateBytes,
                 listenerBytes,
                 maxResultBytes);
-        long reservedBytes = FIXED_BYTES + stateBytes + stateBytes / COLLECTOR_DIVISOR + listenerBytes;
+        long stateCollectorBytes =
+                Math.min(stateBytes / COLLECTOR_DIVISOR, MAX_STATE_GARBAGE_BYTES + stateBytes / FRAGMENTATION_DIVISOR);
+        long reservedBytes = FIXED_BYTES + stateBytes + stateCollectorBytes + listenerBytes;
         long sharedBytes = heapBytes - reservedBytes;
         checkArgument(
                 sharedBytes >= MIN_SHARED_BYTES,

@@ -41,12 +41,16 @@ abstract class DivergenceScenario extends Scenario {
         }
     }
 
+    /** Saves no snapshot until the end, since encoding the sums for thousands of them takes minutes. */
     void replaceAllSums() {
+        cluster.replicas.forEach(replica -> replica.isSnapshotSaveStalled = true);
         for (int index = 0; index < ResultSums.MAX_ENTRY_COUNT + 100; index++) {
-            submitRequest(R0, createRequest("command" + index, 100 + index % 16));
+            submitRequest(R0, createRequest("command" + index, 100 + index));
             runFor(ResultSums.CHECKPOINT_MICROS);
             cluster.sentPackets.clear();
         }
+        cluster.replicas.forEach(ScriptedReplica::resumeSnapshotSaves);
+        runFor(ResultSums.CHECKPOINT_MICROS);
     }
 
     void assertNoAlarm() {

@@ -12,6 +12,7 @@ import io.seatlog.core.testing.HistoryStateMachine.Execution;
 import io.seatlog.core.testing.IncrementalHistories;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -103,14 +104,17 @@ class IncrementalCheckpointTest extends Scenario {
     void rebuildThatOutlastsTheRetainedInstancesEndsAfterFurtherRounds() {
         restartWithEmptyDisk(R4);
         runSlowTransfer(STATE_BYTES / 8);
+        List<String> notices = new ArrayList<>();
 
         for (int step = 0; step < 1000 && getReplica(R4).getState() != LogStatus.State.SERVING; step++) {
             // The instance stores hold 2 s of this load.
             submitRequest(R0, new Request("large" + step, cluster.getTime(), 20_000, drawKeys(1)));
             deliverOnePack();
+            notices.addAll(getReplica(R4).getNotices());
         }
 
         assertThat(getReplica(R4).getState()).isEqualTo(LogStatus.State.SERVING);
+        assertThat(notices).anyMatch(notice -> notice.contains("in several rounds"));
         assertThat(cluster.sentPackets.stream().filter(IncrementalCheckpointTest::isTransferStart))
                 .hasSizeGreaterThan(2);
         assertThat(deliveredBytes).isLessThan(2 * STATE_BYTES);

@@ -5,33 +5,52 @@ import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.MessageSizes;
 import io.seatlog.core.model.StageDelay;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Owns the dependency graph, the deduplication table and the state machine. */
-final class ExecutorStage implements Stage<List<ExecutorInput>> {
+final class ExecutorStage implements Stage<QueuedInputs> {
     /** Leaves the core to other threads between the slices of a capture. */
     private static final long CAPTURE_PAUSE_MICROS = 1_000;
 
     private final Executor executor;
     private final AtomicLong backlogBytes;
-    private final MonitoredStage<List<ExecutorInput>> queue;
+    private final long maxRestoreBacklogBytes;
+    private final AtomicInteger pendingRestoreCount = new AtomicInteger();
+    private final AtomicLong restoreBacklogBytes = new AtomicLong();
+    private final MonitoredStage<QueuedInputs> queue;
 
-    ExecutorStage(Environment environment, Executor executor, AtomicLong backlogBytes) {
+    /** @param maxRestoreBacklogBytes what may wait for a restore without counting towards {@code backlogBytes} */
+    ExecutorStage(Environment environment, Executor executor, AtomicLong backlogBytes, long maxRestoreBacklogBytes) {
+        this.maxRestoreBacklogBytes = maxRestoreBacklogBytes;
         this.executor = executor;
         this.backlogBytes = backlogBytes;
         queue = new MonitoredStage<>(environment, this);
     }
 
+    /**
+     * A large state takes seconds to restore. The instance store holds the proposals meanwhile anyway, and dropping messages
+     * would open a gap that needs the next snapshot.
+     */
     void addInputs(List<ExecutorInput> inputs) {
-        if (!inputs.isEmpty()) {
-            backlogBytes.addAndGet(countBytes(inputs));
-            queue.add(inputs);
+        if (inputs.isEmpty()) {
+            return;
         }
+        long byteCount = countProposalBytes(inputs);
+        if (hasRestore(inputs)) {
+            pendingRestoreCount.incrementAndGet();
+            restoreBacklogBytes.set(0);
+        } else if (pendingRestoreCount.get() > 0
+                && restoreBacklogBytes.addAndGet(byteCount) <= maxRestoreBacklogBytes) {
+            byteCount = 0;
+        }
+        backlogBytes.addAndGet(byteCount);
+        queue.add(new QueuedInputs(inputs, byteCount));
     }
 
     /** Causes a step without any input. */
     void requestStep() {
-        queue.add(List.of());
+        queue.add(new QueuedInputs(List.of(), 0));
     }
 
     StageDelay getDelay(long monotonicMicros) {
@@ -44,15 +63,18 @@ final class ExecutorStage implements Stage<List<ExecutorInput>> {
     }
 
     @Override
-    public long countBytes(List<ExecutorInput> inputs) {
-        return countProposalBytes(inputs);
+    public long countBytes(QueuedInputs item) {
+        return countProposalBytes(item.inputs());
     }
 
     @Override
-    public long step(List<List<ExecutorInput>> inputLists) {
-        for (List<ExecutorInput> inputs : inputLists) {
-            inputs.forEach(executor::addInput);
-            backlogBytes.addAndGet(-countBytes(inputs));
+    public long step(List<QueuedInputs> items) {
+        for (QueuedInputs item : items) {
+            item.inputs().forEach(executor::addInput);
+            backlogBytes.addAndGet(-item.backlogBytes());
+            if (pendingRestoreCount.get() > 0 && hasRestore(item.inputs())) {
+                pendingRestoreCount.decrementAndGet();
+            }
         }
         executor.executeReadyInstances();
         return executor.continueCapture() ? CAPTURE_PAUSE_MICROS : NO_TIMEOUT;
@@ -73,5 +95,14 @@ final class ExecutorStage implements Stage<List<ExecutorInput>> {
             }
         }
         return byteCount;
+    }
+
+    private static boolean hasRestore(List<ExecutorInput> inputs) {
+        for (ExecutorInput input : inputs) {
+            if (input instanceof ExecutorInput.RestoreSnapshot) {
+                return true;
+            }
+        }
+        return false;
     }
 }

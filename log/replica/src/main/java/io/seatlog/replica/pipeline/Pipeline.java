@@ -69,7 +69,8 @@ public final class Pipeline implements CommandLog {
                 this::onExecutorOutput,
                 environment.createDeduplicationExecutor());
         coreExecutor.setStoredThrough(protocol.getStatus().metrics().getOrDefault(Metric.DECIDED_WATERMARK_MICROS, 0L));
-        executor = new ExecutorStage(environment, coreExecutor, backlogBytes);
+        executor = new ExecutorStage(
+                environment, coreExecutor, backlogBytes, config.heap().maxStoreBytes());
         // Only a peer's or a final snapshot is urgent. A congested disk also ends SERVING, and large steps would
         // prolong that.
         snapshots = environment.scheduleStage(new SnapshotStage(

@@ -51,6 +51,7 @@ public final class CatchUpMonitor {
                 || isWaitingForSmallerTable()) {
             currentAt = now;
             isTooSlow = false;
+            fetcher.forgetTransfers();
             return;
         }
         if (fetcher.getWatermark() != transferWatermark) {
@@ -76,6 +77,9 @@ public final class CatchUpMonitor {
         if (isTooSlow && hasDisputedPeer && fetcher.getReceivedRatio() == 0) {
             notices.add("This replica needs a snapshot, but peers with disputed results send none;"
                     + " see docs/operations.md#disputed-results.");
+        } else if (isTooSlow && fetcher.isConverging()) {
+            notices.add("This replica is fetching a snapshot in several rounds; this one has "
+                    + (fetcher.countRemainingBytes() >> 20) + " MiB left.");
         } else if (isTooSlow) {
             notices.add("This replica's link is too slow to catch up: commands accumulate faster than it can fetch"
                     + " what it has missed. It needs more bandwidth from its peers, or a lower load.");

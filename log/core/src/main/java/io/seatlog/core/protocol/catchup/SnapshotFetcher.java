@@ -1,6 +1,7 @@
 package io.seatlog.core.protocol.catchup;
 
 import io.seatlog.command.Metric;
+import io.seatlog.command.chunk.Chunk;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
@@ -103,6 +104,11 @@ public final class SnapshotFetcher {
     /** The mean size of the packs to fetch, or 0. */
     private long packBytes;
 
+    /** What the last two transfers had to fetch at their starts, or Long.MAX_VALUE. */
+    private long missingBytes = Long.MAX_VALUE;
+
+    private long previousMissingBytes = Long.MAX_VALUE;
+    private boolean isMostlyRecords;
     private long committedAt;
     private long startedAt;
     private long progressAt;
@@ -147,6 +153,19 @@ public final class SnapshotFetcher {
     /** Returns what has been received of the snapshot that is arriving or being installed, or 0. */
     public long getReceivedBytes() {
         return isActive() ? receivedBytes : 0;
+    }
+
+    /** Whether each transfer leaves less for the next. Only records last, since the deduplication table keeps expiring. */
+    boolean isConverging() {
+        return isMostlyRecords && missingBytes < previousMissingBytes;
+    }
+
+    long countRemainingBytes() {
+        return Math.max(0, missingBytes - getReceivedBytes());
+    }
+
+    void forgetTransfers() {
+        missingBytes = isActive() ? missingBytes : Long.MAX_VALUE;
     }
 
     boolean isSource(Peer peer) {
@@ -296,6 +315,9 @@ public final class SnapshotFetcher {
         planned.missingPacks().stream().forEach(packIndex -> missingParts.set(pieceCount + packIndex));
         // This request tells the source that the next transfer needs a new snapshot.
         missingParts.set(partCount - 1);
+        previousMissingBytes = missingBytes;
+        missingBytes = planned.missingBytes();
+        isMostlyRecords = Chunk.sumBytes(plan.records().listChunks()) > Chunk.sumBytes(plan.parts());
         packBytes = planned.missingBytes() / missingParts.cardinality();
         resumeRequests();
     }
