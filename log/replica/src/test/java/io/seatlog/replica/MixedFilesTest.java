@@ -10,6 +10,7 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.StoredTime;
 import io.seatlog.core.model.TimestampVector;
+import io.seatlog.storage.SnapshotStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -126,7 +127,8 @@ class MixedFilesTest {
         replica.writeFiles(snapshotFiles);
 
         assertThat(replica.startProcess()).isEqualTo(DiskState.LOST);
-        assertThat(replica.disk.listFiles()).contains("damaged-1-snapshot-data").doesNotContain("snapshot-data");
+        assertThat(replica.disk.listFiles()).contains("damaged-1-snapshot-data");
+        assertThat(new SnapshotStore(replica.disk).read()).isNull();
 
         replica.finishRejoin();
         replica.writeFiles(snapshotFiles);

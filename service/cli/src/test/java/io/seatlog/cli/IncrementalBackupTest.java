@@ -2,7 +2,6 @@ package io.seatlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,10 +49,7 @@ class IncrementalBackupTest {
             isRunning.set(false);
             load.join();
 
-            assertThat(new ObjectMapper()
-                            .readTree(result.output())
-                            .get("downloadedBytes")
-                            .asLong())
+            assertThat(Long.parseLong(result.output().replaceAll("(?s).*\"downloadedBytes\":\\s*(\\d+).*", "$1")))
                     .isLessThan(Files.size(second) / 4);
             Files.delete(first);
             List<String> rows = CliResult.runCommand("export-backup", second)

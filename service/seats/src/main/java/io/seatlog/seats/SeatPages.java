@@ -54,16 +54,28 @@ final class SeatPages {
         return page.length == 0 ? 0 : SeatRecords.readExpiry(page, seat);
     }
 
-    /** Loads both ends of the record, which can span two cache lines. The result has no meaning. */
+    /** Loads both ends of the record, which can span two cache lines, and its mark. The result has no meaning. */
     long prefetchSeat(int seat) {
         byte[] page = pages[seat >>> PAGE_SHIFT];
-        return page.length == 0 ? 0 : SeatRecords.readOwnership(page, seat) + SeatRecords.readCheck(page, seat);
+        return page.length == 0
+                ? 0
+                : SeatRecords.readOwnership(page, seat)
+                        + SeatRecords.readCheck(page, seat)
+                        + (marks.isMarked(seat) ? 1 : 0);
     }
 
-    /** Returns the first seat from {@code seat} on whose page is allocated, or at least {@code endSeat}. */
-    int findWrittenSeat(int seat, int endSeat) {
-        while (seat < endSeat && pages[seat >>> PAGE_SHIFT].length == 0) {
-            seat = (seat | (SEATS_PER_PAGE - 1)) + 1;
+    /** Returns the first seat from {@code seat} on that is not free, or at least {@code endSeat}. Verifies the seats up to it. */
+    int findTakenSeat(int seat, int endSeat) {
+        while (seat < endSeat) {
+            byte[] page = pages[seat >>> PAGE_SHIFT];
+            int pageEnd = Math.min(endSeat, (seat | (SEATS_PER_PAGE - 1)) + 1);
+            for (seat = page.length == 0 ? pageEnd : seat; seat < pageEnd; seat++) {
+                if ((SeatRecords.readOwnership(page, seat) | SeatRecords.readExpiry(page, seat)) != 0
+                        || SeatRecords.readCheck(page, seat) != SeatRecords.computeCheck(seat, 0, 0)) {
+                    SeatRecords.verifyRecord(page, seat);
+                    return seat;
+                }
+            }
         }
         return seat;
     }

@@ -53,13 +53,10 @@ final class SeatTable implements RecordTable {
     public void writePartition(int partition, BlockSink sink) {
         int firstSeat = partition * partitionSeatCount;
         int endSeat = firstSeat + Math.min(partitionSeatCount, seatCount - firstSeat);
-        for (int seat = pages.findWrittenSeat(firstSeat, endSeat);
+        for (int seat = pages.findTakenSeat(firstSeat, endSeat);
                 seat < endSeat;
-                seat = pages.findWrittenSeat(seat + 1, endSeat)) {
-            pages.verifySeat(seat);
-            if ((pages.getOwnership(seat) | pages.getExpiry(seat)) != 0) {
-                writeRecord(seat);
-            }
+                seat = pages.findTakenSeat(seat + 1, endSeat)) {
+            writeRecord(seat);
             if (block.getLength() >= BLOCK_BYTES) {
                 endBlock(sink);
             }

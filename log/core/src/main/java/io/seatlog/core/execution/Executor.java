@@ -64,7 +64,6 @@ public final class Executor {
     private RetryJoiner joiner;
     private RetryJoiner queueJoiner;
     private @Nullable RecordCapture capture;
-    private long slicedCommandCount;
     private long firstQueuedSequence;
     private long watermark;
     private long storedThrough;
@@ -189,18 +188,22 @@ public final class Executor {
                 accumulator.getSums()));
     }
 
-    /** Writes one slice of the capture in progress, and returns whether another can follow without any input. */
+    /** Whether {@link #continueCapture} can do anything without further input. */
+    public boolean canContinueCapture() {
+        return capture != null && capture.hasCredit();
+    }
+
+    /** Writes one slice of the capture in progress. Returns whether the next slice continues the same {@link CapturedPart}. */
     public boolean continueCapture() {
-        if (capture == null) {
+        if (capture == null || !capture.hasCredit()) {
             return false;
         }
-        boolean isComplete = capture.writeSlice(watermark, getHorizon(), executedCommandCount - slicedCommandCount);
-        slicedCommandCount = executedCommandCount;
-        if (isComplete) {
-            reportPart(capture.createCut(createSnapshot(applier.captureTable())));
-            capture = null;
+        if (!capture.writeSlice(watermark, getHorizon())) {
+            return capture.hasOpenPart();
         }
-        return capture != null && capture.hasCredit();
+        reportPart(capture.createCut(createSnapshot(applier.captureTable())));
+        capture = null;
+        return false;
     }
 
     private void startCapture(CapturePlan plan) {
@@ -212,7 +215,6 @@ public final class Executor {
             long creditBytes = Math.clamp(config.heap().maxQueuedBytes() / 2, 1, MAX_CAPTURE_CREDIT_BYTES);
             capture =
                     new RecordCapture(plan, incremental.getRecordTables(), getHorizon(), creditBytes, this::reportPart);
-            slicedCommandCount = executedCommandCount;
         } else {
             reportPart(new CapturedPart.Cut(
                     plan.captureId(), createSnapshot(applier.captureSnapshot()), 0, true, getHorizon()));

@@ -10,17 +10,11 @@ import java.util.function.Consumer;
  * changes until none is left. At that moment the written records equal the state. See journal/incremental-checkpoints.md.
  */
 final class RecordCapture {
-    /** What an empty partition counts as, since visiting it takes time too. */
-    private static final int PARTITION_COST_BYTES = 64;
-
-    /** A slice grows with the commands since the previous one, so that it outpaces the changes of a saturated executor. */
-    private static final int SLICE_BYTES_PER_COMMAND = 64;
-
-    /** A slice also grows with the changes so far, so that a capture ends even if each command changes far more. */
-    private static final int MAX_CHANGE_SLICE_COUNT = 2048;
+    /** A slice grows with the changes so far, so that a capture ends even if commands keep changing far more. */
+    private static final long CHANGE_BYTES_PER_ROUND = 64 << 20;
 
     /** A small state is split too, so that a transfer can reuse a part of it. */
-    private static final int MIN_SLICE_COUNT = 4;
+    private static final int MIN_IMAGE_COUNT = 4;
 
     private final CapturePlan plan;
     private final RecordChunks encoder;
@@ -30,6 +24,11 @@ final class RecordCapture {
     private long creditBytes;
     private int nextPartition;
     private int remainingPartitionCount;
+
+    /** The image in progress has this many partitions, up to {@link #nextPartition}. */
+    private int openPartitionCount;
+
+    private long openWatermark;
     private long imageBytes;
     private long changeBytes;
 
@@ -58,19 +57,27 @@ final class RecordCapture {
         creditBytes += captureId == plan.captureId() ? byteCount : 0;
     }
 
-    /** Returns whether the capture is complete. No command may then execute before {@link #createCut}. */
-    boolean writeSlice(long watermark, long horizon, long newCommandCount) {
-        long unitBytes = Math.clamp(
-                Math.max(plan.stateBytes() / MIN_SLICE_COUNT, imageBytes + changeBytes), 1, RecordChunks.CHUNK_BYTES);
-        long extraBytes = newCommandCount * SLICE_BYTES_PER_COMMAND + changeBytes / MAX_CHANGE_SLICE_COUNT;
-        for (long unitCount = 1 + extraBytes / RecordChunks.CHUNK_BYTES; unitCount > 0 && hasCredit(); unitCount--) {
-            if (needsImage()) {
-                writeImage(unitBytes, watermark, horizon);
-            } else if (writeChanges()) {
-                return true;
-            }
+    /**
+     * Writes one partition, or about one block of each table's changes. Returns whether the capture is complete; no command may
+     * then execute before {@link #createCut}.
+     */
+    boolean writeSlice(long watermark, long horizon) {
+        if (needsImage()) {
+            writePartition(watermark, horizon);
+            return false;
         }
-        return false;
+        boolean isComplete = false;
+        for (long round = 0; round <= changeBytes / CHANGE_BYTES_PER_ROUND && !isComplete; round++) {
+            isComplete = encoder.writeChanges();
+        }
+        if (encoder.getByteCount() >= (isComplete ? 1 : RecordChunks.CHUNK_BYTES)) {
+            changeBytes += emitPart(new CapturedPart.Changes(plan.captureId(), encoder.takeChunks()));
+        }
+        return isComplete;
+    }
+
+    boolean hasOpenPart() {
+        return openPartitionCount > 0 || encoder.getByteCount() > 0;
     }
 
     CapturedPart.Cut createCut(Snapshot snapshot) {
@@ -81,29 +88,25 @@ final class RecordCapture {
         return remainingPartitionCount > 0 && (isFull || imageBytes < plan.imageBytes());
     }
 
-    private void writeImage(long unitBytes, long watermark, long horizon) {
-        int firstPartition = nextPartition;
-        int endPartition = firstPartition;
-        do {
-            encoder.writePartition(endPartition++);
-        } while (--remainingPartitionCount > 0
-                && endPartition < encoder.getPartitionCount()
-                && encoder.getByteCount() < unitBytes
-                && (long) PARTITION_COST_BYTES * (endPartition - firstPartition) < RecordChunks.CHUNK_BYTES);
-        nextPartition = endPartition % encoder.getPartitionCount();
-        imageBytes += emitPart(new CapturedPart.Image(
-                plan.captureId(), firstPartition, endPartition, watermark, horizon, encoder.takeChunks()));
-    }
-
-    private boolean writeChanges() {
-        boolean isComplete;
-        do {
-            isComplete = encoder.writeChanges();
-        } while (!isComplete && encoder.getByteCount() < RecordChunks.CHUNK_BYTES);
-        if (encoder.getByteCount() > 0) {
-            changeBytes += emitPart(new CapturedPart.Changes(plan.captureId(), encoder.takeChunks()));
+    private void writePartition(long watermark, long horizon) {
+        openWatermark = openPartitionCount++ == 0 ? watermark : openWatermark;
+        encoder.writePartition(nextPartition++);
+        remainingPartitionCount--;
+        long targetBytes =
+                Math.clamp(Math.max(plan.stateBytes() / MIN_IMAGE_COUNT, imageBytes), 1, RecordChunks.CHUNK_BYTES);
+        if (encoder.getByteCount() >= targetBytes
+                || remainingPartitionCount == 0
+                || nextPartition == encoder.getPartitionCount()) {
+            imageBytes += emitPart(new CapturedPart.Image(
+                    plan.captureId(),
+                    nextPartition - openPartitionCount,
+                    nextPartition,
+                    openWatermark,
+                    horizon,
+                    encoder.takeChunks()));
+            openPartitionCount = 0;
+            nextPartition %= encoder.getPartitionCount();
         }
-        return isComplete;
     }
 
     private long emitPart(CapturedPart part) {

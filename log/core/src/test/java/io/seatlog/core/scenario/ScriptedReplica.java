@@ -294,8 +294,8 @@ final class ScriptedReplica {
         }
         if (!inputs.isEmpty()) {
             executor.executeReadyInstances();
-            while (executor.continueCapture()) {
-                // No command executes between the slices.
+            while (executor.canContinueCapture()) {
+                executor.continueCapture();
             }
         }
     }

@@ -11,8 +11,18 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Owns the dependency graph, the deduplication table and the state machine. */
 final class ExecutorStage implements Stage<QueuedInputs> {
     /** Leaves the core to other threads between the slices of a capture. */
-    private static final long CAPTURE_PAUSE_MICROS = 1_000;
+    private static final long CAPTURE_PAUSE_MICROS = 500;
 
+    /**
+     * A step captures for this long, or for the time that its commands took divided by {@link #CAPTURE_SHARE_DIVISOR}. Time is
+     * the only usable measure: a sparse partition takes as long as a full one, for a fraction of the bytes.
+     */
+    private static final long MIN_CAPTURE_MICROS = 500;
+
+    private static final long MAX_CAPTURE_MICROS = 20_000;
+    private static final int CAPTURE_SHARE_DIVISOR = 3;
+
+    private final Environment environment;
     private final Executor executor;
     private final AtomicLong backlogBytes;
     private final long maxRestoreBacklogBytes;
@@ -23,6 +33,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     /** @param maxRestoreBacklogBytes what may wait for a restore without counting towards {@code backlogBytes} */
     ExecutorStage(Environment environment, Executor executor, AtomicLong backlogBytes, long maxRestoreBacklogBytes) {
         this.maxRestoreBacklogBytes = maxRestoreBacklogBytes;
+        this.environment = environment;
         this.executor = executor;
         this.backlogBytes = backlogBytes;
         queue = new MonitoredStage<>(environment, this);
@@ -69,6 +80,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
 
     @Override
     public long step(List<QueuedInputs> items) {
+        long startedAt = environment.readMonotonicMicros();
         for (QueuedInputs item : items) {
             item.inputs().forEach(executor::addInput);
             backlogBytes.addAndGet(-item.backlogBytes());
@@ -77,7 +89,23 @@ final class ExecutorStage implements Stage<QueuedInputs> {
             }
         }
         executor.executeReadyInstances();
-        return executor.continueCapture() ? CAPTURE_PAUSE_MICROS : NO_TIMEOUT;
+        if (executor.canContinueCapture()) {
+            continueCapture(startedAt);
+        }
+        return executor.canContinueCapture() ? CAPTURE_PAUSE_MICROS : NO_TIMEOUT;
+    }
+
+    /** The minimum time ends early with a complete part, which bounds a step in virtual time too. */
+    private void continueCapture(long stepStartedAt) {
+        long startedAt = environment.readMonotonicMicros();
+        long shareMicros = Math.min((startedAt - stepStartedAt) / CAPTURE_SHARE_DIVISOR, MAX_CAPTURE_MICROS);
+        long elapsedMicros;
+        boolean hasOpenPart;
+        do {
+            hasOpenPart = executor.continueCapture();
+            elapsedMicros = environment.readMonotonicMicros() - startedAt;
+        } while (executor.canContinueCapture()
+                && (elapsedMicros < shareMicros || (hasOpenPart && elapsedMicros < MIN_CAPTURE_MICROS)));
     }
 
     /**
