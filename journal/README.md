@@ -15,6 +15,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Bounded memory beside a slow replica](bounded-memory.md)
 - [The interfaces of the catalog](catalog-api.md)
 - [The catalog's state machine](catalog-state.md)
+- [Checkpoints of a large state](incremental-checkpoints.md)
 - [No shards](no-shards.md)
 - [Catching up](catch-up.md)
 - [Check values for seats and stored results](check-values.md)
