@@ -25,7 +25,8 @@ public record ServerEpochSupport(ClusterConfig config, int maxClusterVersion, Bo
     public Optional<String> findObjection(Epoch current, Epoch successor) {
         if (isCopyingFeed.getAsBoolean()
                 && current.members().stream().anyMatch(member -> !successor.hasMember(member.id()))) {
-            return Optional.of("it is still copying the change feed, which a removed member may be the last to have");
+            return Optional.of(
+                    "it is still copying the change feed, which a removed member may be the last to have; try again later");
         }
         try {
             config.withEpoch(
