@@ -17,6 +17,10 @@
   <dependencies>
     <dependency>
       <groupId>io.seatlog</groupId>
+      <artifactId>seatlog-reader</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.seatlog</groupId>
       <artifactId>seatlog-server</artifactId>
     </dependency>
     <dependency>

@@ -1,7 +1,9 @@
 package io.seatlog.cli;
 
+import com.google.common.collect.Iterables;
 import io.seatlog.cluster.LocalCluster;
 import io.seatlog.cluster.LocalClusterOptions;
+import io.seatlog.cluster.LocalReaders;
 import io.seatlog.cluster.ReplicaExitException;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
@@ -10,6 +12,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +62,15 @@ final class ClusterCommand implements Callable<Integer> {
             description = "The most seats of all events together. Default: 10000000.")
     private @Nullable Long catalogSeats;
 
+    @Option(
+            names = "--readers",
+            paramLabel = "N",
+            description = "Read replicas to start. Reader i serves HTTP on P+50+i and gRPC on P+150+i. Default: 0.")
+    private int readerCount;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        LocalReaders.checkCount(readerCount);
         try (LocalCluster cluster = LocalCluster.startProcesses(dataDirectory, createOptions());
                 var _ = new ShutdownHandler(cluster)) {
             monitorCluster(cluster);
@@ -76,9 +86,9 @@ final class ClusterCommand implements Callable<Integer> {
         return seatCount == null ? options : options.withSetting(Setting.SEAT_COUNT, seatCount);
     }
 
-    private void printAddresses(LocalCluster cluster) {
+    private void printAddresses(LocalCluster cluster, List<ReplicaConfig> readers) {
         var table = new TextTable("REPLICA", "HTTP", "GRPC", "LOG");
-        for (ReplicaConfig replica : cluster.getConfig().replicas()) {
+        for (ReplicaConfig replica : Iterables.concat(cluster.getConfig().replicas(), readers)) {
             table.addRow(
                     replica.name(),
                     (cluster.getConfig().security().isPresent() ? "https://" : "http://") + replica.host() + ":"
@@ -100,7 +110,7 @@ final class ClusterCommand implements Callable<Integer> {
             if (!wasReady && stoppedNames.isEmpty()) {
                 try {
                     cluster.awaitWarmup();
-                    printAddresses(cluster);
+                    printAddresses(cluster, cluster.startReaders(readerCount));
                     wasReady = true;
                 } catch (ReplicaExitException exception) {
                     if (!exception.isCausedBySignal()) {

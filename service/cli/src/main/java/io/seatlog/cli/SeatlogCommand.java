@@ -28,6 +28,7 @@ public final class SeatlogCommand {
             ConfigureCommand.class,
             InitCommand.class,
             ServerCommand.class,
+            ReaderCommand.class,
             EventCommands.class,
             CartCommands.class,
             ImportCommand.class,
@@ -63,7 +64,8 @@ public final class SeatlogCommand {
         SLF4JBridgeHandler.removeHandlersForRootLogger();
         SLF4JBridgeHandler.install();
         List<Class<?>> subcommands = selectSubcommands(arguments.length == 0 ? "" : arguments[0]);
-        boolean isServer = subcommands.equals(List.of(ServerCommand.class));
+        boolean isServer =
+                subcommands.equals(List.of(ServerCommand.class)) || subcommands.equals(List.of(ReaderCommand.class));
         if (isServer) {
             HangupSignal.ignoreSignal();
             AsyncErrorStream.installStream();

@@ -61,13 +61,18 @@ class ArchitectureTest {
                             "storage",
                             "transport")),
             entry("client", Set.of("api")),
+            entry(
+                    "reader",
+                    Set.of("api", "config", "command", "seats", "catalog", "mapping", "feed", "client", "server")),
             entry("cluster", Set.of("storage", "api", "config", "client", "replica")),
             entry(
                     "bench",
                     Set.of("model", "api", "config", "client", "cluster", "command", "seats", "catalog", "mapping")),
             entry(
                     "cli",
-                    Set.of("storage", "catalog", "mapping", "api", "config", "client", "cluster", "bench", "server")));
+                    Set.of(
+                            "storage", "catalog", "mapping", "api", "config", "client", "cluster", "bench", "server",
+                            "reader")));
     private static final String[] DETERMINISTIC_PACKAGES = {
         "io.seatlog.command..",
         "io.seatlog.seats..",
@@ -83,6 +88,7 @@ class ArchitectureTest {
         "io.seatlog.cluster..",
         "io.seatlog.applier..",
         "io.seatlog.core.execution..",
+        "io.seatlog.reader..",
         "io.seatlog.server",
         "io.seatlog.server.warmup..",
         "io.seatlog.server.heap..",

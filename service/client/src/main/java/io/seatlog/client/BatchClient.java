@@ -21,6 +21,11 @@ public final class BatchClient extends StreamingClient {
         this(options, handler, ReplicaSet.Order.LISTED);
     }
 
+    /** Like the constructor, but prefers the endpoint with the shortest measured round trip to the first one. */
+    public static BatchClient connectNearest(ClientOptions options, ResultHandler handler) {
+        return new BatchClient(options, handler, ReplicaSet.Order.MEASURED_ROUND_TRIP);
+    }
+
     BatchClient(ClientOptions options, ResultHandler handler, ReplicaSet.Order order) {
         super(options, SeatLogGrpc.getSubmitStreamMethod());
         core = createCore((scheduler, random, channels) ->

@@ -17,6 +17,11 @@ public final class CatalogBatchClient extends StreamingClient {
         this(options, handler, ReplicaSet.Order.LISTED);
     }
 
+    /** Like the constructor, but prefers the endpoint with the shortest measured round trip to the first one. */
+    public static CatalogBatchClient connectNearest(ClientOptions options, CatalogResultHandler handler) {
+        return new CatalogBatchClient(options, handler, ReplicaSet.Order.MEASURED_ROUND_TRIP);
+    }
+
     CatalogBatchClient(ClientOptions options, CatalogResultHandler handler, ReplicaSet.Order order) {
         super(options, CatalogGrpc.getSubmitStreamMethod());
         core = createCore((scheduler, random, channels) ->

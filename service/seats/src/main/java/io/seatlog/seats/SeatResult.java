@@ -23,12 +23,12 @@ public final class SeatResult {
     private long detail;
 
     /** @param detail the expiry, the failed seat, or 0 */
-    static void writeStatus(ByteWriter result, SeatStatus status, long detail) {
+    public static void writeStatus(ByteWriter result, SeatStatus status, long detail) {
         long value = detail << STATUS_BITS | status.ordinal();
         result.writeUnsigned(value, ByteWriter.countUnsignedBytes(value | 1));
     }
 
-    static void writeSeat(ByteWriter result, SeatState state, long owner, long expiresAtMillis) {
+    public static void writeSeat(ByteWriter result, SeatState state, long owner, long expiresAtMillis) {
         result.writeByte(state.ordinal());
         result.writeLong(owner);
         result.writeUnsigned(expiresAtMillis, ByteWriter.countUnsignedBytes(expiresAtMillis));

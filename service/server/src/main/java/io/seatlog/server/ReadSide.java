@@ -1,8 +1,6 @@
 package io.seatlog.server;
 
 import com.google.common.collect.Maps;
-import io.grpc.ServerInterceptors;
-import io.seatlog.api.ResponseSizeHeader;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Epoch;
@@ -12,8 +10,6 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.replica.Replica;
-import io.seatlog.server.access.Access;
-import io.seatlog.server.access.Scope;
 import io.seatlog.server.catalog.ReplicaStateClock;
 import io.seatlog.server.catalog.SalesMetrics;
 import io.seatlog.server.catalog.ViewReader;
@@ -110,9 +106,7 @@ final class ReadSide implements AutoCloseable {
 
     List<GrpcService> listServices() {
         List<GrpcService> services = new ArrayList<>(feedServices.listServices());
-        services.add(GrpcService.create(
-                () -> ServerInterceptors.intercept(new SeatMapService(mapReader), new ResponseSizeHeader()),
-                Access.allowScopes(Scope.READ)));
+        services.add(new SeatMapService(mapReader).createService());
         services.add(new ViewService(catalogReader).createService());
         return services;
     }

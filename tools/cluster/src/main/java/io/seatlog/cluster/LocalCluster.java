@@ -8,6 +8,7 @@ import io.seatlog.api.ReplicaStatus;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
+import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.replica.MarkerFile;
 import java.io.Closeable;
@@ -48,6 +49,7 @@ public final class LocalCluster implements AutoCloseable {
     private final @Nullable Closeable ownerLock;
 
     private final List<Member> members;
+    private final LocalReaders readers = new LocalReaders();
     private final FaultState faultState;
     private final Thread sampler = Thread.ofPlatform().daemon().name("usage").unstarted(this::sampleUntilInterrupted);
     private final Thread shutdownHook = new Thread(this::close, "cluster-shutdown");
@@ -163,6 +165,11 @@ public final class LocalCluster implements AutoCloseable {
         for (String name : names) {
             getMember(name).process().checkChildAlive();
         }
+    }
+
+    /** Starts read replicas, which end with {@link #close}, and returns their addresses once all are ready. */
+    public List<ReplicaConfig> startReaders(int count) throws IOException, InterruptedException {
+        return readers.startReaders(getConfig(), configFile, launcher, count);
     }
 
     public synchronized boolean isClosed() {
@@ -372,6 +379,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         isClosed = true;
         sampler.interrupt();
+        readers.killReaders();
         boolean wasInterrupted = Thread.interrupted();
         try (ownerLock) {
             if (ownerLock == null) {

@@ -92,7 +92,7 @@ final class ReplicaLauncher {
         return startChild(name, program.startArguments(), configFile);
     }
 
-    private Child startChild(String name, List<String> arguments, Path configFile) throws IOException {
+    Child startChild(String name, List<String> arguments, Path configFile) throws IOException {
         Path replicaDirectory = directory.getReplicaDirectory(name);
         Files.createDirectories(replicaDirectory);
         List<String> command = new ArrayList<>(javaCommand);

@@ -1,5 +1,6 @@
 package io.seatlog.server.catalog;
 
+import io.grpc.Status;
 import io.grpc.StatusException;
 
 /** Says how old the state is from which a replica answers stale reads. Thread-safe. */
@@ -13,4 +14,21 @@ public interface StateClock {
 
     /** Returns the Unix time from which staleness is measured. */
     long readCurrentMillis();
+
+    /** Returns the staleness beyond which a read without a bound of its own is refused. */
+    default long getDefaultMaxStalenessMillis() {
+        return Long.MAX_VALUE;
+    }
+
+    /** Returns the age of a state of the time {@code asOfMillis}, or fails with UNAVAILABLE if that exceeds the bound. */
+    default long checkStaleness(long asOfMillis, long maxStalenessMillis) throws StatusException {
+        long stalenessMillis = Math.max(0, readCurrentMillis() - asOfMillis);
+        if (stalenessMillis > maxStalenessMillis) {
+            throw Status.UNAVAILABLE
+                    .withDescription("the replica's state is " + stalenessMillis + " ms old; expected at most "
+                            + maxStalenessMillis)
+                    .asException();
+        }
+        return stalenessMillis;
+    }
 }

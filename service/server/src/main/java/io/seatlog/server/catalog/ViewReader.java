@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers stale reads from a {@link CatalogView}, on a voter or a read replica. All readers of an event or a section share
@@ -89,7 +88,7 @@ public final class ViewReader {
 
     Answer<EventInfo> readEvent(GetEventRequest request) throws InvalidInputException, StatusException {
         long eventId = checkId("event_id", request.getEventId());
-        Long maxStalenessMillis = request.hasMaxStalenessMs() ? request.getMaxStalenessMs() : null;
+        long maxStalenessMillis = selectBound(request.hasMaxStalenessMs(), request.getMaxStalenessMs());
         return readShared(events, eventId, eventId, maxStalenessMillis, asOfMillis -> {
             CatalogView.EventSummary event = callView(() -> view.findEvent(eventId, asOfMillis))
                     .orElseThrow(() -> createNotFound("event " + eventId));
@@ -103,7 +102,7 @@ public final class ViewReader {
         if (section < 0) {
             throw new InvalidInputException("section", section, "0 or more");
         }
-        Long maxStalenessMillis = request.hasMaxStalenessMs() ? request.getMaxStalenessMs() : null;
+        long maxStalenessMillis = selectBound(request.hasMaxStalenessMs(), request.getMaxStalenessMs());
         return readShared(maps, new SectionKey(eventId, section), eventId, maxStalenessMillis, asOfMillis -> {
             CatalogView.SectionMap map = callView(() -> view.findSectionMap(eventId, section, asOfMillis))
                     .orElseThrow(() -> createNotFound("section " + section + " of event " + eventId));
@@ -120,7 +119,8 @@ public final class ViewReader {
         if (limit < 1 || limit > MAX_PAGE_SIZE) {
             throw new InvalidInputException("limit", limit, "1 to " + MAX_PAGE_SIZE);
         }
-        long asOfMillis = startRead(request.hasMaxStalenessMs() ? request.getMaxStalenessMs() : null);
+        long maxStalenessMillis = selectBound(request.hasMaxStalenessMs(), request.getMaxStalenessMs());
+        long asOfMillis = startRead(maxStalenessMillis);
         List<CatalogView.CartSummary> carts =
                 callView(() -> view.listCarts(owner, request.getAfter(), limit + 1, asOfMillis));
         CartPage.Builder page = CartPage.newBuilder();
@@ -133,29 +133,31 @@ public final class ViewReader {
             itemCount += cart.items().size();
             page.addCarts(ViewMessages.convertCart(owner, cart));
         }
-        return createAnswer(new Content<>(page.build()), asOfMillis);
+        return createAnswer(new Content<>(page.build()), asOfMillis, maxStalenessMillis);
     }
 
     private <K, M extends Message> Answer<M> readShared(
-            Cache<K, Entry<M>> cache, K key, long eventId, @Nullable Long maxStalenessMillis, Source<M> source)
+            Cache<K, Entry<M>> cache, K key, long eventId, long maxStalenessMillis, Source<M> source)
             throws InvalidInputException, StatusException {
         // In this order, the content is at least as new as the time and the count that are stored with it.
         long asOfMillis = startRead(maxStalenessMillis);
         long changeCount = callView(() -> view.getChangeCount(eventId));
         Entry<M> entry = cache.getIfPresent(key);
         if (entry != null && entry.changeCount == changeCount && asOfMillis < entry.validUntilMillis) {
-            return createAnswer(entry.content, asOfMillis);
+            return createAnswer(entry.content, asOfMillis, maxStalenessMillis);
         }
         long startNanos = readNanos.getAsLong();
-        if (entry != null && startNanos - entry.reuseEndNanos < 0 && isFresh(entry.asOfMillis, maxStalenessMillis)) {
-            return createAnswer(entry.content, entry.asOfMillis);
+        if (entry != null
+                && startNanos - entry.reuseEndNanos < 0
+                && clock.readCurrentMillis() - entry.asOfMillis < maxStalenessMillis) {
+            return createAnswer(entry.content, entry.asOfMillis, maxStalenessMillis);
         }
         Reading<M> reading = source.readView(asOfMillis);
         var content = new Content<>(reading.message);
         long endNanos = readNanos.getAsLong();
         long reuseNanos = Math.min(REUSE_PER_BUILD_TIME * (endNanos - startNanos), MAX_REUSE_NANOS);
         cache.put(key, new Entry<>(content, changeCount, asOfMillis, reading.validUntilMillis, endNanos + reuseNanos));
-        return createAnswer(content, asOfMillis);
+        return createAnswer(content, asOfMillis, maxStalenessMillis);
     }
 
     private static <T> T callView(Supplier<T> read) throws StatusException {
@@ -167,33 +169,26 @@ public final class ViewReader {
     }
 
     /** Returns the time of the state. */
-    private long startRead(@Nullable Long maxStalenessMillis) throws InvalidInputException, StatusException {
-        if (maxStalenessMillis != null && maxStalenessMillis < 0) {
+    private long startRead(long maxStalenessMillis) throws InvalidInputException, StatusException {
+        if (maxStalenessMillis < 0) {
             throw new InvalidInputException("max_staleness_ms", maxStalenessMillis, "0 or more");
         }
         if (!ReadTurn.getCurrentTurn().admitCall()) {
             throw Status.RESOURCE_EXHAUSTED.withDescription("OVERLOADED").asException();
         }
         long asOfMillis = clock.readStateMillis();
-        if (!isFresh(asOfMillis, maxStalenessMillis)) {
-            throw Status.UNAVAILABLE
-                    .withDescription("the replica's state is " + measureStaleness(asOfMillis)
-                            + " ms old; expected at most " + maxStalenessMillis)
-                    .asException();
-        }
+        var _ = clock.checkStaleness(asOfMillis, maxStalenessMillis);
         return asOfMillis;
     }
 
-    private boolean isFresh(long asOfMillis, @Nullable Long maxStalenessMillis) {
-        return maxStalenessMillis == null || measureStaleness(asOfMillis) <= maxStalenessMillis;
+    private long selectBound(boolean isGiven, long givenMillis) {
+        return isGiven ? givenMillis : clock.getDefaultMaxStalenessMillis();
     }
 
-    private long measureStaleness(long asOfMillis) {
-        return Math.max(0, clock.readCurrentMillis() - asOfMillis);
-    }
-
-    private <M extends Message> Answer<M> createAnswer(Content<M> content, long asOfMillis) {
-        return new Answer<>(content, asOfMillis, measureStaleness(asOfMillis));
+    /** Checks the age again, since the process may have been paused during the read. */
+    private <M extends Message> Answer<M> createAnswer(Content<M> content, long asOfMillis, long maxStalenessMillis)
+            throws StatusException {
+        return new Answer<>(content, asOfMillis, clock.checkStaleness(asOfMillis, maxStalenessMillis));
     }
 
     private static long checkId(String field, long value) throws InvalidInputException {

@@ -44,7 +44,7 @@ final class ChangesRoute {
     Route createRoute() {
         return Route.createGet(
                 "/v1/changes",
-                List.of("cursor", "from", "event", "section", "seat", "failed", "limit", "waitMs"),
+                FeedServices.CHANGES_PARAMETERS,
                 CachePolicy.NO_STORE,
                 Access.allowScopes(Scope.FEED),
                 this::readPage);

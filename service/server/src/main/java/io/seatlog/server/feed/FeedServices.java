@@ -20,6 +20,9 @@ import java.util.concurrent.TimeUnit;
 /** Serves a {@link ChangeFeed} to consumers and to other replicas. */
 public final class FeedServices implements AutoCloseable {
     public static final String DIRECTORY_NAME = "feed";
+    public static final List<String> CHANGES_PARAMETERS =
+            List.of("cursor", "from", "event", "section", "seat", "failed", "limit", "waitMs");
+    public static final List<String> OWNERSHIP_PARAMETERS = List.of("event", "section", "seat", "time");
 
     private static final int MIN_HEAP_BYTES_PER_RETAINED_BYTE = 8;
     private static final int THREAD_COUNT = 4;

@@ -18,7 +18,6 @@ import io.seatlog.server.http.Response;
 import io.seatlog.server.http.Route;
 import io.seatlog.server.submission.InvalidInputException;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +78,7 @@ final class OwnershipService extends SeatHistoryGrpc.SeatHistoryImplBase {
     Route createRoute() {
         return Route.createGet(
                 "/v1/ownership",
-                List.of("event", "section", "seat", "time"),
+                FeedServices.OWNERSHIP_PARAMETERS,
                 CachePolicy.NO_STORE,
                 Access.allowScopes(Scope.FEED),
                 request -> findOwnership(parseRequest(request), request.getResponseStream())

@@ -9,6 +9,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.RestoreInProgressException;
 import io.seatlog.seats.SeatInventory;
 import io.seatlog.server.catalog.ReplicaStateClock;
+import io.seatlog.server.catalog.StateClock;
 import io.seatlog.server.connection.MemoryBudget;
 import io.seatlog.server.connection.ResponseStream;
 import io.seatlog.server.connection.TransferLimiter;
@@ -44,7 +45,7 @@ public final class SeatMapReader implements AutoCloseable {
     private final TransferLimiter unsentBytes =
             new TransferLimiter("a seat map", MAX_UNSENT_BYTES, MAX_UNSENT_BYTES_PER_CONNECTION);
     private final int inventorySize;
-    private final ReplicaStateClock clock;
+    private final StateClock clock;
     private final CursorCodec cursors;
     private final SeatMapCache cache;
     private final RateLimiter byteLimiter = RateLimiter.create(MAX_BYTES_PER_SECOND);
@@ -67,7 +68,16 @@ public final class SeatMapReader implements AutoCloseable {
             LongSupplier getTimeMicros,
             CursorCodec cursors,
             Supplier<@Nullable LogStatus> getStatus) {
-        clock = new ReplicaStateClock(getStatus, getWatermarkMicros, getTimeMicros);
+        this(
+                inventory,
+                getWatermarkMicros,
+                new ReplicaStateClock(getStatus, getWatermarkMicros, getTimeMicros),
+                cursors);
+    }
+
+    public SeatMapReader(
+            SeatInventory inventory, LongSupplier getWatermarkMicros, StateClock clock, CursorCodec cursors) {
+        this.clock = clock;
         this.inventorySize = inventory.getSeatCount();
         this.cursors = cursors;
         cache = new SeatMapCache(inventory, getWatermarkMicros);
@@ -128,8 +138,13 @@ public final class SeatMapReader implements AutoCloseable {
     private PackedSeatMap buildSeatMap(int firstSeat, int seatCount) {
         byteLimiter.acquire(Math.ceilDiv(seatCount, SeatMapCache.SEATS_PER_BYTE));
         SeatMapCache.Range range;
+        long stalenessMillis;
         try {
             range = cache.readRange(firstSeat, seatCount, System.nanoTime());
+            stalenessMillis =
+                    clock.checkStaleness(range.watermarkMicros() / 1000, clock.getDefaultMaxStalenessMillis());
+        } catch (StatusException exception) {
+            throw new CompletionException(exception);
         } catch (RestoreInProgressException exception) {
             throw new CompletionException(
                     Status.UNAVAILABLE.withDescription(exception.getMessage()).asException());
@@ -140,7 +155,7 @@ public final class SeatMapReader implements AutoCloseable {
                 .setSeatCount(seatCount)
                 .setStates(range.states())
                 .setAsOfMs(asOfMillis)
-                .setStalenessMs(Math.max(0, clock.readCurrentMillis() - asOfMillis))
+                .setStalenessMs(stalenessMillis)
                 .setCursor(cursors.formatCursor(range.watermarkMicros()))
                 .build();
     }

@@ -1,13 +1,18 @@
 package io.seatlog.server.map;
 
+import io.grpc.ServerInterceptors;
 import io.grpc.StatusException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.PackedSeatMap;
+import io.seatlog.api.ResponseSizeHeader;
 import io.seatlog.api.SeatMapsGrpc;
+import io.seatlog.server.access.Access;
+import io.seatlog.server.access.Scope;
 import io.seatlog.server.connection.ResponseStream;
 import io.seatlog.server.connection.TransferLimiter;
+import io.seatlog.server.grpc.GrpcService;
 import io.seatlog.server.submission.InvalidInputException;
 
 /** The gRPC service {@code SeatMaps}. */
@@ -16,6 +21,11 @@ public final class SeatMapService extends SeatMapsGrpc.SeatMapsImplBase {
 
     public SeatMapService(SeatMapReader reader) {
         this.reader = reader;
+    }
+
+    public GrpcService createService() {
+        return GrpcService.create(
+                () -> ServerInterceptors.intercept(this, new ResponseSizeHeader()), Access.allowScopes(Scope.READ));
     }
 
     @Override

@@ -1,0 +1,210 @@
+package io.seatlog.reader;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.grpc.stub.BlockingClientCall;
+import io.seatlog.api.FeedBlock;
+import io.seatlog.api.FeedReplicationGrpc;
+import io.seatlog.api.ReadFeedBlocksRequest;
+import io.seatlog.api.backup.BackupHeader;
+import io.seatlog.catalog.state.Inventory;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.feed.BlockCodec;
+import io.seatlog.feed.ChangeBlock;
+import io.seatlog.reader.VoterSelector.Connection;
+import io.seatlog.server.backup.BackupParts;
+import io.seatlog.server.feed.StateReplayer;
+import io.seatlog.server.metrics.MetricsExporter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps an inventory current: it loads a backup, and then applies the feed of one voter at a time, on one thread. */
+final class FeedFollower {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
+
+    /** A voter with a quorum sends a block at least every 60 ms. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** An age above this value that does not fall within this time ends the stream. */
+    private static final Duration MAX_LAG = Duration.ofSeconds(2);
+
+    /** The nearest voter may be back after a failover. */
+    private static final Duration RESELECTION_INTERVAL = Duration.ofMinutes(5);
+
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final ClusterConfig config;
+    private final Inventory inventory;
+    private final ReaderClock clock;
+    private final VoterSelector voters;
+    private final BackupCache backups;
+    private final AtomicLong loadCount = new AtomicLong();
+    private final AtomicLong failureCount = new AtomicLong();
+    private volatile boolean isCorrupted;
+
+    /** Null while a backup is needed. */
+    private @Nullable StateReplayer replayer;
+
+    private long horizonMicros;
+    private Duration retryDelay = MIN_RETRY_DELAY;
+    private @Nullable String lastProblem;
+
+    FeedFollower(
+            ClusterConfig config, Inventory inventory, ReaderClock clock, VoterSelector voters, BackupCache backups) {
+        this.config = config;
+        this.inventory = inventory;
+        this.clock = clock;
+        this.voters = voters;
+        this.backups = backups;
+        inventory.setCorruptionHandler(_ -> isCorrupted = true);
+    }
+
+    void registerMetrics(MetricsExporter metrics) {
+        metrics.addMetric("reader_loads_total", "Backups that this reader has loaded", loadCount::get);
+        metrics.addMetric(
+                "reader_failures_total", "Failed attempts to load a backup or to follow a voter", failureCount::get);
+    }
+
+    /** Runs until the thread is interrupted. */
+    void followVoters() throws InterruptedException {
+        while (true) {
+            String source = "the voters";
+            try (Connection voter = voters.connectVoter()) {
+                source = voter.name();
+                voters.recordFailure(source);
+                followFeed(voter, replayer == null ? loadBackup(voter) : replayer);
+            } catch (IOException | StatusException | RuntimeException exception) {
+                if (Thread.interrupted()) {
+                    throw new InterruptedException();
+                }
+                failureCount.incrementAndGet();
+                reportProblem("cannot follow " + source + ": " + exception.getMessage());
+                Thread.sleep(retryDelay);
+                retryDelay = retryDelay.compareTo(MAX_RETRY_DELAY) < 0 ? retryDelay.multipliedBy(2) : retryDelay;
+            }
+        }
+    }
+
+    private void reportProblem(@Nullable String problem) {
+        if (problem != null && !problem.equals(lastProblem)) {
+            LOG.warn("The reader {}", problem);
+        }
+        lastProblem = problem;
+        clock.setProblem(problem);
+    }
+
+    private void discardState() {
+        clock.withdrawState();
+        replayer = null;
+    }
+
+    private StateReplayer loadBackup(Connection voter) throws IOException {
+        BackupParts parts = backups.downloadBackup(voter.channel());
+        BackupHeader header = parts.getFile().header();
+        checkArgument(
+                header.getClusterId().equals(config.clusterId().toString())
+                        && header.getSeatCount() == config.getSeatCount(),
+                "its cluster_id and seat_count are %s and %s; expected %s and %s",
+                header.getClusterId(),
+                header.getSeatCount(),
+                config.clusterId(),
+                config.getSeatCount());
+        isCorrupted = false;
+        var loaded = new StateReplayer(inventory, header.getRetryWindowMs(), header.getWatermarkMicros(), parts);
+        // The voters have checked each change against the capacity, which may have grown since the configuration was
+        // read.
+        inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);
+        replayer = loaded;
+        horizonMicros = header.getHorizonMicros();
+        loadCount.incrementAndGet();
+        LOG.info("Loaded a backup of {} parts from {}", parts.size(), voter.name());
+        return loaded;
+    }
+
+    /** Returns when it is time to select a voter again. */
+    private void followFeed(Connection voter, StateReplayer state)
+            throws IOException, StatusException, InterruptedException {
+        long startNanos = System.nanoTime();
+        BlockingClientCall<?, FeedBlock> call = FeedReplicationGrpc.newBlockingV2Stub(voter.channel())
+                .readFeedBlocks(ReadFeedBlocksRequest.newBuilder()
+                        .setClusterId(config.clusterId().toString())
+                        .setAfterMicros(state.getCursorMicros())
+                        .build());
+        FeedBlock message = readBlock(voter, call);
+        long checkNanos = System.nanoTime();
+        if (checkNanos - startNanos < SILENCE_TIMEOUT.toNanos()) {
+            clock.resetClusterTime(message.getClusterMicros());
+        }
+        LOG.info("Following {}", voter.name());
+        long checkedAgeMillis = measureAgeMillis(state);
+        for (; System.nanoTime() - startNanos < RESELECTION_INTERVAL.toNanos(); message = readBlock(voter, call)) {
+            clock.addClusterTime(message.getClusterMicros());
+            applyBlock(
+                    state,
+                    BlockCodec.decodeBlock(ByteBuffer.wrap(message.getBlock().toByteArray())));
+            if (System.nanoTime() - checkNanos > MAX_LAG.toNanos()) {
+                long ageMillis = measureAgeMillis(state);
+                if (ageMillis > MAX_LAG.toMillis() && ageMillis >= checkedAgeMillis) {
+                    throw new IOException("the state is " + ageMillis + " ms old and does not catch up");
+                }
+                checkNanos = System.nanoTime();
+                checkedAgeMillis = ageMillis;
+                voters.clearFailures();
+                retryDelay = MIN_RETRY_DELAY;
+                reportProblem(null);
+            }
+        }
+    }
+
+    private long measureAgeMillis(StateReplayer state) {
+        return clock.readCurrentMillis() - state.getCursorMicros() / 1000;
+    }
+
+    private FeedBlock readBlock(Connection voter, BlockingClientCall<?, FeedBlock> call)
+            throws IOException, StatusException, InterruptedException {
+        FeedBlock message;
+        try {
+            message = call.read(SILENCE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException exception) {
+            throw new IOException("no block within " + SILENCE_TIMEOUT.toMillis() + " ms", exception);
+        } catch (StatusException exception) {
+            if (exception.getStatus().getCode() == Status.Code.OUT_OF_RANGE || voter.hasDisputedResults()) {
+                discardState();
+            }
+            throw exception;
+        }
+        if (message == null) {
+            throw new IOException("the stream has ended");
+        }
+        return message;
+    }
+
+    private void applyBlock(StateReplayer state, ChangeBlock block) throws IOException {
+        if (isCorrupted) {
+            discardState();
+            throw new IOException("a read has found damaged memory");
+        }
+        try {
+            state.applyBlock(block);
+        } catch (RuntimeException exception) {
+            discardState();
+            LOG.error("A change does not fit the state, so the reader loads a new backup", exception);
+            throw exception;
+        }
+        // Until its horizon, a backup has some later changes without the earlier ones.
+        if (block.throughMicros() >= horizonMicros) {
+            state.dropRequestIds();
+            clock.publishState(block.throughMicros());
+        }
+    }
+}

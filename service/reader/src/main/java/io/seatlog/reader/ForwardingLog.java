@@ -1,0 +1,242 @@
+package io.seatlog.reader;
+
+import com.google.common.base.Suppliers;
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Command;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.FutureRequestId;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.command.ResultsBuilder;
+import io.seatlog.config.ReplicaConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log of a reader's front end: it forwards the commands to the voters. The front end has checked the caller's scopes.
+ * One thread submits, so the requests of all connections share batches.
+ */
+final class ForwardingLog implements CommandLog, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ForwardingLog.class);
+
+    /** A voter answers within 2.5 s. */
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Enough for a failover. The caller retries too, and the two counts multiply. */
+    private static final int MAX_ATTEMPTS = 3;
+
+    private static final Duration RECONNECT_INTERVAL = Duration.ofSeconds(1);
+    private static final long MAX_PENDING_BYTES = Runtime.getRuntime().maxMemory() / 16;
+    private static final int HEAP_BYTES_PER_COMMAND = 200;
+    private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
+
+    private static final String FUTURE_REQUEST_TEXT = "after the cluster's time";
+
+    private record Answer(int commandIndex, Outcome outcome, byte[] result) {}
+
+    private final List<Endpoint> endpoints;
+    private final CredentialSource credentialSource;
+    private final ReaderClock clock;
+    private final ExecutorService executor = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("forwarder").factory());
+    private final Queue<Submission> unsentSubmissions = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, Submission> submissionsById = new ConcurrentHashMap<>();
+    private final AtomicInteger lastSubmissionId = new AtomicInteger();
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private final BatchReader batchReader = new BatchReader();
+    private volatile boolean isAccessDenied;
+    private boolean isClosed;
+
+    // Only the executor uses these two.
+    private VoterClients clients;
+    private long connectNanos = System.nanoTime();
+
+    ForwardingLog(List<ReplicaConfig> voters, CredentialSource credentialSource, ReaderClock clock) throws IOException {
+        endpoints = voters.stream()
+                .map(voter -> new Endpoint(voter.host(), voter.grpcPort()))
+                .toList();
+        this.credentialSource = credentialSource;
+        this.clock = clock;
+        clients = connectClients();
+    }
+
+    private VoterClients connectClients() throws IOException {
+        return new VoterClients(
+                new ClientOptions(endpoints)
+                        .withCredentials(credentialSource.loadCredentials())
+                        .withRequestTimeout(REQUEST_TIMEOUT)
+                        .withMaxAttempts(MAX_ATTEMPTS),
+                new AnswerListener());
+    }
+
+    @Override
+    public void submit(Batch commands, Consumer<Results> listener) {
+        Outcome refusal;
+        synchronized (this) {
+            if (!isClosed && getCredits() > 0) {
+                var submission = new Submission(commands, listener);
+                pendingBytes.addAndGet(submission.computeHeapBytes());
+                submissionsById.put(submission.id, submission);
+                unsentSubmissions.add(submission);
+                executor.execute(this::sendSubmissions);
+                return;
+            }
+            refusal = isClosed ? Outcome.NO_QUORUM : Outcome.OVERLOADED;
+        }
+        listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), refusal));
+    }
+
+    @Override
+    public long getCredits() {
+        return Math.max(0, MAX_PENDING_BYTES - pendingBytes.get()) / HEAP_BYTES_PER_COMMAND;
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        return clock.getStatus();
+    }
+
+    private void sendSubmissions() {
+        if (isAccessDenied && System.nanoTime() - connectNanos > RECONNECT_INTERVAL.toNanos()) {
+            reloadCredentials();
+        }
+        // A bounded count, so that the flush is not delayed by further arrivals.
+        for (int count = unsentSubmissions.size(); count > 0; count--) {
+            Submission submission = unsentSubmissions.remove();
+            batchReader.load(submission.commands);
+            for (int index = 0; index < submission.commands.commandCount(); index++) {
+                clients.submitCommand((long) submission.id << Integer.SIZE | index, batchReader.moveTo(index));
+            }
+        }
+        clients.flushCommands();
+    }
+
+    private void reloadCredentials() {
+        isAccessDenied = false;
+        connectNanos = System.nanoTime();
+        try {
+            VoterClients previous = clients;
+            clients = connectClients();
+            previous.close();
+        } catch (IOException | IllegalArgumentException exception) {
+            LOG.warn("Cannot load the reader's credentials: {}", exception.toString());
+        }
+    }
+
+    /** Answers the pending commands. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            if (isClosed) {
+                return;
+            }
+            isClosed = true;
+            executor.execute(() -> clients.close());
+        }
+        executor.close();
+    }
+
+    private final class AnswerListener implements VoterClients.Listener {
+        @Override
+        public void onOutcome(long tag, Outcome outcome, byte[] result) {
+            getSubmission(tag).addAnswer(new Answer((int) tag, outcome, result));
+        }
+
+        /** Of what the front end accepts, a voter rejects only a request ID from the future, or the reader's credentials. */
+        @Override
+        public void onInvalid(long tag, String message, int attemptCount) {
+            if (message.contains(FUTURE_REQUEST_TEXT)) {
+                long idHigh = getSubmission(tag).decodedCommands.get().getRequestIdHigh((int) tag);
+                var result = new ByteWriter(2 * Long.BYTES);
+                new FutureRequestId(Command.decodeRequestMillis(idHigh), clock.readCurrentMillis())
+                        .encodeResult(result);
+                onOutcome(tag, Outcome.REQUEST_ID_IN_FUTURE, result.toByteArray());
+                return;
+            }
+            if (!isAccessDenied) {
+                isAccessDenied = true;
+                LOG.warn("The voters reject a forwarded command: {}", message);
+            }
+            // While tokens change, another voter may have accepted an earlier attempt.
+            onOutcome(tag, attemptCount > 1 ? Outcome.OUTCOME_UNKNOWN : Outcome.NO_QUORUM, VoterClients.NO_RESULT);
+        }
+
+        private Submission getSubmission(long tag) {
+            return Objects.requireNonNull(submissionsById.get((int) (tag >> Integer.SIZE)));
+        }
+    }
+
+    /** Reports the answers that have arrived together in one call, without waiting for slower ones. */
+    private final class Submission {
+        final int id = lastSubmissionId.incrementAndGet();
+        final Batch commands;
+        final Supplier<BatchReader> decodedCommands;
+        private final Consumer<Results> listener;
+        private final List<Answer> answers = new ArrayList<>();
+        private int reportedCount;
+
+        Submission(Batch commands, Consumer<Results> listener) {
+            this.commands = commands;
+            decodedCommands = Suppliers.memoize(() -> new BatchReader().load(commands));
+            this.listener = listener;
+        }
+
+        long computeHeapBytes() {
+            return (long) HEAP_BYTES_PER_COMMAND * commands.commandCount()
+                    + (long) HEAP_BYTES_PER_ENCODED_BYTE * commands.getByteCount();
+        }
+
+        synchronized void addAnswer(Answer answer) {
+            answers.add(answer);
+            if (reportedCount + answers.size() == commands.commandCount()) {
+                submissionsById.remove(id);
+                pendingBytes.addAndGet(-computeHeapBytes());
+                reportAnswers();
+            } else if (answers.size() == 1) {
+                try {
+                    executor.execute(this::reportAnswers);
+                } catch (RejectedExecutionException _) {
+                    reportAnswers();
+                }
+            }
+        }
+
+        private synchronized void reportAnswers() {
+            if (answers.isEmpty()) {
+                return;
+            }
+            answers.sort(Comparator.comparingInt(Answer::commandIndex));
+            var results = new ResultsBuilder();
+            for (Answer answer : answers) {
+                results.addEntry(answer.commandIndex(), answer.outcome())
+                        .writeBytes(answer.result(), 0, answer.result().length);
+            }
+            reportedCount += answers.size();
+            answers.clear();
+            listener.accept(results.buildResults());
+        }
+    }
+}

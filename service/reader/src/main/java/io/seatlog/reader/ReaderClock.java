@@ -1,0 +1,114 @@
+package io.seatlog.reader;
+
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.server.catalog.StateClock;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether a reader's state may be served, and how old it is. The present is the later of the wall clock and the voter's time
+ * plus the monotonic time since, so that neither a slow wall clock nor a suspended machine makes old data look new. One
+ * thread writes; any may read.
+ */
+final class ReaderClock implements StateClock {
+    /** The estimate runs slower by 1/1000, which is more than a clock drifts, so that no error accumulates. */
+    private static final int DRIFT_DIVISOR = 1000;
+
+    private record Sample(long clusterMicros, long arrivalNanos) {
+        long estimateMicros(long nowNanos) {
+            long elapsedMicros = (nowNanos - arrivalNanos) / 1000;
+            return clusterMicros + elapsedMicros - elapsedMicros / DRIFT_DIVISOR;
+        }
+    }
+
+    private final long defaultMaxStalenessMillis;
+    private final LongSupplier readWallMillis;
+    private final LongSupplier readNanos;
+    private volatile @Nullable Sample sample;
+
+    /** 0 while the state must not be served. */
+    private volatile long stateMicros;
+
+    private volatile @Nullable String problem;
+
+    ReaderClock(long defaultMaxStalenessMillis, LongSupplier readWallMillis, LongSupplier readNanos) {
+        this.defaultMaxStalenessMillis = defaultMaxStalenessMillis;
+        this.readWallMillis = readWallMillis;
+        this.readNanos = readNanos;
+    }
+
+    /** A message that has waited in a buffer, as during a pause, does not move the time back. */
+    void addClusterTime(long clusterMicros) {
+        long nowNanos = readNanos.getAsLong();
+        Sample previous = sample;
+        if (previous == null || clusterMicros > previous.estimateMicros(nowNanos)) {
+            sample = new Sample(clusterMicros, nowNanos);
+        }
+    }
+
+    /** Replaces the estimate, which a voter with a fast clock may have raised, with a time that has just been sent. */
+    void resetClusterTime(long clusterMicros) {
+        sample = new Sample(clusterMicros, readNanos.getAsLong());
+    }
+
+    /** The state reflects every change through {@code throughMicros}. */
+    void publishState(long throughMicros) {
+        stateMicros = throughMicros;
+    }
+
+    void withdrawState() {
+        stateMicros = 0;
+    }
+
+    long getStateMicros() {
+        return stateMicros;
+    }
+
+    /** Sets the notice about why the state does not advance, or clears it. */
+    void setProblem(@Nullable String description) {
+        problem = description;
+    }
+
+    @Override
+    public long readStateMillis() throws StatusException {
+        long micros = stateMicros;
+        if (micros == 0) {
+            throw Status.UNAVAILABLE
+                    .withDescription("the reader is loading its state")
+                    .asException();
+        }
+        return micros / 1000;
+    }
+
+    @Override
+    public long readCurrentMillis() {
+        Sample latest = sample;
+        return Math.max(
+                readWallMillis.getAsLong(), latest == null ? 0 : latest.estimateMicros(readNanos.getAsLong()) / 1000);
+    }
+
+    @Override
+    public long getDefaultMaxStalenessMillis() {
+        return defaultMaxStalenessMillis;
+    }
+
+    LogStatus getStatus() {
+        long micros = stateMicros;
+        String description = problem;
+        List<String> notices = description == null ? List.of() : List.of(description);
+        if (micros == 0) {
+            return new LogStatus(LogStatus.State.STARTING, List.of(), Map.of(), notices);
+        }
+        long lagMillis = Math.max(0, readCurrentMillis() - micros / 1000);
+        return new LogStatus(
+                lagMillis > defaultMaxStalenessMillis ? LogStatus.State.CATCHING_UP : LogStatus.State.SERVING,
+                List.of(),
+                Map.of(Metric.EXECUTED_WATERMARK_MICROS, micros, Metric.EXECUTION_LAG_MICROS, lagMillis * 1000),
+                notices);
+    }
+}

@@ -1,0 +1,30 @@
+package io.seatlog.reader;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * @param name selects NAME.pem and NAME-key.pem in the security directory
+ * @param dataDirectory has the last loaded backup, which only shortens the next download
+ * @param defaultMaxStaleness the age beyond which the reader is not ready, and refuses a read without a bound of its own
+ */
+public record ReaderOptions(
+        String name,
+        Path dataDirectory,
+        InetSocketAddress grpcAddress,
+        InetSocketAddress httpAddress,
+        Duration defaultMaxStaleness) {
+    public ReaderOptions {
+        checkArgument(
+                name.matches("[A-Za-z0-9][\\w-]{0,62}"),
+                "name is '%s'; expected 1 to 63 letters, digits, hyphens or underscores",
+                name);
+        checkArgument(
+                defaultMaxStaleness.toMillis() > 0,
+                "the maximum staleness is %s ms; expected at least 1",
+                defaultMaxStaleness.toMillis());
+    }
+}

@@ -1,0 +1,248 @@
+package io.seatlog.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.api.CatalogResponse;
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.client.CatalogBatchClient;
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.RequestIds;
+import io.seatlog.client.Statuses;
+import io.seatlog.mapping.RequestMapper;
+import io.seatlog.mapping.ResponseMapper;
+import io.seatlog.model.RandomCommands;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@SuppressWarnings("NullAway.Init") // JUnit sets the fields
+class ReadReplicaTest {
+    private static final int COMMANDS_PER_ROUND = 8;
+    private static final long MAX_TTL_MILLIS = 1_500;
+
+    @TempDir
+    private static Path directory;
+
+    private static ReaderFixture cluster;
+    private static int voterPort;
+
+    private final RandomCommands commands = new RandomCommands(new Random(7), MAX_TTL_MILLIS);
+
+    @BeforeAll
+    static void startVoters() throws IOException, InterruptedException {
+        cluster = new ReaderFixture(directory);
+        voterPort = cluster.config.getReplica("a").httpPort();
+    }
+
+    @AfterAll
+    static void stopVoters() {
+        cluster.close();
+    }
+
+    @Test
+    void readersAnswerLikeAVoterAfterRandomCommands() throws Exception {
+        try (ReadReplica gateway = cluster.startReader("gateway")) {
+            submitCommands(gateway, 20);
+            // The next two load their backups while commands execute, and the second one has a damaged earlier backup.
+            Files.writeString(
+                    Files.createDirectories(directory.resolve("damaged")).resolve("reader.backup"), "x");
+            try (ReadReplica damaged = cluster.startReader("damaged")) {
+                try (ReadReplica first = cluster.startReader("restarted")) {
+                    submitCommands(gateway, 20);
+                    cluster.awaitStatusCode(first.getHttpPort(), "/health/ready", 200);
+                }
+                try (ReadReplica restarted = cluster.startReader("restarted")) {
+                    submitCommands(gateway, 20);
+                    // From this time on, no hold expires between two answers.
+                    long quietMillis = System.currentTimeMillis() + 2 * MAX_TTL_MILLIS;
+                    List<String> expected = collectAnswers(voterPort, quietMillis);
+                    assertThat(expected).anyMatch(answer -> answer.matches("(?s).*\"states\":\"[^\"]*S.*"));
+                    assertThat(expected).anyMatch(answer -> answer.contains("\"cartId\""));
+                    for (ReadReplica reader : List.of(gateway, damaged, restarted)) {
+                        assertThat(collectAnswers(reader.getHttpPort(), quietMillis))
+                                .isEqualTo(expected);
+                        assertThat(cluster.sendGet(reader.getHttpPort(), "/metrics")
+                                        .body())
+                                .contains("seatlog_reader_loads_total 1.0");
+                    }
+                }
+            }
+        }
+    }
+
+    /** Submits each command through the gateway, and expects the same answer from a retry at a voter. */
+    private void submitCommands(ReadReplica gateway, int roundCount) throws InterruptedException {
+        try (var forwarded = new Submitter(gateway.getGrpcPort());
+                var direct = new Submitter(cluster.config.getReplica("a").grpcPort())) {
+            for (int round = 0; round < roundCount; round++) {
+                List<CatalogCommand> batch = new ArrayList<>();
+                List<UUID> requestIds = new ArrayList<>();
+                for (int index = 0; index < COMMANDS_PER_ROUND; index++) {
+                    batch.add(commands.drawCommand(System.currentTimeMillis()));
+                    requestIds.add(RequestIds.createRequestId());
+                }
+                List<CatalogResponse> responses = forwarded.executeBatch(batch, requestIds);
+                assertThat(direct.executeBatch(batch, requestIds)).isEqualTo(responses);
+                for (int index = 0; index < batch.size(); index++) {
+                    commands.recordResult(batch.get(index), ResponseMapper.toResult(responses.get(index)));
+                }
+            }
+        }
+    }
+
+    private static final class Submitter implements AutoCloseable {
+        private final Map<Long, CatalogResponse> responses = new ConcurrentHashMap<>();
+        private final Semaphore answers = new Semaphore(0);
+        private final CatalogBatchClient client;
+
+        Submitter(int grpcPort) {
+            ClientOptions options = ReaderFixture.createClientOptions(grpcPort).withMaxAttempts(100);
+            client = new CatalogBatchClient(options, (tag, response, _) -> {
+                responses.put(tag, response);
+                answers.release();
+            });
+        }
+
+        List<CatalogResponse> executeBatch(List<CatalogCommand> batch, List<UUID> requestIds)
+                throws InterruptedException {
+            for (int index = 0; index < batch.size(); index++) {
+                UUID id = requestIds.get(index);
+                client.submit(
+                        index,
+                        id.getMostSignificantBits(),
+                        id.getLeastSignificantBits(),
+                        RequestMapper.toRequest(batch.get(index)));
+            }
+            client.flush();
+            answers.acquire(batch.size());
+            assertThat(responses.values()).allMatch(response -> Statuses.isExecuted(response.getStatus()));
+            return LongStream.range(0, batch.size())
+                    .mapToObj(tag -> Objects.requireNonNull(responses.get(tag)))
+                    .toList();
+        }
+
+        @Override
+        public void close() {
+            client.close();
+        }
+    }
+
+    /** Returns every stale read without its age, from a state of at least the time {@code minMillis}. */
+    private static List<String> collectAnswers(int port, long minMillis) throws IOException, InterruptedException {
+        awaitStateTime(port, minMillis);
+        List<String> paths = new ArrayList<>();
+        for (int id = 1; id <= 30; id++) {
+            paths.add("/v1/events/" + id);
+            paths.add("/v1/owners/" + id + "/carts");
+            for (int section = 0; section < 4; section++) {
+                paths.add("/v1/events/" + id + "/sections/" + section);
+            }
+        }
+        List<String> answers = new ArrayList<>();
+        for (String path : paths) {
+            HttpResponse<String> response = cluster.sendGet(port, path + "?maxStalenessMs=60000");
+            answers.add(
+                    path + " " + response.statusCode() + " " + response.body().replaceFirst("\"asOfMs\".*", ""));
+        }
+        return answers;
+    }
+
+    private static String awaitStateTime(int port, long minMillis) throws IOException, InterruptedException {
+        return cluster.awaitResponse(
+                        port,
+                        "/v1/seat-map",
+                        response -> response.headers()
+                                        .firstValueAsLong("seatlog-as-of-ms")
+                                        .orElse(0)
+                                >= minMillis)
+                .body();
+    }
+
+    @Test
+    void numberedSeatsAreForwardedAndMapped() throws Exception {
+        try (ReadReplica reader = cluster.startReader("seats")) {
+            int port = reader.getHttpPort();
+            cluster.awaitStatusCode(port, "/v1/seats/0", 200);
+            String hold = formatHold(RequestIds.createRequestId(), 5);
+            String answer = cluster.sendPost(port, "/v1/commands", hold).body();
+            assertThat(answer).contains("\"OK\"", "expiresAtMs");
+            assertThat(cluster.sendPost(voterPort, "/v1/commands", hold).body()).isEqualTo(answer);
+            assertThat(cluster.sendPost(port, "/v1/commands", hold.replace("[5]", "[6]"))
+                            .body())
+                    .contains("REQUEST_ID_CONFLICT");
+            assertThat(cluster.sendPost(port, "/v1/commands", formatHold(RequestIds.createRequestId(), 5))
+                            .body())
+                    .contains("SEAT_UNAVAILABLE", "\"failedSeat\":5");
+            assertThat(cluster.sendGet(port, "/v1/seats/5").body())
+                    .contains("HELD")
+                    .isEqualTo(cluster.sendGet(voterPort, "/v1/seats/5").body());
+
+            UUID current = RequestIds.createRequestId();
+            var future =
+                    new UUID(current.getMostSignificantBits() + (3_600_000L << 16), current.getLeastSignificantBits());
+            HttpResponse<String> rejection = cluster.sendPost(port, "/v1/commands", formatHold(future, 7));
+            assertThat(rejection.statusCode()).isEqualTo(400);
+            assertThat(rejection.body()).contains("after the cluster's time");
+
+            long nowMillis = System.currentTimeMillis() + 1_000;
+            assertThat(awaitStateTime(port, nowMillis))
+                    .startsWith("\0\4")
+                    .isEqualTo(awaitStateTime(voterPort, nowMillis));
+
+            HttpResponse<String> changes = cluster.sendGet(port, "/v1/changes?from=oldest");
+            assertThat(changes.statusCode()).isEqualTo(501);
+            assertThat(changes.body()).contains("127.0.0.1:" + voterPort);
+        }
+    }
+
+    private static String formatHold(UUID requestId, int seat) {
+        return "{\"requestId\":\"%s\",\"operation\":\"hold\",\"seats\":[%d],\"owner\":9,\"ttlMs\":600000}"
+                .formatted(requestId, seat);
+    }
+
+    @Test
+    void readerWithoutAQuorumRefusesReadsAndRecovers() throws Exception {
+        String path = "/v1/owners/1/carts";
+        try (ReadReplica loaded = cluster.startReader("loaded")) {
+            int port = loaded.getHttpPort();
+            cluster.awaitStatusCode(port, "/health/ready", 200);
+            cluster.stopVoter("b");
+            cluster.stopVoter("c");
+            try (ReadReplica empty = cluster.startReader("empty")) {
+                cluster.awaitStatusCode(port, "/health/ready", 503);
+                for (String refusedPath : List.of(path, "/v1/events/999", "/v1/seat-map")) {
+                    assertThat(cluster.sendGet(port, refusedPath).body()).contains("ms old; expected at most 2000");
+                    assertThat(cluster.sendGet(empty.getHttpPort(), refusedPath).body())
+                            .contains("loading");
+                }
+                HttpResponse<String> old = cluster.sendGet(port, path + "?maxStalenessMs=600000");
+                assertThat(old.headers()
+                                .firstValueAsLong("seatlog-staleness-ms")
+                                .orElseThrow())
+                        .isGreaterThan(ReaderFixture.MAX_STALENESS.toMillis());
+                assertThat(cluster.sendPost(port, "/v1/commands", formatHold(RequestIds.createRequestId(), 900))
+                                .body())
+                        .containsAnyOf("NO_QUORUM", "OUTCOME_UNKNOWN");
+
+                cluster.startVoter("b");
+                cluster.startVoter("c");
+                cluster.awaitStatusCode(port, path, 200);
+                cluster.awaitStatusCode(empty.getHttpPort(), path, 200);
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+package io.seatlog.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.StatusException;
+import io.seatlog.command.LogStatus;
+import org.junit.jupiter.api.Test;
+
+class ReaderClockTest {
+    private long wallMillis;
+    private long nanos;
+    private final ReaderClock clock = new ReaderClock(5_000, () -> wallMillis, () -> nanos);
+
+    @Test
+    void stateIsRefusedBeforeItIsPublishedAndAfterItIsWithdrawn() throws StatusException {
+        assertThatThrownBy(clock::readStateMillis).hasMessageContaining("loading");
+        clock.publishState(100_000_000);
+        assertThat(clock.readStateMillis()).isEqualTo(100_000);
+        clock.withdrawState();
+        assertThatThrownBy(clock::readStateMillis).hasMessageContaining("loading");
+        assertThat(clock.getStatus().state()).isEqualTo(LogStatus.State.STARTING);
+    }
+
+    @Test
+    void blockThatWaitedDuringAPauseKeepsItsAgeWithASlowWallClock() {
+        clock.resetClusterTime(100_000_000);
+        nanos += 60_000_000_000L;
+        clock.addClusterTime(100_010_000);
+        clock.publishState(100_010_000);
+        assertThat(clock.readCurrentMillis()).isBetween(159_900L, 160_000L);
+        assertThat(clock.getStatus().state()).isEqualTo(LogStatus.State.CATCHING_UP);
+    }
+
+    @Test
+    void wallClockRevealsASuspensionThatStopsTheMonotonicClock() {
+        clock.resetClusterTime(100_000_000);
+        clock.publishState(100_000_000);
+        assertThat(clock.getStatus().state()).isEqualTo(LogStatus.State.SERVING);
+        wallMillis = 160_000;
+        assertThat(clock.getStatus().state()).isEqualTo(LogStatus.State.CATCHING_UP);
+    }
+
+    @Test
+    void fastMonotonicClockAccumulatesNoError() {
+        for (long second = 1; second <= 100_000; second++) {
+            nanos += 1_000_500_000;
+            clock.addClusterTime(second * 1_000_000);
+        }
+        assertThat(clock.readCurrentMillis()).isEqualTo(100_000_000);
+    }
+}
