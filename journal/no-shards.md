@@ -22,5 +22,5 @@ which is more than the 1% that a p99 can ignore.
 One log. Reads and connections scale out through read replicas, and commands scale up.
 
 This stops being true when one executor cannot keep up, or the state no longer fits a machine. The log itself has ordered
-2,000,000 commands/s on numbered seats, so the catalog's cost per command sets the bound: see [its figures](catalog-state.md#speed-and-memory).
-The next step would then be to execute disjoint keys in parallel within the one log, which keeps the single round trip.
+2,000,000 commands/s on numbered seats, so the catalog's cost per command sets the bound. That is [271,000 commands/s](catalog-state.md#speed-and-memory)
+today, below the goal. Shards would not reach it either, since the hot event alone has 300,000/s. After fewer cache misses, the next step is to execute disjoint keys in parallel within the one log, which keeps the single round trip.

@@ -44,6 +44,11 @@ public final class CatalogKeys {
         return FIRST_EVENT_KEY - eventId % EVENT_KEY_COUNT;
     }
 
+    /** Returns the lowest ID with this event key, or a number below 1. */
+    public static long guessEventId(long eventKey) {
+        return FIRST_EVENT_KEY - eventKey;
+    }
+
     public static long getCartKey(long cartId) {
         return FIRST_CART_KEY - hashId(cartId);
     }

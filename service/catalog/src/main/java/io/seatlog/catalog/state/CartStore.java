@@ -26,7 +26,10 @@ final class CartStore {
     private static final int KEEP_BITS = 20;
     private static final int DEADLINE_SHIFT = 16;
     private static final int EXTENSION_ITEMS = CellPool.CELL_WORDS - 1;
-    private static final int MAX_HELD_BUCKETS = 1 << 22;
+
+    /** Few carts are held at once, and a small table stays in the cache. */
+    private static final int CARTS_PER_HELD_CART = 16;
+
     private static final CartState[] STATES = CartState.values();
 
     private final CellPool cells = new CellPool(VERSION + 1);
@@ -38,7 +41,7 @@ final class CartStore {
 
     CartStore(int bucketCount) {
         cartsById = new Buckets(bucketCount);
-        heldByOwner = new Buckets(Math.min(bucketCount, MAX_HELD_BUCKETS));
+        heldByOwner = new Buckets(Math.max(Buckets.PAGE_SIZE, bucketCount / CARTS_PER_HELD_CART));
         soldByOwner = new Buckets(bucketCount);
     }
 

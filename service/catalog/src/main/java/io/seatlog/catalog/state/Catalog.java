@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A read throws {@link CatalogRestoringException} during a restore.
  */
 public final class Catalog implements IncrementalStateMachine, CatalogView {
-    /** More cache misses in flight would evict each other before their commands execute. */
-    private static final int PREFETCH_KEY_COUNT = 64;
-
     private static final long BYTES_PER_SEAT = 24;
     private static final long UNRESERVED_SEATS = 10_000_000;
 
@@ -51,13 +48,11 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private final CartExecutor cartExecutor;
     private final EventExecutor eventExecutor;
     private final CatalogReader reader;
+    private final Prefetcher prefetcher;
     private final CatalogKeys keys = new CatalogKeys();
     private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
     private boolean isRestoring;
     private long restoreCount;
-
-    @SuppressWarnings("UnusedVariable") // Java has no prefetch instruction; this store keeps the loads alive.
-    private long prefetchSink;
 
     /** Sizes for metrics. Carts include the released and expired ones that are still retained. */
     public record Totals(long capacitySeats, long reservedSeats, int eventCount, int cartCount) {}
@@ -73,6 +68,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         eventExecutor = new EventExecutor(tables, occupancy, cleaner);
         eventExecutor.setCapacity(capacitySeats);
         reader = new CatalogReader(tables, occupancy);
+        prefetcher = new Prefetcher(tables);
     }
 
     /** All replicas must call this between the same commands. The hash tables keep their size until the next start. */
@@ -87,6 +83,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
+        prefetcher.prefetchCommand(command.getKeyCount());
         CatalogCommand decoded = decodeCommand(command);
         long timestampMs = clampTime(timestampMicros / 1000);
         ResultCodec.writeResult(
@@ -156,14 +153,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public void prefetchKeys(long[] batchKeys, int keyCount) {
-        if (tables.carts.store.getCartCount() == 0) {
-            return;
-        }
-        long sum = 0;
-        for (int start = 0; start < keyCount; start += PREFETCH_KEY_COUNT) {
-            sum += tables.carts.store.prefetchKeys(batchKeys, start, Math.min(keyCount, start + PREFETCH_KEY_COUNT));
-        }
-        prefetchSink = sum;
+        prefetcher.startBatch(batchKeys, keyCount);
     }
 
     @Override

@@ -42,6 +42,10 @@ final class EventSeats {
         rowBounds = new short[layout.getSectionCount()][];
     }
 
+    long prefetchArrays() {
+        return layout.getStart(0) + counts[0] + rowBounds.length + takenSeats.getWord(0) + channels.size();
+    }
+
     List<Channel> getChannels() {
         return channels;
     }

@@ -50,6 +50,12 @@ final class LimitCounts implements RecordTable {
         return getBoughtCount(value) + getHeldCount(value);
     }
 
+    /** @param ownerHash see {@link CatalogKeys#hashId} */
+    long prefetchEntry(int ownerHash, int groupSlot) {
+        long[] segment = segments[getHashPartition(ownerHash)];
+        return segment[combineHashes(ownerHash, groupSlot) & (segment.length - 1)];
+    }
+
     void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference) {
         if (!groups.isRetired(groupSlot)) {
             changeEntry(owner, groupSlot, heldDifference, boughtDifference, boughtDifference != 0);
@@ -115,11 +121,19 @@ final class LimitCounts implements RecordTable {
     }
 
     private int getPartition(long owner) {
-        return (int) (((long) CatalogKeys.hashId(owner) * segments.length) >>> CatalogKeys.ID_HASH_BITS);
+        return getHashPartition(CatalogKeys.hashId(owner));
+    }
+
+    private int getHashPartition(int ownerHash) {
+        return (int) (((long) ownerHash * segments.length) >>> CatalogKeys.ID_HASH_BITS);
     }
 
     private static int hashKey(long owner, int groupSlot) {
-        return 2 * (CatalogKeys.hashId(owner) + CatalogKeys.hashId(groupSlot));
+        return combineHashes(CatalogKeys.hashId(owner), groupSlot);
+    }
+
+    private static int combineHashes(int ownerHash, int groupSlot) {
+        return 2 * (ownerHash + CatalogKeys.hashId(groupSlot));
     }
 
     private static int findPosition(long[] segment, long owner, int groupSlot) {
