@@ -1,6 +1,7 @@
 package io.seatlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -18,24 +19,35 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A proxy fails every call with a code that would be final if it were a replica's. */
+/** A proxy fails reads and the feed with a code that would be final if it were a replica's. */
 @Timeout(60)
 class ProxyErrorTest {
     private final AtomicInteger failedCallCount = new AtomicInteger();
+    private final ScriptedReplica replica = new ScriptedReplica();
+
+    @AfterEach
+    void stopReplica() {
+        replica.close();
+    }
 
     private Server startProxy(Status.Code code) throws IOException {
         return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-                .addService(new SeatLogGrpc.SeatLogImplBase() {})
+                .addService(replica)
                 .addService(new SeatMapsGrpc.SeatMapsImplBase() {})
                 .addService(new ChangeFeedGrpc.ChangeFeedImplBase() {})
                 .intercept(new ServerInterceptor() {
                     @Override
                     public <Q, R> ServerCall.Listener<Q> interceptCall(
                             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                        // The client reads only from an endpoint whose stream answers.
+                        if (call.getMethodDescriptor().equals(SeatLogGrpc.getSubmitStreamMethod())) {
+                            return next.startCall(call, headers);
+                        }
                         failedCallCount.incrementAndGet();
                         call.close(code.toStatus(), new Metadata());
                         return new ServerCall.Listener<>() {};
@@ -47,12 +59,17 @@ class ProxyErrorTest {
 
     @ParameterizedTest
     @EnumSource(names = {"INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED", "UNIMPLEMENTED"})
-    void readContinuesAtTheNextReplica(Status.Code code) throws Exception {
+    void readIsRetriedAndEndsAsUnavailable(Status.Code code) throws Exception {
         Server proxy = startProxy(code);
-        try (var replica = new ScriptedReplica();
-                var client = new SeatClient(new ClientOptions(
-                        List.of(new Endpoint("127.0.0.1", proxy.getPort()), replica.getEndpoint())))) {
-            assertThat(client.getSeatMap(0, 8).join().getSeatCount()).isEqualTo(8);
+        var options = new ClientOptions(List.of(new Endpoint("127.0.0.1", proxy.getPort())))
+                .withRequestTimeout(Duration.ofSeconds(20))
+                .withAttemptTimeout(Duration.ofSeconds(20))
+                .withMaxAttempts(2);
+        try (var client = new SeatClient(options)) {
+            assertThatThrownBy(client.getSeatMap(0, 8)::join)
+                    .cause()
+                    .hasMessageStartingWith("UNAVAILABLE")
+                    .hasMessageContaining(code.name());
         } finally {
             proxy.shutdownNow();
         }

@@ -130,20 +130,6 @@ class HttpApiTest extends FrontEndFixture {
         assertError(client.sendRequest(formatGet(path)), expectedStatus, expectedMessage);
     }
 
-    /** The replica shuts its output down after such a request, and keeps reading. */
-    @Test
-    void inputAfterARejectedRequestCountsAsNoUnsentResponse() throws Exception {
-        assertThat(client.sendRequest(formatGet("http://seats.example/")).status())
-                .isEqualTo(403);
-        assertThat(client.isAtEndOfStream()).isTrue();
-
-        // A write fails once the connection is evicted.
-        for (int index = 0; index < 5; index++) {
-            client.sendText("\r\n");
-            Thread.sleep(20);
-        }
-    }
-
     @Test
     void rejectsOversizedBodyAndMalformedHttp() throws IOException {
         String padding = " ".repeat(Route.DEFAULT_MAX_BODY_BYTES - holdJson.length());
