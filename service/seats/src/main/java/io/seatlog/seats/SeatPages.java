@@ -54,14 +54,10 @@ final class SeatPages {
         return page.length == 0 ? 0 : SeatRecords.readExpiry(page, seat);
     }
 
-    /** Loads both ends of the record, which can span two cache lines, and its mark. The result has no meaning. */
+    /** Loads the record and its mark. A second load of the record cost more than it saved; see journal/check-values.md. */
     long prefetchSeat(int seat) {
         byte[] page = pages[seat >>> PAGE_SHIFT];
-        return page.length == 0
-                ? 0
-                : SeatRecords.readOwnership(page, seat)
-                        + SeatRecords.readCheck(page, seat)
-                        + (marks.isMarked(seat) ? 1 : 0);
+        return page.length == 0 ? 0 : SeatRecords.readExpiry(page, seat) + (marks.isMarked(seat) ? 1 : 0);
     }
 
     /** Returns the first seat from {@code seat} on that is not free, or at least {@code endSeat}. Verifies the seats up to it. */
