@@ -59,6 +59,9 @@ sequence of faults. A p99 is the median of the seconds in that phase.
 So the single phase with a p99 of 212.4 ms was misleading. A command waits for a turn three times: at the acceptor, for the last
 announcement, and at its coordinator. That costs three intervals at the p99, and the target of 215 ms allows 1 ms.
 
+Turns of 1 ms have one run (107506c7), on a host that withheld 4.5 cores: 8.8 cores for five replicas, and a p99 of 237 ms. That says nothing
+about the target; by interpolation, an idle host gives 214 to 215 ms.
+
 To get 2 ms back, an acceptor would have to answer without waiting, or the replicas would have to align their turns with each other's arrivals.
 
 ## Distance to the roofline
@@ -71,7 +74,7 @@ The estimated floor is 0.35 cores and 0.4 µs per command, which is 0.51 cores p
 - The guess was 3 ms, and then 2 ms. Both miss the p99 of 215 ms.
 - Letting the front end's loops sleep until 0.5 ms before each turn (commit ed8bd685, five alternating phases) took them from 0.225 to 0.18 cores,
   for 0.4 ms more p50. With turns of 1 ms it would save no wake-up, so it is not included.
-- The search for retries without branches, the reused key count and the varints without a loop have no measurement of their own. That search was 3.3% of the profile.
+- The search for retries without branches and the varints without a loop have no measurement of their own. That search was 3.3% of the profile.
 - A longer minimum between batches saved 19% without turns. With them it saves 0.02 cores and costs 2 ms, so it stays at 2 ms.
 - The short repair window saves little at 400,000/s, where 50 ms are only about 100 datagrams. At 2,500,000/s, covering 255 was 4.6% of the profile.
 - One thread that polls, steps and sends was not built. It would save two of about twelve wake-ups per turn, by estimate 0.03 cores, and a long
