@@ -2,7 +2,7 @@
 
 /** @import {Violation} from './history.js' */
 /** @typedef {{event: number, section: number, count: number, firstSeat?: number}} Item */
-/** @typedef {{operation: string, body: Record<string, any>, atMs: number, reply?: Record<string, any>, expectedStatus?: string}} Step */
+/** @typedef {{operation: string, body: Record<string, any>, requestMs: number, atMs: number, reply?: Record<string, any>, expectedStatus?: string}} Step */
 /**
  * @typedef {{events: number[], ticketLimit: number, capacities: number[], carts: Step[][], eventSteps: Step[],
  *   finalEvents: Step[]}} CatalogHistory
@@ -39,7 +39,7 @@ function listPermittedStatuses({ state, version, owner, tickets }, { operation, 
 }
 
 /** Applies a success to the cart, and returns what is wrong with it. @param {Cart} cart @param {Step} step @param {Ticket[]} allTickets */
-function applySuccess(cart, { operation, body, reply = {} }, allTickets) {
+function applySuccess(cart, { operation, body, requestMs, reply = {} }, allTickets) {
   if (operation === 'get') {
     const isSame = reply.version === cart.version && formatItems(reply.items) === formatTickets(cart.tickets);
     return isSame && reply.state.replace('EXPIRED', 'HELD') === cart.state ? undefined : 'differs from the earlier replies';
@@ -49,6 +49,8 @@ function applySuccess(cart, { operation, body, reply = {} }, allTickets) {
   if (operation !== 'hold' && formatItems(frees ? reply.freedItems : reply.items) !== formatTickets(affected))
     return 'did not act on the whole cart';
   if (cart.state === 'HELD' && reply.timeMs >= Number(cart.expiresAtMs)) return 'succeeded after the expiry';
+  if (body.ttlMs && !(reply.expiresAtMs >= requestMs + body.ttlMs)) return "expires before its request ID's time plus ttlMs";
+  if (reply.expiresAtMs < Number(cart.expiresAtMs)) return 'shortened the hold';
   cart.state = NEXT_STATES[operation] ?? cart.state;
   if (reply.version !== ++cart.version || reply.cartState !== cart.state) return 'has the wrong version or state';
   [cart.owner, cart.expiresAtMs] = [body.newOwner ?? body.owner, reply.expiresAtMs];

@@ -8,7 +8,7 @@ const SEATS = [{ event: 1, section: 0, count: 2, firstSeat: 0 }];
 const SEASON = [1, 2].map((event) => ({ event, section: 0, count: 2, firstSeat: 4 }));
 
 /** @param {string} operation @param {Step['body']} body @param {Step['reply']} reply @returns {Step} */
-const createStep = (operation, body, reply) => ({ operation, body: { owner: 1, ...body }, atMs: 0, reply: { status: 'OK', ...reply } });
+const createStep = (operation, body, reply) => ({ operation, body: { owner: 1, ...body }, requestMs: 5, atMs: 0, reply: { status: 'OK', ...reply } });
 
 /** Every cart operation succeeds once. @returns {CatalogHistory} */
 function createHistory() {
@@ -26,8 +26,8 @@ function createHistory() {
         createStep('release', {}, { cartState: 'RELEASED', version: 2, timeMs: 20, freedItems: SEATS }),
       ],
       [
-        createStep('hold', { items: SEATS }, { ...held, version: 1, timeMs: 20, items: SEATS }),
-        createStep('extend', { version: 1 }, { ...held, version: 2, timeMs: 30, items: SEATS }),
+        createStep('hold', { items: SEATS, ttlMs: 895 }, { ...held, version: 1, timeMs: 20, items: SEATS }),
+        createStep('extend', { version: 1, ttlMs: 100 }, { ...held, version: 2, timeMs: 30, items: SEATS }),
         createStep('purchase', {}, { cartState: 'SOLD', version: 3, timeMs: 40, items: SEATS }),
         createStep('exchange', { version: 3, items: SEASON }, { cartState: 'SOLD', version: 4, timeMs: 50, items: SEASON, freedItems: SEATS }),
         createStep('transfer', { version: 4, newOwner: 2 }, { cartState: 'SOLD', version: 5, timeMs: 60, items: SEASON }),
@@ -63,6 +63,12 @@ for (const [cartIndex, steps] of createHistory().carts.entries()) {
     });
   }
 }
+
+test('a hold that is shorter than its TTL is found', () =>
+  assert.equal(listKinds(({ carts }) => carts[1][0].body.ttlMs++)[0], 'CATALOG_RESULT'));
+
+test('an extension that shortens the hold is found', () =>
+  assert.equal(listKinds(({ carts }) => Object.assign(carts[1][1].reply ?? {}, { expiresAtMs: 899 }))[0], 'CATALOG_RESULT'));
 
 test('a seat with two holders is found', () =>
   assert.deepEqual(listKinds(({ carts }) => Object.assign(carts[0][1].reply ?? {}, { timeMs: 21 })), ['CATALOG_OVERSOLD']));

@@ -21,18 +21,19 @@ const SECTIONS = [
  * @returns {Promise<Step>}
  */
 async function executeStep(endpoints, operation, path, body) {
-  const text = operation === 'get' ? undefined : JSON.stringify({ requestId: createRequestId(), ...body });
+  const requestMs = Date.now();
+  const text = operation === 'get' ? undefined : JSON.stringify({ requestId: createRequestId(requestMs), ...body });
   const deadlineMs = getTimeMs() + RETRY_TIMEOUT_MS;
   for (let attempt = 0; getTimeMs() < deadlineMs; attempt++) {
     const request = sendHttpRequest(endpoints[attempt % endpoints.length], path, text);
     const response = await Promise.race([request, sleep(3000)]);
     if (response && [200, 400, 404].includes(response.httpStatus)) {
       const status = { 200: 'OK', 404: 'CART_NOT_FOUND' }[response.httpStatus] ?? 'INVALID';
-      return { operation, body, atMs: getTimeMs(), reply: { status, ...JSON.parse(response.text) } };
+      return { operation, body, requestMs, atMs: getTimeMs(), reply: { status, ...JSON.parse(response.text) } };
     }
     await sleep(200);
   }
-  return { operation, body, atMs: getTimeMs() };
+  return { operation, body, requestMs, atMs: getTimeMs() };
 }
 
 /** @param {Random} random @returns {Item[]} */
