@@ -66,6 +66,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The comparison with Raft](raft-comparison.md)
 - [A restart under load, and the first failure](readiness.md)
 - [Who recovers while voters are catching up](recoverer-choice.md)
+- [Read replicas](read-replicas.md)
 - [Recovering 50,000 instances in 2 s](recovery-storm.md)
 - [Relaying around cut links](relaying.md)
 - [Keeping `requestTimeout` under a backlog](request-timeout.md)

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -75,17 +76,18 @@ final class ReaderCommand implements Callable<Integer> {
                 createAddress("--grpc-port", grpcPort == null ? httpPort + GRPC_PORT_OFFSET : grpcPort),
                 createAddress("--http-port", httpPort),
                 maxStaleness);
+        // Logging must be initialized before other threads use it.
+        Logger log = LoggerFactory.getLogger(ReaderCommand.class);
         SoftHeapLimit.startAdjusting();
         try (var reader = ReadReplica.start(config, options, () -> ClusterCredentials.loadCredentials(config));
                 var _ = new ShutdownHandler(reader)) {
             new PidFile(dataDirectory).write(ProcessHandle.current().pid());
-            LoggerFactory.getLogger(ReaderCommand.class)
-                    .info(
-                            "The reader {} listens on {} with HTTP port {} and gRPC port {}",
-                            name,
-                            listenHost,
-                            reader.getHttpPort(),
-                            reader.getGrpcPort());
+            log.info(
+                    "The reader {} listens on {} with HTTP port {} and gRPC port {}",
+                    name,
+                    listenHost,
+                    reader.getHttpPort(),
+                    reader.getGrpcPort());
             reader.awaitTermination();
         }
         return ExitCode.OK;

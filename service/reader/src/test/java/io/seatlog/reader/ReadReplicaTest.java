@@ -2,6 +2,7 @@ package io.seatlog.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.client.CatalogBatchClient;
@@ -206,6 +207,30 @@ class ReadReplicaTest {
             HttpResponse<String> changes = cluster.sendGet(port, "/v1/changes?from=oldest");
             assertThat(changes.statusCode()).isEqualTo(501);
             assertThat(changes.body()).contains("127.0.0.1:" + voterPort);
+        }
+    }
+
+    @Test
+    void expiredCursorCausesAReloadThatIsRefusedUntilItsHorizon() throws Exception {
+        try (var proxy = new VoterProxy(cluster.config.getReplica("a"));
+                ReadReplica reader = cluster.startReader("expired", proxy)) {
+            int port = reader.getHttpPort();
+            String path = "/v1/owners/1/carts?maxStalenessMs=600000";
+            cluster.awaitStatusCode(port, path, 200);
+            long horizonMillis = System.currentTimeMillis() + 2_000;
+            proxy.minHorizonMicros = horizonMillis * 1000;
+            proxy.feedFailure.set(Status.OUT_OF_RANGE);
+            assertThat(cluster.awaitStatusCode(port, path, 503).body()).contains("loading");
+            assertThat(cluster.awaitStatusCode(port, path, 200)
+                            .headers()
+                            .firstValueAsLong("seatlog-as-of-ms")
+                            .orElseThrow())
+                    .isGreaterThanOrEqualTo(horizonMillis);
+            assertThat(cluster.sendGet(port, "/metrics").body()).contains("seatlog_reader_loads_total 2.0");
+
+            proxy.state = "DISPUTED";
+            proxy.feedFailure.set(Status.UNAVAILABLE);
+            assertThat(cluster.awaitStatusCode(port, path, 503).body()).contains("loading");
         }
     }
 

@@ -81,9 +81,30 @@ final class ReaderFixture implements AutoCloseable {
     }
 
     ReadReplica startReader(String name) throws IOException {
+        return startReader(name, config);
+    }
+
+    /** The reader knows only the proxy, as the one voter of the cluster. */
+    ReadReplica startReader(String name, VoterProxy proxy) throws IOException {
+        ClusterConfig single = ClusterConfig.create(
+                List.of(new ReplicaConfig("a", ReplicaConfig.DEFAULT_HOST, 1, proxy.getPort(), 2)));
+        return startReader(
+                name,
+                new ClusterConfig(
+                        config.clusterId(),
+                        single.replicas(),
+                        single.thresholds(),
+                        config.settings(),
+                        config.emulation(),
+                        config.security(),
+                        config.backupChecksum(),
+                        config.epoch()));
+    }
+
+    private ReadReplica startReader(String name, ClusterConfig readerConfig) throws IOException {
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return ReadReplica.start(
-                config,
+                readerConfig,
                 new ReaderOptions(name, directory.resolve(name), anyPort, anyPort, MAX_STALENESS),
                 () -> ClientCredentials.PLAINTEXT);
     }
