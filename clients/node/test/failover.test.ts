@@ -99,6 +99,15 @@ void test("tries another replica after a wrong token, but not after invalid inpu
   await assert.rejects((await connectClient([reject, execute])).holdSeats(HOLD), new InvalidRequestError("owner is 0"));
 });
 
+void test("waits for an earlier attempt after a rejection", async () => {
+  const delayScript =
+    (script: Script): Script =>
+    (response, requestId) =>
+      setTimeout(script, 500, response, requestId);
+  assert.equal((await (await connectClient([delayScript(execute), reject])).holdSeats(HOLD)).status, "OK");
+  await assert.rejects((await connectClient([delayScript(refuse), reject])).holdSeats(HOLD), InvalidRequestError);
+});
+
 void test("a cursor has expired only if every replica says so", async () => {
   const expire = createScript(410, { error: "expired" });
   await assert.rejects((await connectClient([expire, expire])).readChanges({ cursor: "a" }), CursorExpiredError);

@@ -1,5 +1,6 @@
 import json
 import threading
+import time
 import unittest
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -112,6 +113,17 @@ class FailoverTest(unittest.TestCase):
         self.assertEqual(hold_seat(self.connect_client(DENY, EXECUTE)).status, "OK")
         self.assertRaises(AccessDeniedError, hold_seat, self.connect_client(DENY, DENY))
         self.assertRaisesRegex(InvalidRequestError, "owner is 0", hold_seat, self.connect_client(REJECT, EXECUTE))
+
+    def test_waits_for_an_earlier_attempt_after_a_rejection(self) -> None:
+        def delay_script(script: Script) -> Script:
+            def send_late_response(handler: BaseHTTPRequestHandler, request_id: str) -> None:
+                time.sleep(0.5)
+                script(handler, request_id)
+
+            return send_late_response
+
+        self.assertEqual(hold_seat(self.connect_client(delay_script(EXECUTE), REJECT)).status, "OK")
+        self.assertRaises(InvalidRequestError, hold_seat, self.connect_client(delay_script(REFUSE), REJECT))
 
     def test_cursor_has_expired_only_if_every_replica_says_so(self) -> None:
         expire = create_script(410, error="expired")
