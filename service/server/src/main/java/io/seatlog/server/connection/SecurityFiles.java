@@ -46,7 +46,7 @@ public final class SecurityFiles {
         replica.requireConnectableHost();
         SecurityConfig security = config.security().orElseThrow();
         for (Path file : List.of(security.getCertificateFile(name), security.getPrivateKeyFile(name))) {
-            checkArgument(Files.notExists(file), "%s exists; delete it if it is left from a removed member", file);
+            checkArgument(Files.notExists(file), "%s exists; delete it if no member has or awaits it", file);
         }
         PeerCredentials credentials = CertificateAuthority.load(config.clusterId(), security.directory())
                 .issueCredentials(config.getMemberId(name), name, List.of(replica.host()));
