@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class ChangeFeedTest {
@@ -292,6 +294,20 @@ class ChangeFeedTest {
             });
             assertThat(replica.readSuccessfulIds(replica.feed.findOldestCursorMicros()))
                     .isEqualTo(listExpectedIds(second + 1, 40));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void refusesCommandsOnceThoseAboveAStalledWatermarkExceedItsHeap() throws Exception {
+        try (TestFeed replica = openFeed("a")) {
+            // A random key takes at least 8 bytes.
+            long[] keys = new Random(1).longs(4096).toArray();
+            for (long id = 0; id * Long.BYTES * keys.length < replica.feed.getMaxRetainedBytes(); id++) {
+                TestCommands.executeCommands(replica.feed, SECOND, List.of(TestCommand.createSuccessful(id, keys)));
+            }
+            Thread.sleep(200);
+            assertThat(replica.feed.isRefusing()).isTrue();
         }
     }
 
