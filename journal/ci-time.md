@@ -1,4 +1,4 @@
-# The time of CI on two cores
+# The time of CI
 
 ## Problem
 
@@ -41,3 +41,17 @@ could take it meanwhile, and would also delay the heartbeats of real replicas. `
 modules, and lets only the modules without sockets run beside them. A new module gets the lock by default.
 
 Surefire sets `JAVA_HOME` to the directory above that script's, so the first version executed itself forever.
+
+## On 32 cores
+
+With that lock, CI took 22 minutes on 32 mostly idle cores, and the catalog, the feed and epochs were about to add more.
+`.ci/bin/java` now starts each test JVM in its own network namespace, so ports cannot collide, and a module runs seven JVMs at once.
+
+| Change | Result | Kept |
+|---|---|---|
+| Namespaces and four JVMs per module | 16 minutes of tests beside other builds; the simulator took 11, of which one loop over outages took 6 | Yes; that loop is now a parameterized test |
+| Three threads per JVM for `core` and `simulator` | `core` took 74 s instead of 158 to 187, under varying load | Yes |
+| The same with the 3 GiB heap of one thread | The simulator ran out of memory | No; it has 9 GiB |
+| Both compiler tiers for Maven | 3:47 to compile and lint instead of 4:11, beside other work; the chain of modules is the limit | No |
+
+A namespace has only a loopback interface, which revealed that every client command printed a warning of Netty there.
