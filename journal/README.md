@@ -15,16 +15,15 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Bounded memory beside a slow replica](bounded-memory.md)
 - [The interfaces of the catalog](catalog-api.md)
 - [The catalog's state machine](catalog-state.md)
-- [Checkpoints of a large state](incremental-checkpoints.md)
-- [No shards](no-shards.md)
 - [Catching up](catch-up.md)
 - [Check values for seats and stored results](check-values.md)
-- [The time of CI on two cores](ci-time.md)
+- [The time of CI](ci-time.md)
 - [Client authentication](client-authentication.md)
 - [Encoding commands in the client](client-encoding.md)
 - [When the client retries](client-failover.md)
 - [The client gave up on working replicas](client-gives-up-on-working-replicas.md)
 - [What a client can make grow](client-limits.md)
+- [Clients behind proxies](clients-behind-proxies.md)
 - [Cluster time](cluster-time.md)
 - [The opening second on a cold JVM](cold-start.md)
 - [Start-up time of the client commands](command-startup.md)
@@ -35,7 +34,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Emulating the WAN on datagrams](datagram-emulation.md)
 - [Layout of the deduplication table](deduplication-table.md)
 - [Sending past a slow sync](early-messages.md)
-- [Changing members without stopping](epochs.md)
+- [Epochs](epochs.md)
 - [A feed cursor that works on any replica](feed-cursor.md)
 - [The change feed on disk](feed-on-disk.md)
 - [Applying the feed to a backup](feed-replay.md)
@@ -46,6 +45,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [The CPU time of an idle replica](idle-cpu.md)
 - [How an import resumes and yields](import-pacing.md)
 - [Bounding incomplete requests](incomplete-input.md)
+- [Checkpoints of a large state](incremental-checkpoints.md)
 - [A graph over instances, with early execution](instance-graph.md)
 - [Retries that join another attempt](joining.md)
 - [JVM options for replicas and client commands](jvm-options.md)
@@ -54,19 +54,21 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Lookahead and its policy](lookahead.md)
 - [Monitoring shows stale state as current](monitoring-shows-stale-state.md)
 - [Named tokens, and reloading credentials](named-tokens.md)
+- [No shards](no-shards.md)
 - [Deciding a silent replica's future](nop-ballot.md)
 - [Old disks](old-disks.md)
 - [One client blocks others](one-client-blocks-others.md)
 - [Where commands waited under overload](overload.md)
+- [Paced turns](paced-turns.md)
 - [Peer addresses and the peer port](peer-addresses.md)
 - [Peer links through cuts, pauses and overload](peer-link-outages.md)
 - [Peer transport on a lossy network](peer-transport.md)
 - [One pipeline for the server and the simulator](pipeline.md)
 - [Planted bugs in the core](planted-bugs.md)
 - [The comparison with Raft](raft-comparison.md)
+- [Read replicas](read-replicas.md)
 - [A restart under load, and the first failure](readiness.md)
 - [Who recovers while voters are catching up](recoverer-choice.md)
-- [Read replicas](read-replicas.md)
 - [Recovering 50,000 instances in 2 s](recovery-storm.md)
 - [Relaying around cut links](relaying.md)
 - [Keeping `requestTimeout` under a backlog](request-timeout.md)
@@ -78,7 +80,6 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Bugs that the simulator found in the core](simulator-findings.md)
 - [Bounding the memory of slow clients](slow-clients.md)
 - [How snapshots are laid out and paced](snapshot-layout.md)
-- [Paced turns](paced-turns.md)
 - [The highest rate](throughput.md)
 - [A late replica stamps ahead](timestamp-lead.md)
 - [Three leads on memory](unbounded-queues-and-failure-handler.md)

@@ -17,11 +17,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Damages the memory of one applier, and compares all that it answers, maps and saves with an undamaged one. */
+@Tag("slow")
 class BitFlipTest {
     private static final int SEED_COUNT = 400;
     private static final int SEAT_COUNT = 1030;

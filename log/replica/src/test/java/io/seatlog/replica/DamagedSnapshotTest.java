@@ -28,12 +28,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A record that no command reads is damaged, and must reach neither the disk, nor a peer, nor a backup. */
 @Timeout(60)
+@Tag("slow")
 class DamagedSnapshotTest {
     private static final int REPLICA_COUNT = 3;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);

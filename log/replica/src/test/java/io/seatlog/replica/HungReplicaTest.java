@@ -12,12 +12,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
+@Tag("slow")
 class HungReplicaTest {
     private final CompletableFuture<Boolean> isBlocked = new CompletableFuture<>();
     private final CompletableFuture<Boolean> isReleased = new CompletableFuture<>();

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Opens directories that the server of build d081118 wrote, one after SIGTERM and one after SIGKILL under load. In their
  * markers only the path and the boot ID are replaced. Never regenerate them.
  */
+@Tag("slow")
 class MigrationTest {
     /** Gives the identity that is stored in the fixtures. */
     private static final UUID CLUSTER_ID = new UUID(0, 0x1F54ED0939775602L);

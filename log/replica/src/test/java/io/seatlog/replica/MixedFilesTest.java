@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens directories whose files come from several times, replicas or clusters. {@link StoredReplica} checks each start. */
+@Tag("slow")
 class MixedFilesTest {
     private static final int SEED_COUNT = 600;
 

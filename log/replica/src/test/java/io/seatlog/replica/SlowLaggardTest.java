@@ -26,12 +26,14 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three replicas with the limits of a 32 MiB heap, under 2 MB/s of commands. */
 @Timeout(120)
+@Tag("slow")
 class SlowLaggardTest {
     private static final long HEAP_BYTES = 32 << 20;
     private static final int COMMAND_BYTES = 40_000;

@@ -11,11 +11,13 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages a disk that lost power directly after a sync. Its three segments hold 4, 4 and 2 groups of 1,024 bytes. */
+@Tag("slow")
 class CorruptionTest {
     private static final String LAST_SEGMENT = "wal-segment-2";
 

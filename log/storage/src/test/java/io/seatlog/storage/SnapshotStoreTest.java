@@ -13,8 +13,11 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
+@net.jqwik.api.Tag("slow")
 class SnapshotStoreTest {
     private static final int PART_BYTES = 64 << 10;
     private static final int MANIFEST_ALLOWANCE_BYTES = 8192;

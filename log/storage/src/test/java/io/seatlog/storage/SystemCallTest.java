@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks with strace that a durable operation has synced each file and directory that it changed when it returns. */
 @Timeout(120)
+@Tag("slow")
 class SystemCallTest {
     private static final Pattern FILE_CHANGE = Pattern.compile("(?:pwrite64|ftruncate)\\(\\d+<([^>]+)>");
     private static final Pattern CREATION =

@@ -10,7 +10,9 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.Tag;
 
+@Tag("slow")
 class WriteAheadLogCrashTest {
     private record Entry(ByteBuffer content, long retainUntil) {}
 

@@ -17,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @ParameterizedClass
 @CsvSource({"TCP,false", "TCP,true", "UDP,false", "UDP,true"})
+@Tag("slow")
 class DeliveryTest {
     private final Carrier carrier;
     private final boolean usesTls;

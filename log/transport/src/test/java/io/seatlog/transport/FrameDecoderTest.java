@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 
+@Tag("slow")
 class FrameDecoderTest {
     @Property(seed = "1", tries = 300)
     void decodesTheSameFramesHoweverTheStreamIsSplit(

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** The peer is a plain socket that accepts the hello and then stops reading or answering. */
+@Tag("slow")
 class StalledPeerTest {
     @Test
     void dropsMessagesBeyondQueueBound() throws IOException {

@@ -26,9 +26,11 @@ import java.util.Set;
 import java.util.Timer;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Checks the direction of the module dependencies, and that the modules the simulator replays are deterministic. */
+@Tag("slow")
 class ArchitectureTest {
     private static final String ROOT_PACKAGE = "io.seatlog";
     private static final Map<String, Set<String>> ALLOWED_DEPENDENCIES = Map.ofEntries(

@@ -31,12 +31,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The Java client and the import on a cluster of three replicas. Each test has IDs of its own. */
 @Timeout(120)
+@Tag("slow")
 class CatalogClusterTest {
     private static final Duration TTL = Duration.ofMinutes(10);
     private static final String IMPORT_HEADER = "event,section,kind,capacity,cart,owner,first_seat,count\n";

@@ -23,12 +23,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the Node.js and Python clients against real clusters. clients/check runs their other tests. */
 @Timeout(300)
+@Tag("slow")
 class ClientLibrariesTest {
     private static final Path NODE_CLIENT = Manual.ROOT.resolve("clients/node");
     private static final Path PYTHON_CLIENT = Manual.ROOT.resolve("clients/python");

@@ -14,11 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small requests that would take much memory. The replica has 256 MiB of direct memory, so each limit is 64 MiB. */
+@Tag("slow")
 class ClientMemoryTest extends SmallReplicaFixture {
     /** Almost 4 MiB, which compress to 4 KiB and cause 20 MB of errors. */
     private static final int MAX_BATCH_COMMANDS = 200_000;

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -32,6 +33,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Wrong clocks on five replica processes, and the procedure for a cluster time that is ahead. */
 @Timeout(120)
+@Tag("slow")
 class ClockFaultTest {
     private static final Duration DAY = Duration.ofDays(1);
 

@@ -16,12 +16,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A replica process with TLS and a limit of 1,024 file descriptors. */
 @Timeout(120)
+@Tag("slow")
 class DescriptorLimitTest {
     @Test
     void idleConnectionsStopNeitherSnapshotsNorClientsWithAToken(@TempDir Path directory) throws Exception {

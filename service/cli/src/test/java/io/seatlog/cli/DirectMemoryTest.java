@@ -10,12 +10,14 @@ import io.seatlog.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Netty and gRPC catch an OutOfMemoryError, and close only the connection on which it was thrown. */
 @Timeout(120)
+@Tag("slow")
 class DirectMemoryTest {
     // Too little for the smallest limit on unsent responses.
     private static final int DIRECT_MEMORY_MIB = 16;

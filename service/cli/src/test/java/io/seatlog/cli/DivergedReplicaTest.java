@@ -33,12 +33,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Corrupts a seat on one of three real replicas, and follows the runbook. */
 @Timeout(180)
+@Tag("slow")
 class DivergedReplicaTest {
     private static final int SEAT_COUNT = 11;
 

@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
  * required program a test is skipped, except in CI.
  */
 @Timeout(180)
+@Tag("slow")
 class DocumentedExamplesTest {
     private static final String JAVA_TEMPLATE = """
             import io.seatlog.api.SeatState;

@@ -17,12 +17,14 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks with strace that each command has synced its files and their directory entries when it ends. */
 @Timeout(120)
+@Tag("slow")
 class DurableOutputTest {
     private static final String TRACED_CALLS = "--trace=/^(mkdir|rename|openat|write$|pwrite64|fsync|fdatasync)";
     private static final Pattern WRITE = Pattern.compile("(?:write|pwrite64)\\(\\d+<([^>]+)>");

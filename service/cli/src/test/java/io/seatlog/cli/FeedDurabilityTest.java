@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A consumer is away while real replicas restart, lose power and lose disks under load. */
 @Timeout(300)
+@Tag("slow")
 class FeedDurabilityTest {
     private static final int SEAT_COUNT = 50;
     private static final Comparator<SeatResult> BY_REQUEST_ID = Comparator.comparing(SeatResult::requestId);

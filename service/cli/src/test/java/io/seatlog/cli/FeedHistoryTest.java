@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What users do with the history of a real replica. */
 @Timeout(120)
+@Tag("slow")
 class FeedHistoryTest {
     private static final Duration LONG_TTL = Duration.ofHours(1);
     private static final Duration SHORT_TTL = Duration.ofMillis(1500);

@@ -17,11 +17,13 @@ import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.Status;
 import io.seatlog.client.RequestIds;
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients stall in the middle of gRPC messages. The replica has 256 MiB of direct memory, so its limit is 64 MiB. */
+@Tag("slow")
 class IncompleteInputTest extends SmallReplicaFixture {
     private static final int FRAME_BYTES = StallingClient.FRAME_BYTES;
     private static final int PREFIX_BYTES = StallingClient.PREFIX_BYTES;

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The benchmarks buy seats, so they refuse a cluster that can hold a real inventory. */
 @Timeout(240)
+@Tag("slow")
 class InventoryGuardTest {
     private static final String OPTION = "--allow-inventory-changes";
 

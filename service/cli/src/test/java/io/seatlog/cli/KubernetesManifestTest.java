@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Runs the containers of deploy/kubernetes as processes, with a directory for each volume. */
 @Timeout(180)
+@Tag("slow")
 class KubernetesManifestTest {
     private static final List<String> POD_NAMES = List.of("seatlog-0", "seatlog-1", "seatlog-2");
 

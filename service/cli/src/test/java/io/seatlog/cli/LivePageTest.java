@@ -26,12 +26,14 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import javax.imageio.ImageIO;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Loads the live page of a real replica in headless Chromium. Skipped if {@code chromium} is not on the PATH. */
 @Timeout(240)
+@Tag("slow")
 class LivePageTest {
     private static final int MAX_LOAD_COUNT = 10;
     private static final int SOLD_COLOR = 0xFFFF4F8B;

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Follows docs/membership.md with replicas in this JVM. */
 @Timeout(240)
 @SuppressWarnings("NullAway.Init") // each test creates the deployment
+@Tag("slow")
 class MembershipTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

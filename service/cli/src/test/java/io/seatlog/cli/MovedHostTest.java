@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Host names that appear late and then move. The cluster runs in a child JVM, which reads names from a hosts file. */
 @Timeout(180)
+@Tag("slow")
 class MovedHostTest {
     /** Below the 30 s for which the JVM and gRPC each cache an address by default. */
     private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(20);

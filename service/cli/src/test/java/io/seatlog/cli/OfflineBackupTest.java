@@ -14,12 +14,14 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gets sales that are only in the logs out of stopped replicas. */
 @Timeout(180)
+@Tag("slow")
 class OfflineBackupTest {
     private static final String HEADER = "seat,state,owner,expires_at_ms\n";
 

@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the procedures of docs/operations.md on three replica processes with TLS, under load. */
 @Timeout(300)
+@Tag("slow")
 class OperationsTest {
     private static final Duration TTL = Duration.ofHours(1);
     private static final AtomicInteger NEXT_SEAT = new AtomicInteger(1);

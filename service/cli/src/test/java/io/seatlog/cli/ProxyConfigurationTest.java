@@ -22,12 +22,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the configurations of deploy/, with only their addresses and paths replaced, in front of a cluster with TLS. */
 @Timeout(180)
+@Tag("slow")
 class ProxyConfigurationTest {
     private static final String AUTHORIZATION = "--oauth2-bearer $(cat security/client-token)";
 

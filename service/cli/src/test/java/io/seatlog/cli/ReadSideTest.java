@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +35,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The seat map and the change feed, from the client library, HTTP and the command line to real replicas. */
 @Timeout(180)
+@Tag("slow")
 class ReadSideTest {
     private static final Duration TTL = Duration.ofHours(1);
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Old disks and reboots, on replica processes. */
 @Timeout(300)
+@Tag("slow")
 class RollbackTest {
     private static final LocalClusterOptions OPTIONS = LocalClusterOptions.DEFAULTS
             .withWan(LocalClusterOptions.NO_WAN)

@@ -26,12 +26,14 @@ import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the class {@code SeatCopy} of docs/feed.md on real replicas, and compares it with {@code get}. */
 @Timeout(180)
+@Tag("slow")
 class SeatCopyTest {
     private static final String IMPORTS = """
             import io.seatlog.api.Seat;

@@ -24,12 +24,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The change feed and the client commands with TLS and a token, and what they report when one of these is wrong. */
 @Timeout(240)
+@Tag("slow")
 class SecureClusterTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 

@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import picocli.CommandLine;
 
 /** The cursors that {@code watch} starts from and prints, on real replicas. */
 @Timeout(180)
+@Tag("slow")
 class WatchCommandTest {
     @TempDir
     Path directory;

@@ -16,9 +16,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A backlog of commands must not keep the event loop from enforcing {@code requestTimeout}. */
+@Tag("slow")
 class BacklogTest {
     private static final int[] WIDE_SEATS =
             IntStream.range(1 << 28, (1 << 28) + 64).toArray();

@@ -18,7 +18,9 @@ import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 
+@Tag("slow")
 class ChangeSequencerTest {
     private record TimedCommand(long timestampMicros, TestCommand command) {}
 

@@ -27,10 +27,12 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 @SuppressWarnings("NullAway.Init") // JUnit sets the fields
+@Tag("slow")
 class ReadReplicaTest {
     private static final int COMMANDS_PER_ROUND = 8;
     private static final long MAX_TTL_MILLIS = 1_500;

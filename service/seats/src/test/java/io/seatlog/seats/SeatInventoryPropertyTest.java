@@ -12,7 +12,9 @@ import java.util.function.UnaryOperator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.Tag;
 
+@Tag("slow")
 class SeatInventoryPropertyTest {
     private static final int SEAT_COUNT = 2000;
     // Both sides of a page boundary, and the short last page.

@@ -26,11 +26,13 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Commands on events and carts over HTTP, unary gRPC and streams. */
+@Tag("slow")
 class CatalogApiTest extends FrontEndFixture {
     private static final String EVENT =
             "'state': 'OPEN', 'sections': [{'kind': 'SEATED', 'capacity': 400, 'rowLength': 20}]";

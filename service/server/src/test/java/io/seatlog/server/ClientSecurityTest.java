@@ -63,11 +63,13 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
+@Tag("slow")
 class ClientSecurityTest {
     private static final String SECOND_TOKEN = "b".repeat(32);
     private static final ReplicaConfig REPLICA = new ReplicaConfig("sydney", "127.0.0.1", 1, 2, 3);

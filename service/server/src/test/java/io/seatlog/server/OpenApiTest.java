@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Compares openapi.yaml with a replica's routes, its responses and the protocol buffers. */
 @Timeout(90)
+@Tag("slow")
 class OpenApiTest {
     private static final JsonNode DOCUMENT = new YAMLMapper().readTree(Path.of("../api/src/main/openapi/openapi.yaml"));
     private static final String JSON = "application/json";

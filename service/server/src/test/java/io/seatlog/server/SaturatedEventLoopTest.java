@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,6 +28,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * A sleep on the event loop represents the CPU time of a command, so a slower machine only delays the answers further. See
  * journal/late-answers-in-overload.md.
  */
+@Tag("slow")
 class SaturatedEventLoopTest extends FrontEndFixture {
     private static final int COMMAND_COUNT = 1_000;
     private static final Duration COMMAND_COST = Duration.ofMillis(7);

@@ -19,9 +19,11 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Flips one bit in any of the catalog's arrays. Later commands, also after a restore, must get their result or throw. */
+@Tag("slow")
 class CatalogBitFlipTest {
     private static final int COMMAND_COUNT = 400;
 

@@ -25,9 +25,11 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Random histories with decreasing timestamps. {@code -Dcatalog.seeds=N} runs more of them. */
+@Tag("slow")
 class CatalogPropertyTest {
     private static final int SEED_COUNT = Integer.getInteger("catalog.seeds", 60);
     private static final int COMMAND_COUNT = 1_200;

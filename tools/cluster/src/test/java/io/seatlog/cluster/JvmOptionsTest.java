@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Runs JVMs with the options that a replica gets. */
 @Timeout(120)
+@Tag("slow")
 class JvmOptionsTest {
     private static final int OUT_OF_MEMORY_EXIT_CODE = 3;
     private static final int PIPE_CAPACITY_BYTES = 64 << 10;

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The random faults of the simulator under catalog commands. The planted bugs are searched for, so they depend on no seed. */
+@Tag("slow")
 class CatalogSimulationTest {
     private static final int MAX_SEED_COUNT = 10_000;
 

@@ -8,8 +8,10 @@ import com.google.common.graph.MutableGraph;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class ClassCycleTest {
     @Test
     void topLevelClassesFormNoCycle() {

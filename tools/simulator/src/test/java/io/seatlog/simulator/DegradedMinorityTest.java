@@ -15,12 +15,14 @@ import io.seatlog.simulator.Network.Impairment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas are degraded, and keep proposing. See journal/degraded-minority-causes-refusals.md. */
+@Tag("slow")
 class DegradedMinorityTest {
     private static final int DEGRADED_MASK = 0b00011;
     private static final int SYDNEY_AND_FRANKFURT_MASK = 0b00101;

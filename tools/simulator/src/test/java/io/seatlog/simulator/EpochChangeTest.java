@@ -24,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of members and version under load, over round trips of 200 ms. The checkers of the sweep apply too. */
 @SuppressWarnings("NullAway.Init") // runScript sets the fields
+@Tag("slow")
 class EpochChangeTest {
     private EpochSimulation simulation;
     private EpochCluster cluster;

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.simulator.EpochObserver.Event;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class EpochSweepTest {
     @Test
     void firstSeedsPassAndReachEveryStep() {

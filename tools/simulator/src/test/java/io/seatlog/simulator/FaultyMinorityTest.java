@@ -23,12 +23,14 @@ import io.seatlog.simulator.Network.BandwidthLimit;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The 5 s promise beside replicas that are neither healthy nor silent. See journal/faulty-minority.md. */
+@Tag("slow")
 class FaultyMinorityTest {
     private static final int ALL_MASK = 0b11111;
 

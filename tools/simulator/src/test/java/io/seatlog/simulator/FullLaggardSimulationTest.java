@@ -14,9 +14,11 @@ import io.seatlog.core.message.Message.Recover;
 import io.seatlog.core.message.Message.SnapshotPart;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** R2 lacks old instances, and receives no snapshot. {@link StateBoundsChecker} checks each growth of its store. */
+@Tag("slow")
 class FullLaggardSimulationTest {
     private final ScriptedCluster script = new ScriptedCluster(3);
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.simulator.LatencySimulation.Options;
 import io.seatlog.simulator.Violation.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each lower bound follows from the round trips or the fault, and shows that the simulation charges for them. */
+@Tag("slow")
 class LatencySimulationTest {
     private static final int RATE = 200;
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.simulator.Bottleneck.Resource;
 import io.seatlog.simulator.LatencySimulation.Options;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rates are a hundredth of the real ones. */
+@Tag("slow")
 class OverloadSimulationTest {
     private static final int RATE = 4_000;
 

@@ -16,9 +16,11 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Shows that the checks find known protocol errors. Each test searches, so it depends on no particular seed. */
+@Tag("slow")
 class PlantedBugTest {
     private static final int MAX_SEED_COUNT = 500;
 

@@ -14,6 +14,7 @@ import io.seatlog.simulator.Network.Impairment;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -21,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * The bench scenario recovery-storm-unbatched at a tenth of its rate, and of the admission headroom of 12 cores. The executor
  * is charged the CPU time of all stages. See journal/retry-waits-exceed-bound.md.
  */
+@Tag("slow")
 class RecoveryStormTest {
     private static final int SYDNEY = 0;
     private static final int RATE = 9_500;

@@ -18,11 +18,13 @@ import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedules of the bugs that random seeds found, scripted so that they do not depend on a seed. */
+@Tag("slow")
 class RegressionTest {
     @Test
     void laggardFetchesASnapshotIfTheOnlyRetainingPeerDeliversNothing() {

@@ -11,6 +11,7 @@ import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.model.Lookahead;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partial partitions of the five reference regions. */
+@Tag("slow")
 class RelayingTest {
     private static final int ALL_MASK = 0b11111;
 

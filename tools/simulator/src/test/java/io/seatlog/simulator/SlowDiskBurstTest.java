@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.simulator.Bottleneck.Resource;
 import io.seatlog.simulator.LatencySimulation.Options;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A step from idle while every sync takes 300 ms. The rates are a hundredth of the real ones. */
+@Tag("slow")
 class SlowDiskBurstTest {
     @Test
     @ExpectedToFail(

@@ -7,12 +7,14 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every quorum has a disk with slow syncs. */
+@Tag("slow")
 class SlowDiskTest {
     @ParameterizedTest
     @CsvSource({"450, 100, 5", "700, 5, 5", "700, 100, 8"})

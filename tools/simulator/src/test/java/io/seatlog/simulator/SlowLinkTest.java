@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.core.message.Message.AcceptOk;
 import io.seatlog.simulator.Network.Effect;
 import io.seatlog.simulator.Network.Impairment;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every link has a finite bandwidth, which recovery shares with heartbeats and new commands. */
+@Tag("slow")
 class SlowLinkTest {
     private static final int COMMAND_BYTES = 4_000;
 

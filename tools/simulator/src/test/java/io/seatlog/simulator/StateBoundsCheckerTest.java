@@ -4,8 +4,10 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class StateBoundsCheckerTest {
     private final ScriptedCluster scripted = new ScriptedCluster(3);
     private final long maxBytes = scripted.cluster.context.scenario().getMaxStoreBytes();

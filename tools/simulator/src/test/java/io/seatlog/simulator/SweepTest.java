@@ -6,10 +6,12 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.protocol.runtime.RecoveryBranch;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class SweepTest {
     /** The other branches need hundreds to thousands of seeds. */
     private static final List<Enum<?>> COMMON_EVENTS = List.of(
@@ -35,8 +37,27 @@ class SweepTest {
     @ParameterizedTest
     @ValueSource(
             longs = {
-                890, 71_569, 73_698, 84_090, 86_226, 95_509, 675_184, 871_957, 899_128, 1_004_768, 1_007_395, 1_012_177,
-                1_012_582, 1_227_806, 1_256_059, 1_278_302, 1_297_664, 3_020_139, 20_002_481, 21_036_305, 32_003_779
+                890,
+                71_569,
+                73_698,
+                84_090,
+                86_226,
+                95_509,
+                675_184,
+                871_957,
+                899_128,
+                1_004_768,
+                1_007_395,
+                1_012_177,
+                1_012_582,
+                1_227_806,
+                1_256_059,
+                1_278_302,
+                1_297_664,
+                3_020_139,
+                20_002_481,
+                21_036_305,
+                32_003_779
             })
     void formerlyFailingSeedPasses(long seed) {
         assertThat(Sweep.runSeeds(seed, 1, PlantedBug.NONE, 1, 1).getFailures())

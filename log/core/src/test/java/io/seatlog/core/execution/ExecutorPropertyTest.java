@@ -28,7 +28,9 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import net.jqwik.api.Tag;
 
+@Tag("slow")
 class ExecutorPropertyTest {
     private static final int LAST_TIMESTAMP = 40;
 

@@ -20,11 +20,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A laggard's memory and log stay within their limits. */
+@Tag("slow")
 class BoundedStateTest extends LaggardScenario {
     @ParameterizedTest
     @EnumSource(names = {"ON", "OFF"})

@@ -15,11 +15,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R4 has missed seconds of instances, and the answers to its requests are slow. */
+@Tag("slow")
 class CatchUpTest extends Scenario {
     /** Only a transfer that delivers a real volume is waited for. */
     private static final String PADDING = "-".repeat(30_000);

@@ -8,12 +8,14 @@ import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cluster time moves forward only to a time that a correct clock has reached. */
+@Tag("slow")
 class ClockEvidenceTest extends ClockScenario {
     @ParameterizedTest(name = "lead {0} s, {1} fast clocks, corrected before the stop: {2}")
     @CsvSource({"25, 1, true", "25, 2, true", "25, 1, false", "25, 2, false", "600, 1, true", "600, 2, true"})

@@ -11,12 +11,14 @@ import io.seatlog.core.testing.Settings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The timestamps that commands execute with, while wall clocks are wrong. */
+@Tag("slow")
 class ClockTest extends ClockScenario {
     @ParameterizedTest(name = "R{0} and R{1} are off by {3} h, and R{2} restarts")
     @CsvSource({"2, 4, 3, 1", "2, 3, 3, 1", "1, 3, 0, 1", "0, 1, 0, 1", "3, 4, 4, 1", "2, 4, 3, -1"})

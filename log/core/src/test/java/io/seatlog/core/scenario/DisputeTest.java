@@ -10,9 +10,11 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.message.Message.SnapshotPart;
 import io.seatlog.core.testing.Settings;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Replicas differ, and no three independent states decide it. */
+@Tag("slow")
 class DisputeTest extends DivergenceScenario {
     @Test
     void disagreementWithoutQuorumIsReportedUntilAnotherReplicaDecidesIt() {

@@ -18,10 +18,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica whose results a quorum contradicts stops. */
+@Tag("slow")
 class DivergenceTest extends DivergenceScenario {
     @Test
     void corruptedReplicaStopsPermanentlyAndRejoinsWithEmptyDisk() {

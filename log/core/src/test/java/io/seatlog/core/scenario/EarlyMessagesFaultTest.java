@@ -14,12 +14,14 @@ import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Early messages and joining, combined with restarts, rollbacks and log truncation. */
+@Tag("slow")
 class EarlyMessagesFaultTest extends Scenario {
     enum Fault {
         KILL_TWICE,

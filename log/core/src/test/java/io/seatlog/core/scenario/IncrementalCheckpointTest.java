@@ -18,9 +18,11 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The state has 8 MB in 4,096 records. The load changes 10 random ones per second, and the replicas retain no instances. */
+@Tag("slow")
 class IncrementalCheckpointTest extends Scenario {
     private static final int RECORD_COUNT = 4096;
     private static final int RECORD_BYTES = 2_000;

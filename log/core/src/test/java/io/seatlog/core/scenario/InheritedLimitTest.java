@@ -21,12 +21,14 @@ import io.seatlog.core.protocol.store.Ballots;
 import io.seatlog.core.testing.Request;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first start on logs of an earlier release, which have a limit that a wrong clock has requested. */
+@Tag("slow")
 class InheritedLimitTest extends ClockScenario {
     private static final long LEAD = 10 * HOUR;
 

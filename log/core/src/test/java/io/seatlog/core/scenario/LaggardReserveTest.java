@@ -14,6 +14,7 @@ import io.seatlog.core.testing.Request;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,6 +22,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
 /** A full laggard votes on open commands from its reserve. */
+@Tag("slow")
 class LaggardReserveTest extends LaggardScenario {
     @Test
     void fullLaggardKeepsItsVotesAndCompletesQuorumOverSlowLink() {

@@ -13,12 +13,14 @@ import io.seatlog.core.scenario.ScriptedReplica.DiskImage;
 import io.seatlog.core.testing.Settings;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reboots, and disks that are rolled back while no witness of their last records is up. */
+@Tag("slow")
 class OldDiskTest extends Scenario {
     private static final int[] ALL = {R0, R1, R2, R3, R4};
 

@@ -7,9 +7,11 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.testing.Settings;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** R4 starts with a table far above its limit. It needs a snapshot, so it executes nothing and the table does not expire. */
+@Tag("slow")
 class OversizedTableTest extends LaggardScenario {
     private static final long MAX_TABLE_BYTES = 400_000;
     private static final long RETRY_WINDOW = 10 * SECOND;

@@ -6,12 +6,14 @@ import io.seatlog.command.Outcome;
 import io.seatlog.core.testing.Request;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both clocks of one replica jump forward. To each peer, that first looks like a standstill of its own clocks. */
+@Tag("slow")
 class PeerClockJumpTest extends ClockScenario {
     private static final long STEP = 50 * MILLISECOND;
 

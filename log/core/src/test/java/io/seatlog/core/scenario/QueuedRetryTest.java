@@ -12,9 +12,11 @@ import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A retry that waits for admission is answered by the execution of another attempt. */
+@Tag("slow")
 class QueuedRetryTest extends Scenario {
     private static final int HEADROOM = 10;
     private static final int STORM_HEADROOM = 100_000;

@@ -13,9 +13,11 @@ import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Two voters are catching up when a third replica fails, and index order would make them its recoverers. */
+@Tag("slow")
 class RecoveryDuringCatchUpTest extends Scenario {
     private static final long SUBMISSION_INTERVAL = 40 * MILLISECOND;
 

@@ -23,11 +23,13 @@ import io.seatlog.core.testing.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas whose disks are empty, rolled back or foreign. */
+@Tag("slow")
 class RejoinTest extends Scenario {
     @Test
     void takesNoPartInRecoveryWithEmptyDisk() {

@@ -8,12 +8,14 @@ import io.seatlog.core.testing.Request;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three replicas are up, and the clocks of R2 set cluster time back. */
+@Tag("slow")
 class SlowClockTest extends ClockScenario {
     private static final int[] LIVE = {R0, R1, R2};
 

@@ -10,9 +10,11 @@ import io.seatlog.core.message.Message.SnapshotRequest;
 import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Several peers request snapshots from one source. */
+@Tag("slow")
 class SnapshotSharingTest extends Scenario {
     private static final long MAX_TABLE_BYTES = 200_000;
     private static final long RETRY_WINDOW = 8 * SECOND;

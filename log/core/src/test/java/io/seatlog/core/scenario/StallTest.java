@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long one faulty replica delays the other regions with lookahead on, in virtual time over wide-area links. */
+@Tag("slow")
 class StallTest extends Scenario {
     private static final long SUBMISSION_INTERVAL = 20 * MILLISECOND;
 

@@ -10,11 +10,13 @@ import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every replica stores the result of each command that any replica admits. */
+@Tag("slow")
 class TableLimitTest extends Scenario {
     private static final long MAX_TABLE_BYTES = 200_000;
 

@@ -8,11 +8,13 @@ import io.seatlog.core.scenario.ScriptedReplica.DiskImage;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Further disk losses and late messages while more than f replicas rejoin. R1 coordinates the open instance. */
+@Tag("slow")
 class UnanimousBallotTest extends Scenario {
     private static final int[] ALL = {R0, R1, R2, R3, R4};
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seatlog.command.Metric;
 import io.seatlog.core.protocol.ReplicaCore;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class WarmPeersTest extends Scenario {
     @Test
     void countsOnlyPeersThatHaveWarmedUpAndStillServe() {

@@ -4,12 +4,14 @@ import static io.seatlog.transport.datagram.SimulatedPath.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.ProtocolException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an urgent stream adds to the faults of its path and its receiver, in virtual time. */
+@Tag("slow")
 class OutageTest {
     private static final double MAX_EXTRA_MILLIS = 25;
 

@@ -14,12 +14,15 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times are virtual, so the limits on delay do not depend on the machine. */
+@Tag("slow")
+@net.jqwik.api.Tag("slow")
 class StreamTest {
     @Property(seed = "1", tries = 60)
     void deliversEveryMessageOnceUnderLossDuplicationAndReordering(

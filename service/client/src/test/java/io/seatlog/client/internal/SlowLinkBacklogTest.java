@@ -7,12 +7,14 @@ import io.seatlog.client.internal.VirtualClient.Result;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The link to the nearest replica becomes far slower than the load. The other links have no bandwidth limit. */
+@Tag("slow")
 class SlowLinkBacklogTest {
     private static final long RETRANSMISSION_MILLIS = 300;
 

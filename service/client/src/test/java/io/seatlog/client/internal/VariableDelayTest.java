@@ -9,10 +9,12 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The link to the nearest replica carries a tenth of the load. The others have varying delay but no bandwidth limit. */
+@Tag("slow")
 class VariableDelayTest {
     private final VirtualClient client =
             new VirtualClient(options -> options.withSilenceTimeout(Duration.ofMillis(200)), 2, 105, 250, 200, 250);

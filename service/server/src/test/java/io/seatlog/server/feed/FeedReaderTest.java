@@ -21,12 +21,14 @@ import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The owner of each command is unique, and identifies it. */
 @Timeout(60)
+@Tag("slow")
 class FeedReaderTest {
     @TempDir
     Path directory;

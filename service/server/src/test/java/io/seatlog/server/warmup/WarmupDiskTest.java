@@ -22,10 +22,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The warm-up shares its disk, its heap and its data directory with the real replica. */
+@Tag("slow")
 class WarmupDiskTest {
     private static final long NEARLY_FULL_BYTES = 24 << 20;
     private static final ClusterConfig CONFIG = ClusterConfig.create(

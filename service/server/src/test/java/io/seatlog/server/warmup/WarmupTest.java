@@ -19,10 +19,12 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class WarmupTest {
     private static final ClusterConfig PLAINTEXT_CONFIG =
             ClusterConfig.create(List.of(new ReplicaConfig("only", ReplicaConfig.DEFAULT_HOST, 1, 2, 3)));

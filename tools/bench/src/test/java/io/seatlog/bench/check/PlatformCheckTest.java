@@ -31,11 +31,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the platform workload on the production catalog, without a cluster, and checks its history. */
+@Tag("slow")
 class PlatformCheckTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
     private static final RequestIds REQUEST_IDS = new RequestIds(7);

@@ -16,10 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class FaultSourceTest {
     private static final List<String> NAMES = List.of("a", "b", "c", "d", "e");
     private static final List<FaultKind> ALL_KINDS = List.of(FaultKind.values());
