@@ -20,7 +20,7 @@ four event loops. A replica had 24,000 context switches a second, and a wake-up 
 ## Each part by itself
 
 Five replicas and the generator on an idle 32-core AMD EPYC virtual machine, with the five-region delays. Switches changed the variant
-of one warm cluster every 5 s (commit f2e0e2b9, before the feed on disk). Cores are per replica, without the compiler's threads. Each row is one phase, and
+of one warm cluster every 5 s (commit 098294e4, before the feed on disk). Cores are per replica, without the compiler's threads. Each row is one phase, and
 the unchanged variant gave 1.00, 1.19 and 1.12 as its table filled, so compare the named threads and not only the totals.
 
 | At 400,000/s | Cores | Transport | p50 / p99, ms |
@@ -45,7 +45,7 @@ the unchanged variant gave 1.00, 1.19 and 1.12 as its table filled, so compare t
 
 ## The interval
 
-With the feed on disk, the turns of 2 ms alternated twice with their parent commit on one idle machine (f1a4c592 and 7ed85411). Each run had 400,000/s for 57 s, with a
+With the feed on disk, the turns of 2 ms alternated twice with their parent commit on one idle machine (597fd6c6 and 7ed85411). Each run had 400,000/s for 57 s, with a
 sequence of faults. A p99 is the median of the seconds in that phase.
 
 | | Before | Turns of 2 ms, with all changes here |
@@ -59,7 +59,7 @@ sequence of faults. A p99 is the median of the seconds in that phase.
 So the single phase with a p99 of 212.4 ms was misleading. A command waits for a turn three times: at the acceptor, for the last
 announcement, and at its coordinator. That costs three intervals at the p99, and the target of 215 ms allows 1 ms.
 
-Turns of 1 ms have one run (107506c7), on a host that withheld 4.5 cores: 8.8 cores for five replicas, and a p99 of 237 ms. That says nothing
+Turns of 1 ms have one run (3a789918), on a host that withheld 4.5 cores: 8.8 cores for five replicas, and a p99 of 237 ms. That says nothing
 about the target; by interpolation, an idle host gives 214 to 215 ms.
 
 To get 2 ms back, an acceptor would have to answer without waiting, or the replicas would have to align their turns with each other's arrivals.
@@ -72,7 +72,7 @@ The estimated floor is 0.35 cores and 0.4 µs per command, which is 0.51 cores p
 ## What failed, or was not built
 
 - The guess was 3 ms, and then 2 ms. Both miss the p99 of 215 ms.
-- Letting the front end's loops sleep until 0.5 ms before each turn (commit ed8bd685, five alternating phases) took them from 0.225 to 0.18 cores,
+- Letting the front end's loops sleep until 0.5 ms before each turn (commit a8703b41, five alternating phases) took them from 0.225 to 0.18 cores,
   for 0.4 ms more p50. With turns of 1 ms it would save no wake-up, so it is not included.
 - The search for retries without branches and the varints without a loop have no measurement of their own. That search was 3.3% of the profile.
 - A longer minimum between batches saved 19% without turns. With them it saves 0.02 cores and costs 2 ms, so it stays at 2 ms.
