@@ -74,6 +74,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Bugs that the simulator found in the core](simulator-findings.md)
 - [Bounding the memory of slow clients](slow-clients.md)
 - [How snapshots are laid out and paced](snapshot-layout.md)
+- [Paced turns](paced-turns.md)
 - [The highest rate](throughput.md)
 - [A late replica stamps ahead](timestamp-lead.md)
 - [Three leads on memory](unbounded-queues-and-failure-handler.md)

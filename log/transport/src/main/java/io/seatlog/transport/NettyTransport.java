@@ -20,7 +20,7 @@ final class NettyTransport implements Transport {
     private final LongAdder sentDatagramBytes = new LongAdder();
     private final SendQueueBudget sendQueueBudget = new SendQueueBudget();
     private final PeerAddresses peerAddresses;
-    private @Nullable Endpoint endpoint;
+    private volatile @Nullable Endpoint endpoint;
     private boolean isClosed;
 
     NettyTransport(TransportOptions options, Carrier carrier, Network network) {
@@ -75,7 +75,6 @@ final class NettyTransport implements Transport {
             if (!peerAddresses.getOptions().isPeer(link.getKey().peer())) {
                 links.remove(link.getKey());
                 link.getValue().closeLink();
-                endpoint.loops().releaseLoop(link.getKey().peer());
             }
         }
         createMissingLinks(endpoint).forEach(OutboundLink::connectPeer);
@@ -107,6 +106,14 @@ final class NettyTransport implements Transport {
         OutboundLink link = links.get(new LinkKey(peer, lane));
         if (link != null) {
             link.send(message);
+        }
+    }
+
+    @Override
+    public void deferReceiving(long delayMicros, Runnable onReceived) {
+        Endpoint started = endpoint;
+        if (started != null) {
+            started.loops().deferReceiving(delayMicros * 1000, onReceived);
         }
     }
 

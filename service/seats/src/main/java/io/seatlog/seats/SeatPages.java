@@ -54,10 +54,10 @@ final class SeatPages {
         return page.length == 0 ? 0 : SeatRecords.readExpiry(page, seat);
     }
 
-    /** Loads both ends of the record, which can span two cache lines. The result has no meaning. */
+    /** A second load, for a record that spans two cache lines, cost more than it saved; see journal/check-values.md. */
     long prefetchSeat(int seat) {
         byte[] page = pages[seat >>> PAGE_SHIFT];
-        return page.length == 0 ? 0 : SeatRecords.readOwnership(page, seat) + SeatRecords.readCheck(page, seat);
+        return page.length == 0 ? 0 : SeatRecords.readExpiry(page, seat);
     }
 
     /** Returns the first seat from {@code seat} on whose page is allocated, or at least {@code endSeat}. */

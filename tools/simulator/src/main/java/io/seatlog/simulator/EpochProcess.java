@@ -161,6 +161,11 @@ final class EpochProcess implements Environment, History.Target {
     }
 
     @Override
+    public void deferMessages(long delayMicros, Runnable onReceived) {
+        context.scheduler().schedule(delayMicros, onReceived);
+    }
+
+    @Override
     public long readWallMicros() {
         return host.getWallMicros();
     }

@@ -276,8 +276,8 @@ public final class EnvelopeDecoder {
         long maxLagMillis = version == 1 || seal != null ? 0 : readValue();
         var batch = new Batch(data, commandCount, kind == EnvelopeEncoder.EARLIER_RELEASE_BATCH, maxLagMillis);
         // A malformed batch in the log would stop the executor after every restart.
-        batchReader.load(batch);
-        return new Proposal(id, previousTimestamp, initialDeps, batch, seal);
+        int keyCount = batchReader.load(batch).getTotalKeyCount();
+        return new Proposal(id, previousTimestamp, initialDeps, batch.withKeyCount(keyCount), seal);
     }
 
     private InstanceId readId() {

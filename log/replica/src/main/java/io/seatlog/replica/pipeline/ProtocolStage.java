@@ -20,6 +20,12 @@ import java.util.stream.IntStream;
 /** Owns the {@link ReplicaCore}, and limits what enters the pipeline. Only {@link #step} is bound to the stage's thread. */
 final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
+    /** A turn waits this long for the environment to deliver the deferred messages. */
+    private static final long DELIVERY_TIMEOUT_MICROS = 1_000;
+
+    /** A shorter pause saves no wake-up. */
+    private static final long MIN_PAUSE_MICROS = 200;
+
     record Input(int byteCount, Consumer<ReplicaCore> action) {}
 
     private final Environment environment;
@@ -29,6 +35,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private final Consumer<Output> onOutput;
     private final StatusPublisher publisher;
     private final IdleHeartbeats idleHeartbeats = new IdleHeartbeats();
+    private final LoadMeter loadMeter = new LoadMeter();
     private final AtomicLong uncountedRefusals = new AtomicLong();
     private final MonitoredStage<Input> queue;
     private volatile long overloadCutoffMillis = Long.MAX_VALUE;
@@ -40,6 +47,12 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile Epoch epoch;
     private ReplicaCore core;
     private long coreMonotonicMicros;
+
+    /** While true, a timer ensures the next turn, so commands and messages wake no thread. */
+    private volatile boolean isPaused;
+
+    private volatile boolean isTurnDue;
+    private long pauseDeadlineMicros;
 
     /**
      * @param stageDelay returns the delay of the slowest stage
@@ -155,6 +168,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     @Override
     public long step(List<Input> inputs) {
+        boolean continuesPause = isPaused && !isTurnDue && environment.readMonotonicMicros() < pauseDeadlineMicros;
         for (var entry = idleHeartbeats.pollEntry(); entry != null; entry = idleHeartbeats.pollEntry()) {
             advanceTime(entry.arrival());
             core.receive(entry.peer(), entry.envelope());
@@ -162,8 +176,16 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         advanceTime(ClockReading.readClocks(environment));
         for (Input input : inputs) {
             backlogBytes.addAndGet(-input.byteCount);
+            loadMeter.addBytes(input.byteCount, coreMonotonicMicros);
             input.action.accept(core);
         }
+        // The executor's results are answered at once. All other effects wait for the end of the turn.
+        return continuesPause ? pauseDeadlineMicros - environment.readMonotonicMicros() : finishTurn();
+    }
+
+    private long finishTurn() {
+        isPaused = false;
+        isTurnDue = false;
         core.countRefusedCommands(uncountedRefusals.getAndSet(0));
         core.setDelays(stageDelay.get(), environment::getLinkDelayMicros);
         core.setRelaying(environment.hasRelayedRoute());
@@ -187,7 +209,20 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         clusterOffsetMicros = core.getClusterOffsetMicros();
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);
-        return core.getNextDeadline() - now;
+        long intervalMicros = core.getTurnIntervalMicros() * loadMeter.getIntervalFactor(now);
+        long pauseMicros = coreMonotonicMicros + intervalMicros - now;
+        if (output.isEmpty() || pauseMicros < MIN_PAUSE_MICROS) {
+            return queue.hasQueuedItems() ? 0 : core.getNextDeadline() - now;
+        }
+        isPaused = true;
+        pauseDeadlineMicros = now + pauseMicros + DELIVERY_TIMEOUT_MICROS;
+        environment.deferMessages(pauseMicros, this::endPause);
+        return pauseDeadlineMicros - now;
+    }
+
+    private void endPause() {
+        isTurnDue = true;
+        queue.wakeUp();
     }
 
     private void announceEpoch() {
@@ -202,7 +237,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
             return false;
         }
         backlogBytes.addAndGet(input.byteCount);
-        queue.add(input);
+        queue.addForScheduledStep(input);
+        if (!isPaused) {
+            queue.wakeUp();
+        }
         return true;
     }
 
