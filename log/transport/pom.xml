@@ -10,7 +10,7 @@
   <artifactId>seatlog-transport</artifactId>
   <description>Messages between replicas, and WAN emulation.</description>
 
-  <dependencies>
+  <dependencies><dependency><groupId>io.seatlog</groupId><artifactId>seatlog-command</artifactId></dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport</artifactId>

@@ -18,6 +18,12 @@ import java.util.stream.IntStream;
 /** Owns the {@link ReplicaCore}, and limits what enters the pipeline. Only {@link #step} is bound to the stage's thread. */
 final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
+    /** A turn waits this long for the environment to deliver the deferred messages. */
+    private static final long DELIVERY_TIMEOUT_MICROS = 1_000;
+
+    /** A shorter pause saves no wake-up. */
+    private static final long MIN_PAUSE_MICROS = 200;
+
     record Input(int byteCount, Consumer<ReplicaCore> action) {}
 
     private final Environment environment;
@@ -37,6 +43,12 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long clusterOffsetMicros;
     private volatile long syncedPosition;
     private long coreMonotonicMicros;
+
+    /** While true, a timer ensures the next turn, so commands and messages wake no thread. */
+    private volatile boolean isPaused;
+
+    private volatile boolean isTurnDue;
+    private long pauseDeadlineMicros;
 
     /**
      * @param stageDelay returns the delay of the slowest stage
@@ -97,7 +109,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     void addExecutorOutput(ExecutorOutput output) {
         var input = new Input(0, _ -> core.onExecutorOutput(output));
-        if (output instanceof ExecutorOutput.Progress) {
+        if (output instanceof ExecutorOutput.Progress || (io.seatlog.command.X.light == 0 && isPaused)) {
             queue.addWithoutWakeup(input);
         } else {
             queue.add(input);
@@ -147,6 +159,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     @Override
     public long step(List<Input> inputs) {
+        boolean continuesPause = isPaused && !isTurnDue && environment.readMonotonicMicros() < pauseDeadlineMicros;
         for (var entry = idleHeartbeats.pollEntry(); entry != null; entry = idleHeartbeats.pollEntry()) {
             advanceTime(entry.arrival());
             core.receive(entry.peer(), entry.envelope());
@@ -156,6 +169,13 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
             backlogBytes.addAndGet(-input.byteCount);
             input.action.accept(core);
         }
+        // The executor's results are answered at once. All other effects wait for the end of the turn.
+        return continuesPause ? pauseDeadlineMicros - environment.readMonotonicMicros() : finishTurn();
+    }
+
+    private long finishTurn() {
+        isPaused = false;
+        isTurnDue = false;
         core.countRefusedCommands(uncountedRefusals.getAndSet(0));
         core.setDelays(stageDelay.get(), environment::getLinkDelayMicros);
         core.setRelaying(environment.hasRelayedRoute());
@@ -173,7 +193,19 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         clusterOffsetMicros = core.getClusterOffsetMicros();
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);
-        return core.getNextDeadline() - now;
+        long pauseMicros = coreMonotonicMicros + core.getTurnIntervalMicros() - now;
+        if (output.isEmpty() || pauseMicros < MIN_PAUSE_MICROS) {
+            return queue.hasQueuedItems() ? 0 : core.getNextDeadline() - now;
+        }
+        isPaused = true;
+        pauseDeadlineMicros = now + pauseMicros + (io.seatlog.command.X.poll > 0 ? DELIVERY_TIMEOUT_MICROS : 0);
+        if (io.seatlog.command.X.poll > 0) environment.deferMessages(pauseMicros, this::endPause);
+        return pauseDeadlineMicros - now;
+    }
+
+    private void endPause() {
+        isTurnDue = true;
+        queue.wakeUp();
     }
 
     private boolean offerInput(Input input) {
@@ -181,7 +213,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
             return false;
         }
         backlogBytes.addAndGet(input.byteCount);
-        queue.add(input);
+        queue.addForScheduledStep(input);
+        if (!isPaused) {
+            queue.wakeUp();
+        }
         return true;
     }
 
