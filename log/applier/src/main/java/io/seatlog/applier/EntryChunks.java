@@ -5,13 +5,12 @@ import io.seatlog.command.CorruptedStateException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
 
 /**
  * The format of the chunks of an {@link EntryArena}. All fields are big-endian.
  *
  * <p>A chunk is its version (1 byte), the bucket number (7), the entry count (4), their check value (4) and the entries.
- * An entry is the low half of the CRC-32C of its other fields (2), the last 11 bytes of the request ID, the fingerprint
+ * An entry is a check value of its other fields (2), the last 11 bytes of the request ID, the fingerprint
  * (8), the result length (1, or 255 and then 4) and the result. The bucket number supplies the first 5 bytes of the ID.
  * See journal/check-values.md for the size of the check value.
  */
@@ -35,6 +34,7 @@ final class EntryChunks {
     private static final int FINGERPRINT_OFFSET = ID_LOW_OFFSET + Long.BYTES;
     private static final int LENGTH_OFFSET = FINGERPRINT_OFFSET + Long.BYTES;
     private static final int EXTENDED_LENGTH = 255;
+    private static final long CHECK_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private EntryChunks() {}
 
@@ -88,7 +88,9 @@ final class EntryChunks {
             INT_VIEW.set(chunk, offset + LENGTH_OFFSET + 1, resultBytes);
         }
         copyBytes(results, resultStart, chunk, offset + getResultOffset(resultBytes), resultBytes);
-        SHORT_VIEW.set(chunk, offset, computeEntryCheck(chunk, offset, countEntryBytes(resultBytes)));
+        int storedIdBits = (int) idHigh & ((1 << STORED_ID_BITS) - 1);
+        SHORT_VIEW.set(
+                chunk, offset, computeEntryCheck(storedIdBits, idLow, fingerprint, results, resultStart, resultBytes));
     }
 
     /** Like System.arraycopy, but without a call for up to 8 bytes. May write zeros after the range. */
@@ -103,10 +105,20 @@ final class EntryChunks {
         }
     }
 
-    private static short computeEntryCheck(byte[] chunk, int offset, int entryBytes) {
-        var checksum = new CRC32C();
-        checksum.update(chunk, offset + Short.BYTES, entryBytes - Short.BYTES);
-        return (short) checksum.getValue();
+    /**
+     * Returns the top of a polynomial in the fields. One flipped bit adds a shifted power of the multiplier, and so always
+     * changes it unless that power has 16 equal bits in a row. A CRC of the written bytes waited for their stores.
+     */
+    private static short computeEntryCheck(
+            int storedIdBits, long idLow, long fingerprint, byte[] results, int resultStart, int resultBytes) {
+        long sum = (((resultBytes + 1L) << STORED_ID_BITS) | storedIdBits) * CHECK_MULTIPLIER;
+        sum = (sum + idLow) * CHECK_MULTIPLIER;
+        sum = (sum + fingerprint) * CHECK_MULTIPLIER;
+        int end = resultStart + resultBytes;
+        for (int offset = resultStart; offset < end; offset += Long.BYTES) {
+            sum = (sum + CheckValues.readWord(results, offset, Math.min(end, offset + Long.BYTES))) * CHECK_MULTIPLIER;
+        }
+        return (short) (sum >>> (Long.SIZE - Short.SIZE));
     }
 
     /** Must precede the other reads of an entry. Returns its size. */
@@ -116,9 +128,15 @@ final class EntryChunks {
         if (remainingBytes > LENGTH_OFFSET && remainingBytes >= countEntryBytes(chunk[offset + LENGTH_OFFSET] & 0xFF)) {
             int resultBytes = readResultBytes(chunk, offset);
             if (resultBytes >= 0 && resultBytes <= remainingBytes - getResultOffset(resultBytes)) {
-                int entryBytes = countEntryBytes(resultBytes);
-                if ((short) SHORT_VIEW.get(chunk, offset) == computeEntryCheck(chunk, offset, entryBytes)) {
-                    return entryBytes;
+                short check = computeEntryCheck(
+                        readStoredIdBits(chunk, offset),
+                        readIdLow(chunk, offset),
+                        readFingerprint(chunk, offset),
+                        chunk,
+                        offset + getResultOffset(resultBytes),
+                        resultBytes);
+                if ((short) SHORT_VIEW.get(chunk, offset) == check) {
+                    return countEntryBytes(resultBytes);
                 }
             }
         }

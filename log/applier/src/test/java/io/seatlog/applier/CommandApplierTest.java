@@ -264,7 +264,7 @@ class CommandApplierTest {
         applyRequest(NOW_MICROS, REQUEST);
 
         String chunkHeader = "02000001a3185c50" + "00000001" + "14f8acfb";
-        String entry = "d6dd" + "0070008000000000000001" + "28b36efc09e74976" + "04" + "01000000";
+        String entry = "fff6" + "0070008000000000000001" + "28b36efc09e74976" + "04" + "01000000";
         assertThat(applier.captureSnapshot().stream().map(HexFormat.of()::formatHex))
                 .containsExactly("04808ece1c00010000" + "07f04b76", "01", chunkHeader + entry + "00".repeat(86));
     }

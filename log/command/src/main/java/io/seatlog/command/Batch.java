@@ -11,13 +11,20 @@ import java.util.List;
  *
  * @param isFromEarlierRelease whether a release before 0.4.0 proposed it, whose results it must keep
  * @param maxLagMillis how far cluster time may have been behind at its proposal, by the replicas' wall clocks
+ * @param keyCount the keys of all commands, or {@link #UNKNOWN_KEY_COUNT}; it only saves decoding, and is not compared
  */
-public record Batch(byte[] data, int commandCount, boolean isFromEarlierRelease, long maxLagMillis) {
+public record Batch(byte[] data, int commandCount, boolean isFromEarlierRelease, long maxLagMillis, int keyCount) {
+    public static final int UNKNOWN_KEY_COUNT = -1;
+
     /** The largest encoded command, in bytes. */
     public static final int MAX_COMMAND_BYTES = 64 * 1024;
 
     public Batch(byte[] data, int commandCount) {
         this(data, commandCount, false, 0);
+    }
+
+    public Batch(byte[] data, int commandCount, boolean isFromEarlierRelease, long maxLagMillis) {
+        this(data, commandCount, isFromEarlierRelease, maxLagMillis, UNKNOWN_KEY_COUNT);
     }
 
     public static Batch concatenate(List<Batch> batches) {
@@ -36,7 +43,11 @@ public record Batch(byte[] data, int commandCount, boolean isFromEarlierRelease,
     }
 
     public Batch withMaxLagMillis(long millis) {
-        return new Batch(data, commandCount, isFromEarlierRelease, millis);
+        return new Batch(data, commandCount, isFromEarlierRelease, millis, keyCount);
+    }
+
+    public Batch withKeyCount(int newKeyCount) {
+        return new Batch(data, commandCount, isFromEarlierRelease, maxLagMillis, newKeyCount);
     }
 
     public int getByteCount() {

@@ -1,10 +1,11 @@
 package io.seatlog.command;
 
+import static io.seatlog.command.ByteWriter.VARINT_CONTINUATION_BITS;
+
 import java.util.Arrays;
 
 /** A reusable cursor over the encodings of {@link ByteWriter}. Malformed input throws IllegalArgumentException. */
 public final class ByteReader {
-    private static final long VARINT_CONTINUATION_BITS = 0x8080808080808080L;
 
     private byte[] data = {};
     private int position;

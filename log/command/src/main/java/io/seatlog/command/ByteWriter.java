@@ -8,6 +8,7 @@ import java.util.Arrays;
 /** A growable, reusable byte buffer. Fixed-width values are big-endian; varints are unsigned LEB128. */
 public final class ByteWriter {
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    static final long VARINT_CONTINUATION_BITS = 0x8080808080808080L;
     private static final int MAX_VARINT_BYTES = 10;
 
     private byte[] data;
@@ -42,6 +43,15 @@ public final class ByteWriter {
 
     public void writeVarint(long value) {
         ensureCapacity(MAX_VARINT_BYTES);
+        if (value >>> 7 != 0 && value >>> (7 * Long.BYTES) == 0) {
+            // Writing a whole word avoids a mispredicted branch on the length.
+            int lastIndex = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7;
+            long continuationBits = VARINT_CONTINUATION_BITS & ((1L << (Byte.SIZE * lastIndex)) - 1);
+            long word = Long.expand(value, ~VARINT_CONTINUATION_BITS) | continuationBits;
+            LONG_VIEW.set(data, length, Long.reverseBytes(word));
+            length += lastIndex + 1;
+            return;
+        }
         while ((value & ~0x7FL) != 0) {
             data[length++] = (byte) (value | 0x80);
             value >>>= 7;

@@ -39,10 +39,11 @@ public final class CheckValues {
         for (; end - offset > Long.BYTES; offset += Long.BYTES) {
             state = addWord(state, (long) LONG_VIEW.get(data, offset));
         }
-        return addWord(state, readLastWord(data, offset, end)) + byteCount;
+        return addWord(state, readWord(data, offset, end)) + byteCount;
     }
 
-    private static long readLastWord(byte[] data, int offset, int end) {
+    /** Returns the bytes from {@code offset} to {@code end}, which are at most 8, as a little-endian word. */
+    public static long readWord(byte[] data, int offset, int end) {
         if (offset <= data.length - Long.BYTES) {
             // Two shifts, because one cannot shift by 64 bits.
             int halfBitCount = 4 * (end - offset);

@@ -35,6 +35,14 @@ public interface CommandLog {
         return false;
     }
 
+    /**
+     * Returns for how long a further submission can wait and still be proposed as early as one in {@code leadMicros}, with
+     * that time to spare. It is 0 unless the log works in turns.
+     */
+    default long getSubmissionSlackMicros(long leadMicros) {
+        return 0;
+    }
+
     /** Counts commands that a client has refused on this log's behalf. */
     default void recordRefusals(long commandCount) {}
 

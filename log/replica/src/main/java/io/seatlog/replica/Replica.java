@@ -224,6 +224,11 @@ public final class Replica implements CommandLog, AutoCloseable {
     }
 
     @Override
+    public long getSubmissionSlackMicros(long leadMicros) {
+        return pipeline.getSubmissionSlackMicros(leadMicros);
+    }
+
+    @Override
     public long getCredits() {
         return pipeline.getCredits();
     }

@@ -15,7 +15,7 @@ final class NettyTransport implements Transport {
     private final Map<LinkKey, OutboundLink> links = new ConcurrentHashMap<>();
     private final LongAdder sentDatagramBytes = new LongAdder();
     private final SendQueueBudget sendQueueBudget = new SendQueueBudget();
-    private @Nullable EventLoops loops;
+    private volatile @Nullable EventLoops loops;
 
     NettyTransport(TransportOptions options, Carrier carrier, Network network) {
         this.options = options;
@@ -78,6 +78,14 @@ final class NettyTransport implements Transport {
         OutboundLink link = links.get(new LinkKey(peer, lane));
         if (link != null) {
             link.send(message);
+        }
+    }
+
+    @Override
+    public void deferReceiving(long delayMicros, Runnable onReceived) {
+        EventLoops started = loops;
+        if (started != null) {
+            started.deferReceiving(delayMicros * 1000, onReceived);
         }
     }
 

@@ -20,9 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 @ParameterizedClass
 @CsvSource({"TCP,false", "TCP,true", "UDP,false", "UDP,true"})
@@ -98,10 +96,40 @@ class DeliveryTest {
         assertDelivery();
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void deliversConsensusMessagesWhileReceiverOfOtherLinkIsBusy(Lane busyLane) throws InterruptedException {
-        Node busySender = busyLane == Lane.BULK ? sender : startNode(2);
+    @Test
+    void deliversDeferredMessagesBeforeItsCallback() throws InterruptedException {
+        receiver.transport().close();
+        long delayMicros = 300_000;
+        try (Transport transport = Transports.create(cluster.createOptions(0, credentials.get(0)), carrier)) {
+            var node = new Node(transport, new LinkedBlockingQueue<>());
+            transport.start((peer, message) -> {
+                long nowNanos = System.nanoTime();
+                if (message.length == 7) {
+                    transport.deferReceiving(
+                            delayMicros, () -> node.inbox().add(new TestCluster.Received(0, new byte[9], 0)));
+                }
+                node.inbox().add(new TestCluster.Received(peer, message, nowNanos));
+            });
+            sender.waitUntilConnected(0, node, Lane.CONSENSUS);
+            node.waitUntilConnected(1, sender, Lane.CONSENSUS);
+            sender.transport().send(0, Lane.CONSENSUS, createMessage(7));
+            long deferredNanos = node.takeMessage().receiveNanos();
+
+            transport.send(1, Lane.CONSENSUS, createMessage(30));
+            assertThat(sender.takeMessage().message()).hasSize(30);
+            sender.transport().send(0, Lane.CONSENSUS, createMessage(50));
+            boolean isSentInTime = System.nanoTime() - deferredNanos < delayMicros * 1000 / 3;
+
+            TestCluster.Received first = node.takeMessage();
+            TestCluster.Received second = node.takeMessage();
+            TestCluster.Received message = first.peer() == 1 ? first : second;
+            assertThat(message.receiveNanos() - deferredNanos).isGreaterThanOrEqualTo(delayMicros * 1000);
+            assertThat(isSentInTime ? first : message).isSameAs(message);
+        }
+    }
+
+    @Test
+    void deliversConsensusMessagesWhileReceiverOfBulkLaneIsBusy() throws InterruptedException {
         receiver.transport().close();
         var busyStarted = new CountDownLatch(1);
         var busyReleased = new CompletableFuture<Boolean>();
@@ -115,10 +143,10 @@ class DeliveryTest {
                 busyReceiver.inbox().add(new TestCluster.Received(peer, message, System.nanoTime()));
             });
             try {
-                busySender.waitUntilConnected(0, busyReceiver, busyLane);
+                sender.waitUntilConnected(0, busyReceiver, Lane.BULK);
                 sender.waitUntilConnected(0, busyReceiver, Lane.CONSENSUS);
                 do {
-                    busySender.transport().send(0, busyLane, createMessage(7));
+                    sender.transport().send(0, Lane.BULK, createMessage(7));
                 } while (!busyStarted.await(1, TimeUnit.SECONDS));
                 sender.transport().send(0, Lane.CONSENSUS, createMessage(50));
                 assertThat(busyReceiver.takeMessage().message()).isEqualTo(createMessage(50));

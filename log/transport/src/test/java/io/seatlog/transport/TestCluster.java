@@ -19,11 +19,13 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Three free loopback addresses, and the transports that a test starts on them. */
 final class TestCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final byte[] PROBE = {'p'};
+    private static final AtomicInteger PROBE_COUNTER = new AtomicInteger();
 
     final UUID clusterId = UUID.randomUUID();
     final List<InetSocketAddress> addresses = new ArrayList<>();
@@ -38,7 +40,7 @@ final class TestCluster implements AutoCloseable {
             while (true) {
                 Received received = inbox.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
                 assertThat(received).as("a message within %s", TIMEOUT).isNotNull();
-                if (!Arrays.equals(received.message, PROBE)) {
+                if (received.message.length != PROBE.length + 1 || received.message[0] != PROBE[0]) {
                     return received;
                 }
             }
@@ -47,10 +49,15 @@ final class TestCluster implements AutoCloseable {
         void waitUntilConnected(int peer, Node peerNode, Lane lane) throws InterruptedException {
             Instant deadline = Instant.now().plus(TIMEOUT);
             peerNode.inbox.clear();
+            // A late probe of another call proves nothing about this lane.
+            byte[] probe = Arrays.copyOf(PROBE, PROBE.length + 1);
+            probe[PROBE.length] = (byte) PROBE_COUNTER.incrementAndGet();
+            Received received;
             do {
                 assertThat(Instant.now()).as("connected to replica %d", peer).isBefore(deadline);
-                transport.send(peer, lane, PROBE);
-            } while (peerNode.inbox.poll(20, TimeUnit.MILLISECONDS) == null);
+                transport.send(peer, lane, probe);
+                received = peerNode.inbox.poll(20, TimeUnit.MILLISECONDS);
+            } while (received == null || !Arrays.equals(received.message, probe));
         }
     }
 

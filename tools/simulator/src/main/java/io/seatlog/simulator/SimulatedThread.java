@@ -30,17 +30,12 @@ final class SimulatedThread<T> implements StageQueue<T> {
     }
 
     @Override
-    public void add(T item) {
-        queue.add(item);
-        wakeUp();
-    }
-
-    @Override
     public void addWithoutWakeup(T item) {
         queue.add(item);
     }
 
-    void wakeUp() {
+    @Override
+    public void wakeUp() {
         isWakeupPending = true;
         if (!isBusy) {
             isBusy = true;

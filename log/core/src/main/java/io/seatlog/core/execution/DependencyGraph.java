@@ -1,5 +1,6 @@
 package io.seatlog.core.execution;
 
+import io.seatlog.command.Batch;
 import io.seatlog.command.BatchReader;
 import io.seatlog.core.model.ConflictIndex;
 import io.seatlog.core.model.ConflictKeys;
@@ -69,10 +70,10 @@ final class DependencyGraph {
     }
 
     Node addProposal(Proposal proposal) {
-        var node = new Node(
-                proposal,
-                reader.load(proposal.batch()).getTotalKeyCount()
-                        + proposal.batch().commandCount());
+        Batch batch = proposal.batch();
+        int batchKeyCount =
+                batch.keyCount() == Batch.UNKNOWN_KEY_COUNT ? reader.load(batch).getTotalKeyCount() : batch.keyCount();
+        var node = new Node(proposal, batchKeyCount + batch.commandCount());
         keyCount += node.keyCount;
         nodeCount++;
         commandCount += proposal.batch().commandCount();

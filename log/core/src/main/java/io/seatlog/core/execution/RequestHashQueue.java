@@ -1,5 +1,6 @@
 package io.seatlog.core.execution;
 
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
@@ -14,6 +15,7 @@ final class RequestHashQueue {
     private long[] hashes = new long[MIN_CAPACITY];
     private long[] previousSequences = new long[MIN_CAPACITY];
     private long[] lastSequenceBySlot = new long[SLOTS_PER_ENTRY * MIN_CAPACITY];
+    private int[] candidates = {};
     // An unused slot holds 0.
     private long firstSequence = 1;
     private long nextSequence = 1;
@@ -30,6 +32,35 @@ final class RequestHashQueue {
         for (long hash : newHashes) {
             linkEntry(nextSequence++, hash);
         }
+    }
+
+    /**
+     * Returns the indexes in {@code searchedHashes} for which {@link #findSequences} may find an entry. Without a branch
+     * per hash, the cache misses overlap.
+     */
+    int[] selectCandidates(long[] searchedHashes) {
+        if (candidates.length < searchedHashes.length) {
+            candidates = new int[2 * searchedHashes.length];
+        }
+        int occupiedCount = 0;
+        for (int index = 0; index < searchedHashes.length; index++) {
+            candidates[occupiedCount] = index;
+            occupiedCount += getQueuedFlag(lastSequenceBySlot[getSlot(searchedHashes[index])]);
+        }
+        int candidateCount = 0;
+        for (int occupied = 0; occupied < occupiedCount; occupied++) {
+            long hash = searchedHashes[candidates[occupied]];
+            int position = getPosition(lastSequenceBySlot[getSlot(hash)]);
+            int equalFlag = Long.numberOfLeadingZeros(hashes[position] ^ markVisible(hash)) / Long.SIZE;
+            candidates[candidateCount] = candidates[occupied];
+            candidateCount += equalFlag | getQueuedFlag(previousSequences[position]);
+        }
+        return Arrays.copyOf(candidates, candidateCount);
+    }
+
+    /** Returns 1 if {@code sequence} has not left the queue, and otherwise 0. */
+    private int getQueuedFlag(long sequence) {
+        return (int) ((firstSequence - 1 - sequence) >>> (Long.SIZE - 1));
     }
 
     /** Passes the sequence number of each visible entry with {@code hash} to {@code action}. */

@@ -94,7 +94,10 @@ final class RetryJoiner {
 
     /** Records which watched commands may repeat a command that {@code batch} has executed. */
     void matchRequests(AppliedBatch batch) {
-        for (int entry = 0; isWatching() && entry < batch.requestHashes().length; entry++) {
+        if (!isWatching()) {
+            return;
+        }
+        for (int entry : hashes.selectCandidates(batch.requestHashes())) {
             if (batch.results().getOutcome(entry) == Outcome.EXECUTED) {
                 hashes.findSequences(batch.requestHashes()[entry], onMatch);
             }

@@ -249,8 +249,8 @@ public final class EnvelopeDecoder {
                 ? new Batch(data, commandCount, true, 0)
                 : new Batch(data, commandCount, readFlag(), readValue());
         // A malformed batch in the log would stop the executor after every restart.
-        batchReader.load(batch);
-        return new Proposal(id, previousTimestamp, initialDeps, batch);
+        int keyCount = batchReader.load(batch).getTotalKeyCount();
+        return new Proposal(id, previousTimestamp, initialDeps, batch.withKeyCount(keyCount));
     }
 
     private InstanceId readId() {

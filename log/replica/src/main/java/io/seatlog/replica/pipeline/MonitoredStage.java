@@ -36,8 +36,23 @@ final class MonitoredStage<T> implements Stage<T>, StageQueue<T> {
 
     @Override
     public void add(T item) {
+        addForScheduledStep(item);
+        queue.wakeUp();
+    }
+
+    /** Wakes no thread, but the wait of {@code item} counts as delay. */
+    void addForScheduledStep(T item) {
         arrivalTimes.add(environment.readMonotonicMicros());
-        queue.add(item);
+        queue.addWithoutWakeup(item);
+    }
+
+    @Override
+    public void wakeUp() {
+        queue.wakeUp();
+    }
+
+    boolean hasQueuedItems() {
+        return !arrivalTimes.isEmpty();
     }
 
     @Override

@@ -86,6 +86,11 @@ public final class Pipeline implements CommandLog {
     }
 
     @Override
+    public long getSubmissionSlackMicros(long leadMicros) {
+        return protocol.getSubmissionSlackMicros(leadMicros);
+    }
+
+    @Override
     public long getCredits() {
         return protocol.getCredits();
     }

@@ -10,6 +10,7 @@ import io.seatlog.core.model.StageDelay;
 import io.seatlog.core.protocol.ReplicaCore;
 import io.seatlog.core.protocol.runtime.Output;
 import io.seatlog.core.protocol.runtime.SnapshotPriority;
+import io.seatlog.core.protocol.runtime.Timeouts;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -18,6 +19,12 @@ import java.util.stream.IntStream;
 
 /** Owns the {@link ReplicaCore}, and limits what enters the pipeline. Only {@link #step} is bound to the stage's thread. */
 final class ProtocolStage implements Stage<ProtocolStage.Input> {
+
+    /** A turn waits this long for the environment to deliver the deferred messages. */
+    private static final long DELIVERY_TIMEOUT_MICROS = 1_000;
+
+    /** A shorter pause saves no wake-up. */
+    private static final long MIN_PAUSE_MICROS = 200;
 
     record Input(int byteCount, Consumer<ReplicaCore> action) {}
 
@@ -38,6 +45,15 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long clusterOffsetMicros;
     private volatile long syncedPosition;
     private long coreMonotonicMicros;
+
+    /** While true, a timer ensures the next turn, so commands and messages wake no thread. */
+    private volatile boolean isPaused;
+
+    private volatile boolean isTurnDue;
+    private volatile long nextTurnMicros;
+    private volatile long turnIntervalMicros;
+    private long pauseDeadlineMicros;
+    private long turnBytes;
 
     /**
      * @param stageDelay returns the delay of the slowest stage
@@ -72,6 +88,11 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     void recordRefusals(long commandCount) {
         uncountedRefusals.addAndGet(commandCount);
+    }
+
+    long getSubmissionSlackMicros(long leadMicros) {
+        long slackMicros = nextTurnMicros - leadMicros - environment.readMonotonicMicros();
+        return Math.max(0, slackMicros >= MIN_PAUSE_MICROS ? slackMicros : slackMicros + turnIntervalMicros);
     }
 
     long getCredits() {
@@ -148,6 +169,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     @Override
     public long step(List<Input> inputs) {
+        boolean continuesPause = isPaused && !isTurnDue && environment.readMonotonicMicros() < pauseDeadlineMicros;
         for (var entry = idleHeartbeats.pollEntry(); entry != null; entry = idleHeartbeats.pollEntry()) {
             advanceTime(entry.arrival());
             core.receive(entry.peer(), entry.envelope());
@@ -155,8 +177,16 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         advanceTime(ClockReading.readClocks(environment));
         for (Input input : inputs) {
             backlogBytes.addAndGet(-input.byteCount);
+            turnBytes += input.byteCount;
             input.action.accept(core);
         }
+        // The executor's results are answered at once. All other effects wait for the end of the turn.
+        return continuesPause ? pauseDeadlineMicros - environment.readMonotonicMicros() : finishTurn();
+    }
+
+    private long finishTurn() {
+        isPaused = false;
+        isTurnDue = false;
         core.countRefusedCommands(uncountedRefusals.getAndSet(0));
         core.setDelays(stageDelay.get(), environment::getLinkDelayMicros);
         core.setRelaying(environment.hasRelayedRoute());
@@ -174,7 +204,23 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         clusterOffsetMicros = core.getClusterOffsetMicros();
         idleHeartbeats.setIdle(core.isIdle());
         publisher.publishIfDue(now);
-        return core.getNextDeadline() - now;
+        long intervalMicros = core.getTurnIntervalMicros() * (turnBytes < Timeouts.MIN_FULL_TURN_BYTES ? 2 : 1);
+        long pauseMicros = coreMonotonicMicros + intervalMicros - now;
+        turnBytes = 0;
+        if (output.isEmpty() || pauseMicros < MIN_PAUSE_MICROS) {
+            return queue.hasQueuedItems() ? 0 : core.getNextDeadline() - now;
+        }
+        isPaused = true;
+        nextTurnMicros = now + pauseMicros;
+        turnIntervalMicros = intervalMicros;
+        pauseDeadlineMicros = now + pauseMicros + DELIVERY_TIMEOUT_MICROS;
+        environment.deferMessages(pauseMicros, this::endPause);
+        return pauseDeadlineMicros - now;
+    }
+
+    private void endPause() {
+        isTurnDue = true;
+        queue.wakeUp();
     }
 
     private boolean offerInput(Input input) {
@@ -182,7 +228,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
             return false;
         }
         backlogBytes.addAndGet(input.byteCount);
-        queue.add(input);
+        queue.addForScheduledStep(input);
+        if (!isPaused) {
+            queue.wakeUp();
+        }
         return true;
     }
 

@@ -2,7 +2,13 @@ package io.seatlog.replica.pipeline;
 
 /** The input of a {@link Stage}. Thread-safe. {@link Pipeline} bounds the bytes in all queues together. */
 public interface StageQueue<T> {
-    void add(T item);
+    default void add(T item) {
+        addWithoutWakeup(item);
+        wakeUp();
+    }
+
+    /** Causes a step that starts after this call. */
+    void wakeUp();
 
     /** Adds an item that can wait for the next step. */
     void addWithoutWakeup(T item);

@@ -96,6 +96,9 @@ class LogStageTest implements Environment, PositionMarker {
             }
 
             @Override
+            public void wakeUp() {}
+
+            @Override
             public void addWithoutWakeup(T item) {
                 items.add(item);
             }

@@ -16,7 +16,7 @@ public final class InboundStream {
     /** A full window with its repair symbols. Further datagrams are dropped, as by a full socket buffer. */
     private static final int MAX_QUEUED_DATAGRAMS = Datagram.WINDOW_SYMBOLS * 3 / 2;
 
-    record Arrival(byte[] packet, long receiveNanos, InetSocketAddress sender) {}
+    record Arrival(ByteBuf packet, long receiveNanos, InetSocketAddress sender) {}
 
     private final long streamId;
     private final Channel connection;
@@ -59,11 +59,14 @@ public final class InboundStream {
         return senderAddress;
     }
 
-    /** Thread-safe. Acknowledgments leave through {@code socket}. */
+    /** Whether the calling thread may use {@link #decodeDatagrams}, which keeps no packet. */
+    boolean isOnOwnThread() {
+        return connection.eventLoop().inEventLoop();
+    }
+
+    /** Thread-safe. Keeps the packets. Acknowledgments leave through {@code socket}. */
     void addDatagrams(List<Arrival> batch, Channel socket) {
-        if (connection.eventLoop().inEventLoop()) {
-            decodeDatagrams(batch, socket);
-        } else if (queuedCount.get() < MAX_QUEUED_DATAGRAMS
+        if (queuedCount.get() < MAX_QUEUED_DATAGRAMS
                 && queueLimit.hasRoom()
                 && !connection.eventLoop().isShuttingDown()) {
             long byteCount = (long) Datagram.MAX_BYTES * batch.size();
@@ -77,7 +80,7 @@ public final class InboundStream {
         }
     }
 
-    private void decodeDatagrams(List<Arrival> batch, Channel socket) {
+    void decodeDatagrams(List<Arrival> batch, Channel socket) {
         if (!connection.isActive()) {
             return;
         }

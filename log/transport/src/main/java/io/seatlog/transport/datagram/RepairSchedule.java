@@ -8,6 +8,15 @@ final class RepairSchedule {
     /** While the sender has no new data, repair symbols follow at this interval. */
     static final long TAIL_INTERVAL_NANOS = 4_000_000;
 
+    /** Covering costs CPU time per symbol, so a path without loss for this long gets {@link #LOSSLESS_COVERED_COUNT}. */
+    static final long LOSSLESS_NANOS = 10_000_000_000L;
+
+    /** Each source symbol is still in two or three repair symbols. */
+    static final int LOSSLESS_COVERED_COUNT = 32;
+
+    /** One lost datagram among 10,000 raises the smoothed loss ratio above this. */
+    static final double MIN_LOSS_RATIO = 1e-5;
+
     private RepairSchedule() {}
 
     /** Repair symbols per source symbol. The constant part covers the first losses on a path that had none. */

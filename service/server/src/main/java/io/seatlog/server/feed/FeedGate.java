@@ -32,6 +32,11 @@ public record FeedGate(CommandLog log, ChangeFeed feed) implements CommandLog {
     }
 
     @Override
+    public long getSubmissionSlackMicros(long leadMicros) {
+        return log.getSubmissionSlackMicros(leadMicros);
+    }
+
+    @Override
     public long getCredits() {
         return log.getCredits();
     }

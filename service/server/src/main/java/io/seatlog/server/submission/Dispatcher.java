@@ -12,6 +12,7 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
 import io.seatlog.server.connection.ReadTurn;
 import io.seatlog.server.metrics.LatencyHistogram;
+import io.seatlog.transport.PacedIoHandler;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,12 @@ public final class Dispatcher implements BatchSubmitter {
         void addCommand(BatchBuilder batch, long requestIdHigh, long requestIdLow) throws InvalidInputException;
     }
 
+    /** The time to wake up, read and encode the requests of one turn. */
+    private static final long TURN_LEAD_MICROS = 500;
+
+    /** With rarer submissions, sleeping until the next turn would add a wake-up instead of saving several. */
+    private static final long MAX_PACED_GAP_NANOS = 1_000_000;
+
     /** Shared by the streams of this loop. */
     public final SeatStreamFormat seatFormat;
 
@@ -46,6 +53,7 @@ public final class Dispatcher implements BatchSubmitter {
     private final BatchBuilder requests = new BatchBuilder();
     private List<ObjIntConsumer<Results>> callbacks = new ArrayList<>();
     private long clusterTimeMillis;
+    private long submittedNanos;
 
     public Dispatcher(CommandLog log, EventExecutor eventLoop, int seatCount, LatencyHistogram latencies) {
         this.log = log;
@@ -225,6 +233,10 @@ public final class Dispatcher implements BatchSubmitter {
     @Override
     public void submitBatch(Batch batch, boolean isRetry, Consumer<Results> onResults) {
         long startNanos = System.nanoTime();
+        if (startNanos - submittedNanos < MAX_PACED_GAP_NANOS) {
+            PacedIoHandler.deferCurrentLoop(log.getSubmissionSlackMicros(TURN_LEAD_MICROS));
+        }
+        submittedNanos = startNanos;
         Consumer<Results> listener = results -> {
             try {
                 eventLoop.execute(() -> {

@@ -65,6 +65,11 @@ final class ReadinessGate implements CommandLog {
     }
 
     @Override
+    public long getSubmissionSlackMicros(long leadMicros) {
+        return log.getSubmissionSlackMicros(leadMicros);
+    }
+
+    @Override
     public long getCredits() {
         return isOpen() ? log.getCredits() : 0;
     }

@@ -231,16 +231,21 @@ public final class FailureDetector {
         ownSyncLatencyMicros = latencyMicros;
     }
 
-    /** Returns the time within which an instance commits, on either path, unless the links are congested. */
-    public long getCommitTimeout() {
+    /** Returns the round trip of the nearest quorum, without passing queues. */
+    public long getQuorumRoundTripMicros() {
         long now = clock.getMonotonicMicros();
-        long roundTrip = peers.stream()
+        return peers.stream()
                 .filter(peer -> peer.isInContact(now))
                 .mapToLong(Peer::getMinRoundTripMicros)
                 .sorted()
                 .limit(config.thresholds().getQuorumSize() - 1L)
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns the time within which an instance commits, on either path, unless the links are congested. */
+    public long getCommitTimeout() {
+        long roundTrip = getQuorumRoundTripMicros();
         return Math.max(Timeouts.COMMIT, Timeouts.COMMIT * roundTrip / Timeouts.REFERENCE_ROUND_TRIP)
                 + 2 * syncDelayMicros;
     }

@@ -4,6 +4,15 @@ import io.seatlog.core.model.Proposal;
 
 /** The durations of the protocol, in microseconds. Safety depends on none of them. See docs/protocol.md. */
 public final class Timeouts {
+    /** Under load, one turn handles what has arrived in this time, with one sync. See journal/paced-turns.md. */
+    public static final long MAX_TURN_INTERVAL = 2_000;
+
+    /** Between nearer replicas the turn interval is shorter, so that it adds the same share to a command's latency. */
+    public static final long TURNS_PER_ROUND_TRIP = 50;
+
+    /** A turn with fewer input bytes costs little but its fixed part, so twice the interval follows it. */
+    public static final long MIN_FULL_TURN_BYTES = 2 << 10;
+
     /** The shortest time between two proposals of batches that are not full. */
     public static final long MIN_BATCH_INTERVAL = 2_000;
 
