@@ -39,9 +39,7 @@ public interface IncrementalStateMachine extends StateMachine {
     default void restoreSnapshot(List<byte[]> parts) {
         List<RecordTable> tables = getRecordTables();
         tables.forEach(RecordTable::clearRecords);
-        for (byte[] part : parts) {
-            RecordChunks.restoreChunk(part, tables);
-        }
+        RecordRestorer.restoreChunks(parts, tables);
         finishRestore();
     }
 }

@@ -3,19 +3,20 @@ package io.seatlog.command;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /**
  * Packs the blocks of {@link RecordTable}s into chunks, and numbers the partitions of all tables consecutively.
  *
- * <p>A chunk is a zero byte and the format version, and then for each block its table's index, its length and its bytes,
+ * <p>A chunk is a zero byte and the format version, and then for each block its table's index, its shard, its length and its bytes,
  * and the CRC32C of all that. It protects the records in memory, where they lack their own check values.
  */
 public final class RecordChunks {
     /** With one more block, a chunk stays below the 256 KiB from which ZGC puts an array on a larger page. */
     public static final int CHUNK_BYTES = 192 << 10;
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     private final List<RecordTable> tables;
     private final int partitionCount;
@@ -34,21 +35,28 @@ public final class RecordChunks {
         return parts.isEmpty() || (parts.getFirst().length > 0 && parts.getFirst()[0] == 0);
     }
 
+    /** A range of a chunk. */
+    record Block(RecordTable table, int shard, byte[] chunk, int start, int end) {
+        void restoreRecords() {
+            table.restoreBlock(shard, new ByteReader().reset(chunk, start, end));
+        }
+    }
+
     /** @throws IllegalArgumentException if {@code chunk} is malformed */
-    static void restoreChunk(byte[] chunk, List<RecordTable> tables) {
+    static void readBlocks(byte[] chunk, List<RecordTable> tables, Consumer<Block> onBlock) {
         var input = new ByteReader().reset(chunk, 0, Math.max(0, chunk.length - Integer.BYTES));
         input.expectVarint("the first byte of a record chunk", 0);
         input.expectVarint("record chunk format version", FORMAT_VERSION);
         verifyChunk(chunk);
-        var block = new ByteReader();
         while (input.getRemaining() > 0) {
             long tableIndex = input.readVarint();
             if (tableIndex < 0 || tableIndex >= tables.size()) {
                 throw new IllegalArgumentException(
                         "record chunk has the table index " + tableIndex + "; expected less than " + tables.size());
             }
+            int shard = Math.toIntExact(input.readVarint());
             int start = input.skipBytes(input.readCount());
-            tables.get((int) tableIndex).restoreBlock(block.reset(chunk, start, input.getPosition()));
+            onBlock.accept(new Block(tables.get((int) tableIndex), shard, chunk, start, input.getPosition()));
         }
     }
 
@@ -105,7 +113,11 @@ public final class RecordChunks {
     }
 
     private RecordTable.BlockSink createSink(int tableIndex) {
-        return block -> {
+        return (shard, block) -> {
+            if (shard < 0) {
+                throw new IllegalArgumentException(
+                        "table " + tableIndex + " wrote a block of shard " + shard + "; expected at least 0");
+            }
             if (block.getLength() > RecordTable.MAX_BLOCK_BYTES) {
                 throw new IllegalArgumentException("table " + tableIndex + " wrote a block of " + block.getLength()
                         + " bytes; expected at most " + RecordTable.MAX_BLOCK_BYTES);
@@ -121,6 +133,7 @@ public final class RecordChunks {
                 openChunk.writeVarint(FORMAT_VERSION);
             }
             openChunk.writeVarint(tableIndex);
+            openChunk.writeVarint(shard);
             openChunk.writeVarint(block.getLength());
             openChunk.writeBytes(block.getArray(), 0, block.getLength());
         };

@@ -1,7 +1,8 @@
 package io.seatlog.command;
 
 /**
- * A map from keys to small records, which tracks its changes. The state machine's thread calls all methods, between commands.
+ * A map from keys to small records, which tracks its changes. The state machine's thread calls all methods, between commands,
+ * except {@link #restoreBlock}.
  *
  * <p>A restore applies partitions and changes that were written at different times, and by different replicas. Therefore:
  *
@@ -20,8 +21,17 @@ public interface RecordTable {
 
     /** Receives blocks of records, each of which must be decodable alone. */
     interface BlockSink {
-        /** Copies {@code block}, so that the caller can reuse it. */
-        void addBlock(ByteWriter block);
+        /**
+         * Copies {@code block}, so that the caller can reuse it.
+         *
+         * @param shard the same non-negative function of the key for all its records, in partitions and changes, on all replicas
+         */
+        void addBlock(int shard, ByteWriter block);
+
+        /** Adds a block of shard 0. */
+        default void addBlock(ByteWriter block) {
+            addBlock(0, block);
+        }
     }
 
     /** Returns a constant that is equal on all replicas. A record's partition depends only on its key. */
@@ -45,6 +55,13 @@ public interface RecordTable {
     /**
      * Inserts, replaces or deletes the records of a block, without marking them. Until
      * {@link IncrementalStateMachine#finishRestore}, the records can contradict each other, and a tombstone can lack its record.
+     *
+     * <p>One thread restores the blocks of a shard, of all tables, in order. Other threads restore other shards meanwhile.
      */
     void restoreBlock(ByteReader block);
+
+    /** For a table that needs the block's shard. */
+    default void restoreBlock(int shard, ByteReader block) {
+        restoreBlock(block);
+    }
 }

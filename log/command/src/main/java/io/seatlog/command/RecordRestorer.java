@@ -1,0 +1,85 @@
+package io.seatlog.command;
+
+import io.seatlog.command.RecordChunks.Block;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/** Restores the shards of {@link RecordChunks} on several threads, while the calling thread reads the next chunks. */
+final class RecordRestorer {
+    private static final int MAX_THREAD_COUNT = 12;
+
+    /** A prime, so that shards with any stride spread over all lanes. Many lanes per thread balance uneven shards. */
+    private static final int LANE_COUNT = 127;
+
+    private static final int CHUNKS_PER_BATCH = 64;
+
+    /** With the next batch, this bounds the chunks on the heap to about 60 MiB. */
+    private static final int MAX_PENDING_BATCH_COUNT = 4;
+
+    private final Executor threads;
+
+    /** The last task of each lane, which starts after the lane's previous one. */
+    private final CompletableFuture<?>[] laneTasks = new CompletableFuture<?>[LANE_COUNT];
+
+    private final Queue<CompletableFuture<?>> pendingBatches = new ArrayDeque<>();
+
+    private RecordRestorer(Executor threads) {
+        this.threads = threads;
+        Arrays.fill(laneTasks, CompletableFuture.completedFuture(true));
+    }
+
+    /** Accesses each chunk once, in order. No other thread uses the tables after the return, or after an exception. */
+    static void restoreChunks(List<byte[]> chunks, List<RecordTable> tables) {
+        if (chunks.size() <= CHUNKS_PER_BATCH) {
+            chunks.forEach(chunk -> RecordChunks.readBlocks(chunk, tables, Block::restoreRecords));
+            return;
+        }
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
+                Thread.ofPlatform().daemon().name("seatlog-restore-", 0).factory())) {
+            var restorer = new RecordRestorer(threads);
+            for (int start = 0; start < chunks.size(); start += CHUNKS_PER_BATCH) {
+                restorer.submitBatch(chunks.subList(start, Math.min(chunks.size(), start + CHUNKS_PER_BATCH)), tables);
+                restorer.awaitBatches(MAX_PENDING_BATCH_COUNT);
+            }
+            restorer.awaitBatches(0);
+        }
+    }
+
+    private void submitBatch(List<byte[]> chunks, List<RecordTable> tables) {
+        List<List<Block>> lanes =
+                Stream.<List<Block>>generate(ArrayList::new).limit(LANE_COUNT).toList();
+        for (byte[] chunk : chunks) {
+            RecordChunks.readBlocks(
+                    chunk,
+                    tables,
+                    block -> lanes.get(block.shard() % LANE_COUNT).add(block));
+        }
+        for (int lane = 0; lane < LANE_COUNT; lane++) {
+            List<Block> blocks = lanes.get(lane);
+            if (!blocks.isEmpty()) {
+                laneTasks[lane] = laneTasks[lane].thenRunAsync(() -> blocks.forEach(Block::restoreRecords), threads);
+            }
+        }
+        pendingBatches.add(CompletableFuture.allOf(laneTasks.clone()));
+    }
+
+    private void awaitBatches(int maxPendingCount) {
+        try {
+            while (pendingBatches.size() > maxPendingCount) {
+                pendingBatches.remove().join();
+            }
+        } catch (CompletionException exception) {
+            throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
+        }
+    }
+}
