@@ -19,6 +19,8 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.seatlog.api.CatalogGrpc;
 import io.seatlog.api.CatalogRequest;
+import io.seatlog.api.CatalogRequestBatch;
+import io.seatlog.api.CatalogResponseBatch;
 import io.seatlog.api.CatalogViewsGrpc;
 import io.seatlog.api.ChangeFeedGrpc;
 import io.seatlog.api.Command;
@@ -39,6 +41,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +55,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("slow")
@@ -157,6 +162,7 @@ class NamedTokenTest {
                 SeatLogGrpc.getSubmitStreamMethod(), Set.of(Scope.SELL, Scope.REFUND, Scope.READ),
                 SeatLogGrpc.getGetSeatMethod(), Set.of(Scope.READ),
                 SeatMapsGrpc.getGetSeatMapMethod(), Set.of(Scope.READ),
+                CatalogGrpc.getSubmitStreamMethod(), Set.of(Scope.SELL, Scope.REFUND, Scope.READ, Scope.CATALOG),
                 CatalogGrpc.getGetCartMethod(), Set.of(Scope.READ),
                 CatalogViewsGrpc.getListCartsMethod(), Set.of(Scope.READ),
                 ChangeFeedGrpc.getWatchMethod(), Set.of(Scope.FEED),
@@ -200,10 +206,7 @@ class NamedTokenTest {
                 .hasMessageEndingWith(denial);
 
         var batch = CommandBatch.newBuilder();
-        var requestIds = ByteBuffer.allocate(32);
         for (Operation operation : List.of(Operation.REFUND, Operation.RELEASE)) {
-            var id = UUID.fromString(createRequestId());
-            requestIds.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
             batch.addOperations(operation)
                     .addSeatCounts(1)
                     .addSeats(1)
@@ -211,8 +214,7 @@ class NamedTokenTest {
                     .addTtlsMs(0);
         }
         var stream = SeatLogGrpc.newBlockingV2Stub(attachToken(token)).submitStream();
-        stream.write(
-                batch.setRequestIds(ByteString.copyFrom(requestIds.array())).build());
+        stream.write(batch.setRequestIds(createRequestIds(2)).build());
         stream.halfClose();
         var results = ResultBatch.newBuilder();
         while (stream.hasNext()) {
@@ -221,6 +223,54 @@ class NamedTokenTest {
         assertThat(results.getStatuses(results.getSequencesList().indexOf(0L))).isEqualTo(Status.INVALID);
         assertThat(results.getStatuses(results.getSequencesList().indexOf(1L))).isEqualTo(Status.NOT_HELD);
         assertThat(results.getErrorsList()).singleElement().asString().endsWith(denial);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"READ", "SELL", "REFUND", "CATALOG", "ADMIN"})
+    void catalogStreamChecksTheScopeOfEachRequest(Scope tokenScope) throws Exception {
+        var cart =
+                CatalogRequest.ChangeCart.newBuilder().setCartId(1).setOwner(1).addEvents(1);
+        var read = CatalogRequest.ReadCart.newBuilder().setCartId(1).setOwner(1).addEvents(1);
+        var event = CatalogRequest.ChangeEvent.newBuilder().setEventId(1);
+        List<Scope> requiredScopes = List.of(Scope.READ, Scope.SELL, Scope.REFUND, Scope.CATALOG);
+        var batch = CatalogRequestBatch.newBuilder()
+                .addRequests(CatalogRequest.newBuilder().setReadCart(read))
+                .addRequests(CatalogRequest.newBuilder().setPurchase(cart))
+                .addRequests(CatalogRequest.newBuilder().setRefund(cart))
+                .addRequests(CatalogRequest.newBuilder().setCloseEvent(event))
+                .setRequestIds(createRequestIds(requiredScopes.size()));
+        var stream = CatalogGrpc.newBlockingV2Stub(attachToken(TOKENS.get(tokenScope)))
+                .submitStream();
+        stream.write(batch.build());
+        stream.halfClose();
+        var results = CatalogResponseBatch.newBuilder();
+        while (stream.hasNext()) {
+            results.mergeFrom(stream.read());
+        }
+
+        List<String> expectedErrors = new ArrayList<>();
+        for (int index = 0; index < requiredScopes.size(); index++) {
+            Scope requiredScope = requiredScopes.get(index);
+            Status status = results.getStatuses(results.getSequencesList().indexOf((long) index));
+            if (tokenScope == Scope.ADMIN || tokenScope == requiredScope) {
+                assertThat(status).isIn(Status.CART_NOT_FOUND, Status.EVENT_NOT_FOUND);
+            } else {
+                assertThat(status).as("a request that needs %s", requiredScope).isEqualTo(Status.INVALID);
+                expectedErrors.add("has the scopes [" + tokenScope + "]; expected " + requiredScope);
+            }
+        }
+        assertThat(results.getErrorsList())
+                .zipSatisfy(
+                        expectedErrors, (error, expected) -> assertThat(error).endsWith(expected));
+    }
+
+    private static ByteString createRequestIds(int count) {
+        var requestIds = ByteBuffer.allocate(16 * count);
+        while (requestIds.hasRemaining()) {
+            var id = UUID.fromString(createRequestId());
+            requestIds.putLong(id.getMostSignificantBits()).putLong(id.getLeastSignificantBits());
+        }
+        return ByteString.copyFrom(requestIds.array());
     }
 
     @Test
