@@ -51,8 +51,7 @@ class IncrementalBackupTest {
             isRunning.set(false);
             load.join();
 
-            assertThat(Long.parseLong(result.output().replaceAll("(?s).*\"downloadedBytes\":\\s*(\\d+).*", "$1")))
-                    .isLessThan(Files.size(second) / 4);
+            assertThat(result.parseJson().required("downloadedBytes").asLong()).isLessThan(Files.size(second) / 4);
             Files.delete(first);
             List<String> rows = CliResult.runCommand("export-backup", second)
                     .output()
