@@ -1,8 +1,7 @@
 package io.seatlog.cli;
 
-import io.seatlog.server.backup.SeatExport;
+import io.seatlog.server.backup.StateExport;
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Instant;
 import picocli.CommandLine.Command;
@@ -10,7 +9,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "export-snapshot",
-        description = "Print the held and sold seats in a stopped replica's snapshot and log, as CSV.")
+        description = "Print the seats, or the events and carts, in a stopped replica's snapshot and log, as CSV.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class ExportSnapshotCommand extends ExportCommand {
     @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml, or its directory.")
@@ -20,8 +19,8 @@ final class ExportSnapshotCommand extends ExportCommand {
     private Path dataDirectory;
 
     @Override
-    void writeCsv(Writer output) throws IOException {
-        Instant time = SeatExport.writeSnapshotCsv(ConnectionOptions.loadConfig(configFile), dataDirectory, output);
+    void writeCsv(StateExport export) throws IOException {
+        Instant time = export.writeSnapshotCsv(ConnectionOptions.loadConfig(configFile), dataDirectory);
         spec.commandLine()
                 .getErr()
                 .println(

@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -271,6 +272,25 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     @Override
     public List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs) {
         return readState(() -> reader.listCarts(owner, afterCartId, limit, nowMs));
+    }
+
+    /** For exports: returns the IDs of all events, also archived ones, in ascending order. */
+    public long[] listEventIds() {
+        return readState(() -> tables.events.listEvents().stream()
+                .mapToLong(Event::getId)
+                .sorted()
+                .toArray());
+    }
+
+    /** For exports: returns each owner of a retained cart once, in ascending order. It reads every cart. */
+    public long[] listCartOwners() {
+        var cart = new Cart();
+        return readState(() -> IntStream.rangeClosed(1, tables.carts.store.getLastSlot())
+                .mapToLong(slot -> tables.carts.store.loadCart(slot, cart) ? cart.owner : 0)
+                .filter(owner -> owner != 0)
+                .sorted()
+                .distinct()
+                .toArray());
     }
 
     @Override

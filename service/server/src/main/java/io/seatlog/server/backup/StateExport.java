@@ -15,21 +15,39 @@ import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Lists the held and sold seats of a backup with their owners, which the seat map lacks. */
-public final class SeatExport {
-    private SeatExport() {}
+/** Writes the state of a backup or a stopped replica as CSV, with the owners that the maps lack. */
+public final class StateExport {
+    public enum Content {
+        /** The held and sold numbered seats. */
+        SEATS,
+        /** The events, and the held, sold and refunded carts. */
+        CATALOG,
+        /** The events and the sold carts, as {@code seatlog import} reads them. */
+        IMPORT
+    }
+
+    private final Content content;
+    private final Writer output;
+    private final Consumer<String> printNotice;
+
+    /** @param printNotice receives what the output lacks */
+    public StateExport(Content content, Writer output, Consumer<String> printNotice) {
+        this.content = content;
+        this.output = output;
+        this.printNotice = printNotice;
+    }
 
     /** Writes nothing unless the whole file is intact. As in a seat map, a hold that expired by the watermark is free. */
-    public static void writeCsv(Path backupFile, Writer output) throws IOException {
+    public void writeBackupCsv(Path backupFile) throws IOException {
         var parts = new BackupParts(backupFile);
         var header = parts.getFile().header();
         writeCsv(
                 new Backup(header.getWatermarkMicros(), parts),
                 header.getSeatCount(),
                 BackupFile.getCatalogSeats(header),
-                header.getRetryWindowMs(),
-                output);
+                header.getRetryWindowMs());
     }
 
     /**
@@ -37,10 +55,10 @@ public final class SeatExport {
      *
      * @throws IOException also if only the snapshot is readable or commands are undetermined, after exporting the rest
      */
-    public static Instant writeSnapshotCsv(ClusterConfig config, Path dataDirectory, Writer output) throws IOException {
+    public Instant writeSnapshotCsv(ClusterConfig config, Path dataDirectory) throws IOException {
         try {
             ReplayedState state = OfflineBackup.replayLogs(config, List.of(dataDirectory), false);
-            Instant time = writeStateCsv(config, state.backup(), output);
+            Instant time = writeStateCsv(config, state.backup());
             if (!state.undeterminedCommands().isEmpty()) {
                 throw new IOException(OfflineBackup.describeOmission("the export", state.undeterminedCommands()));
             }
@@ -53,29 +71,40 @@ public final class SeatExport {
                 damage.addSuppressed(noSnapshot);
                 throw damage;
             }
-            Instant time = writeStateCsv(config, snapshot, output);
+            Instant time = writeStateCsv(config, snapshot);
             throw new IOException("the export lacks the commands after " + time + ": " + damage.getMessage(), damage);
         }
     }
 
-    private static Instant writeStateCsv(ClusterConfig config, Backup state, Writer output) throws IOException {
+    private Instant writeStateCsv(ClusterConfig config, Backup state) throws IOException {
         writeCsv(
                 state,
                 config.getSeatCount(),
                 config.getCatalogSeats(),
-                config.getRetryWindow().toMillis(),
-                output);
+                config.getRetryWindow().toMillis());
         output.flush();
         return Instant.ofEpochMilli(state.watermarkMicros() / 1000);
     }
 
-    private static void writeCsv(Backup state, int seatCount, long catalogSeats, long retryWindowMillis, Writer output)
-            throws IOException {
+    private void writeCsv(Backup state, int seatCount, long catalogSeats, long retryWindowMillis) throws IOException {
         var restored = new Inventory(seatCount, catalogSeats);
         new CommandApplier(restored, retryWindowMillis * 1000).restoreSnapshot(state.parts());
-        SeatInventory inventory = restored.getSeats();
         long watermarkMillis = state.watermarkMicros() / 1000;
+        if (content == Content.SEATS) {
+            writeSeats(restored.getSeats(), watermarkMillis);
+            if (restored.getCatalog().listEventIds().length > 0) {
+                printNotice.accept("These are only the numbered seats; --content catalog prints the events and carts");
+            }
+            return;
+        }
+        var export = new CatalogExport(restored.getCatalog(), watermarkMillis, content == Content.IMPORT, output);
+        export.writeCsv();
+        if (content == Content.IMPORT) {
+            printNotice.accept(export.describeOmissions());
+        }
+    }
 
+    private void writeSeats(SeatInventory inventory, long watermarkMillis) throws IOException {
         output.write("seat,state,owner,expires_at_ms\n");
         for (int seat = 0; seat < inventory.getSeatCount(); seat++) {
             StoredSeat stored = inventory.getStoredSeat(seat);

@@ -1,0 +1,162 @@
+package io.seatlog.server.backup;
+
+import io.seatlog.catalog.CartState;
+import io.seatlog.catalog.CatalogView.CartSummary;
+import io.seatlog.catalog.CatalogView.EventSummary;
+import io.seatlog.catalog.CatalogView.SectionSummary;
+import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.Section;
+import io.seatlog.catalog.state.Catalog;
+import java.io.IOException;
+import java.io.Writer;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Writes a row per section, then one per item of a cart. Equal states give equal text, so two exports can be compared. */
+final class CatalogExport {
+    /** No value needs quotes. */
+    private enum Column {
+        EVENT,
+        SECTION,
+        KIND,
+        CAPACITY,
+        ROW_LENGTH,
+        ROW_LENGTHS,
+        STATE,
+        OPENS_AT,
+        LIMIT_GROUP,
+        TICKET_LIMIT,
+        CART,
+        OWNER,
+        FIRST_SEAT,
+        COUNT,
+        // An import has none of the following.
+        VERSION,
+        EXPIRES_AT_MS,
+        SCANNED,
+        BLOCKED
+    }
+
+    private final Catalog catalog;
+    private final long nowMs;
+    private final boolean isForImport;
+    private final Writer output;
+    private final List<Column> columns;
+    private final Map<Column, Object> row = new EnumMap<>(Column.class);
+    private long closedEventCount;
+    private long heldCartCount;
+    private long scannedCartCount;
+
+    /** @param isForImport writes only what {@code seatlog import} can load */
+    CatalogExport(Catalog catalog, long nowMs, boolean isForImport, Writer output) {
+        this.catalog = catalog;
+        this.nowMs = nowMs;
+        this.isForImport = isForImport;
+        this.output = output;
+        List<Column> allColumns = List.of(Column.values());
+        columns = isForImport ? allColumns.subList(0, Column.VERSION.ordinal()) : allColumns;
+    }
+
+    void writeCsv() throws IOException {
+        columns.forEach(column -> row.put(column, column.name().toLowerCase(Locale.ROOT)));
+        writeRow();
+        for (long eventId : catalog.listEventIds()) {
+            writeEvent(catalog.findEvent(eventId, nowMs).orElseThrow());
+        }
+        for (long owner : catalog.listCartOwners()) {
+            for (CartSummary cart : catalog.listCarts(owner, 0, Integer.MAX_VALUE, nowMs)) {
+                writeCart(owner, cart);
+            }
+        }
+    }
+
+    /** Says what the rows for an import lack. */
+    String describeOmissions() {
+        return String.format(
+                Locale.ROOT,
+                "An import cannot load holds, scans, blocks or cancellations. Held carts omitted: %,d. Scanned carts written"
+                        + " as unscanned: %,d. Events written as closed, since they are cancelled or have blocked seats: %,d",
+                heldCartCount,
+                scannedCartCount,
+                closedEventCount);
+    }
+
+    private void writeEvent(EventSummary event) throws IOException {
+        // Otherwise the import would put those seats on sale.
+        boolean mustStayClosed = isForImport
+                && (event.state() == EventState.CANCELLED
+                        || event.sections().stream().anyMatch(section -> section.blockedCount() > 0));
+        closedEventCount += mustStayClosed ? 1 : 0;
+        if (event.sections().isEmpty() && !isForImport) {
+            putEvent(event, event.state(), 0);
+            writeRow();
+        }
+        for (int index = 0; index < event.sections().size(); index++) {
+            putEvent(event, mustStayClosed ? EventState.CLOSED : event.state(), mustStayClosed ? 0 : event.opensAtMs());
+            putSection(index, event.sections().get(index));
+            writeRow();
+        }
+    }
+
+    private void putEvent(EventSummary event, EventState state, long opensAtMs) {
+        row.put(Column.EVENT, event.eventId());
+        row.put(Column.STATE, state);
+        row.put(Column.OPENS_AT, opensAtMs == 0 ? "" : Instant.ofEpochMilli(opensAtMs));
+        putUnlessZero(Column.LIMIT_GROUP, event.limitGroup());
+        putUnlessZero(Column.TICKET_LIMIT, event.ticketLimit());
+        row.put(Column.VERSION, event.version());
+    }
+
+    private void putSection(int index, SectionSummary summary) {
+        Section layout = summary.layout();
+        row.put(Column.SECTION, index);
+        row.put(Column.KIND, layout.kind());
+        row.put(Column.CAPACITY, layout.capacity());
+        putUnlessZero(Column.ROW_LENGTH, layout.rowLength());
+        row.put(
+                Column.ROW_LENGTHS,
+                layout.rowLengths().stream().map(String::valueOf).collect(Collectors.joining(" ")));
+        putUnlessZero(Column.BLOCKED, summary.blockedCount());
+    }
+
+    private void writeCart(long owner, CartSummary cart) throws IOException {
+        heldCartCount += cart.state() == CartState.HELD ? 1 : 0;
+        scannedCartCount += cart.scannedEvents().isEmpty() ? 0 : 1;
+        for (Item item : cart.items()) {
+            boolean isScanned = cart.scannedEvents().contains(item.event());
+            // A refund leaves the scanned items sold.
+            CartState state = isScanned ? CartState.SOLD : cart.state();
+            if (isForImport && state != CartState.SOLD) {
+                continue;
+            }
+            row.put(Column.EVENT, item.event());
+            row.put(Column.SECTION, item.section());
+            // An import rejects a cart with a state, so it never takes a held one for sold.
+            row.put(Column.STATE, isForImport ? "" : state);
+            row.put(Column.CART, cart.cartId());
+            row.put(Column.OWNER, owner);
+            row.put(Column.FIRST_SEAT, item.hasSeats() ? item.firstSeat() : "");
+            row.put(Column.COUNT, item.count());
+            row.put(Column.VERSION, cart.version());
+            putUnlessZero(Column.EXPIRES_AT_MS, cart.expiresAtMs());
+            row.put(Column.SCANNED, isScanned);
+            writeRow();
+        }
+    }
+
+    private void putUnlessZero(Column column, long value) {
+        row.put(column, value == 0 ? "" : value);
+    }
+
+    private void writeRow() throws IOException {
+        output.write(columns.stream()
+                .map(column -> row.getOrDefault(column, "").toString())
+                .collect(Collectors.joining(",", "", "\n")));
+        row.clear();
+    }
+}
