@@ -198,9 +198,9 @@ public final class CommandApplier {
         return EntryChunks.countEntryBytes(resultBytes) + INDEX_BYTES_PER_ENTRY;
     }
 
-    /** Returns the size of the deduplication table's arrays. Takes one step per 256 ms of the retry window. */
+    /** Returns the size of the table's arrays, plus {@link StateMachine#getExcessBytes}. Takes one step per 256 ms of the window. */
     public long getTableBytes() {
-        return table.getAllocatedBytes();
+        return table.getAllocatedBytes() + stateMachine.getExcessBytes();
     }
 
     /**

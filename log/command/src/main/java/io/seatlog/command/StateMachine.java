@@ -74,6 +74,14 @@ public interface StateMachine {
     }
 
     /**
+     * Returns the heap that the state takes now beyond {@link #getMaxStateBytes}. It counts as part of the deduplication
+     * table, so all replicas refuse commands before both together exceed that table's share.
+     */
+    default long getExcessBytes() {
+        return 0;
+    }
+
+    /**
      * Returns a constant bound on the size of a snapshot's parts. Garbage collectors can take twice the size of a large
      * array, so a bound of 64 KiB or less allows a smaller heap.
      */

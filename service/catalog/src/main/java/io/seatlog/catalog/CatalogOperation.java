@@ -26,4 +26,9 @@ public enum CatalogOperation {
     public boolean isRead() {
         return this == READ_EVENT || this == READ_CART;
     }
+
+    /** Returns whether a successful command can make the catalog take more memory. */
+    public boolean canAddRecords() {
+        return this == HOLD || this == EXCHANGE || this == IMPORT_CARTS || this == CREATE_EVENT || this == BLOCK;
+    }
 }

@@ -9,8 +9,10 @@ import java.util.function.Function;
 
 /** The encodings that commands and results share. Malformed input throws IllegalArgumentException. */
 final class Fields {
-    /** The longest encoding of an item: event, section, first seat and count. */
-    static final int MAX_ITEM_BYTES = 9 + 2 + 3 + 3;
+    static final int MAX_ID_BYTES = 9;
+
+    /** The longest encoding of an item with one seat: event, section, first seat and count. */
+    static final int MAX_SINGLE_SEAT_ITEM_BYTES = MAX_ID_BYTES + 2 + 3 + 1;
 
     private Fields() {}
 

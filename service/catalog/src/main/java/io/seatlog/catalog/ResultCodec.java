@@ -23,8 +23,12 @@ import java.util.List;
  * failure, or a state and one bit per list that is present. A success continues with its time in 6 bytes.
  */
 public final class ResultCodec {
-    /** The longest result: an exchange of two carts with one item per seat. */
-    public static final int MAX_RESULT_BYTES = 32 + 2 * CatalogLimits.MAX_CART_SEATS * Fields.MAX_ITEM_BYTES;
+    /** Bounds a failure, and the fields of a success before its lists. */
+    private static final int MAX_HEADER_BYTES = 32;
+
+    /** The items of a cart with one item per seat, and its scanned events. */
+    private static final int MAX_CART_BYTES = CatalogLimits.MAX_CART_SEATS * Fields.MAX_SINGLE_SEAT_ITEM_BYTES
+            + CatalogLimits.MAX_CART_EVENTS * Fields.MAX_ID_BYTES;
 
     private static final int TYPE_MASK = 0xC0;
     private static final int FAILURE = 0x00;
@@ -46,6 +50,19 @@ public final class ResultCodec {
     /** Returns whether a result that starts with {@code firstByte} is a success. */
     public static boolean isSuccess(int firstByte) {
         return (firstByte & TYPE_MASK) != FAILURE;
+    }
+
+    /** Returns a bound on the result of a command. Its payload does not show the size of an existing cart. */
+    public static int computeMaxResultBytes(CatalogOperation operation, int payloadBytes) {
+        // An item of at least 4 bytes gains at most 2 with its first seat.
+        int newItemBytes = payloadBytes + payloadBytes / 2;
+        return MAX_HEADER_BYTES
+                + switch (operation) {
+                    case HOLD, IMPORT_CARTS -> newItemBytes;
+                    case EXCHANGE -> newItemBytes + MAX_CART_BYTES;
+                    case EXTEND, RELEASE, PURCHASE, REFUND, TRANSFER, SCAN, READ_CART -> MAX_CART_BYTES;
+                    default -> 0;
+                };
     }
 
     /** Appends {@code result} to {@code output}. */

@@ -1,6 +1,7 @@
 package io.seatlog.server;
 
 import com.google.common.collect.Maps;
+import io.seatlog.catalog.state.Catalog;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Epoch;
@@ -10,6 +11,7 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.replica.Replica;
+import io.seatlog.server.catalog.CatalogGate;
 import io.seatlog.server.catalog.ReplicaStateClock;
 import io.seatlog.server.catalog.SalesMetrics;
 import io.seatlog.server.catalog.ViewReader;
@@ -45,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** What a replica serves from its own state, without the log: maps, events, the change feed and the live page. */
 final class ReadSide implements AutoCloseable {
     private final int memberId;
+    private final Catalog catalog;
     private final ExecutionProgress progress;
     private final ChangeFeed feed;
     private final FeedServices feedServices;
@@ -64,12 +67,15 @@ final class ReadSide implements AutoCloseable {
     private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
     private volatile boolean isCopyingFeed = true;
+    private volatile int replicaCount;
 
     /** The epoch for which the feed is connected. Only the sampler uses it. */
     private long epochNumber;
 
     ReadSide(ClusterConfig config, String name, Path dataDirectory, Inventory inventory) {
         memberId = config.getMemberId(name);
+        catalog = inventory.getCatalog();
+        replicaCount = config.getReplicaNames().size();
         progress = new ExecutionProgress(ClusterConfig.MAX_REPLICA_COUNT);
         feed = FeedServices.createFeed(config, dataDirectory);
         feedServices = new FeedServices(
@@ -101,7 +107,7 @@ final class ReadSide implements AutoCloseable {
 
     /** Returns the log through which the front end must submit. */
     CommandLog guardLog(CommandLog log) {
-        return new FeedGate(log, feed);
+        return new CatalogGate(new FeedGate(log, feed), catalog::getUsedExcessBytes, () -> replicaCount);
     }
 
     List<GrpcService> listServices() {
@@ -154,7 +160,8 @@ final class ReadSide implements AutoCloseable {
                     List.copyOf(Maps.filterKeys(replicas, id -> id != memberId).values()), epoch.maxFailures());
         }
         isCopyingFeed = feed.hasObtainableGap();
-        return epoch.members().size();
+        replicaCount = epoch.members().size();
+        return replicaCount;
     }
 
     private void takeSample(CommandLog log, int replicaCount, FrontEnd frontEnd) {

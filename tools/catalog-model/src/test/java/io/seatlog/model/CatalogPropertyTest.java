@@ -222,6 +222,9 @@ class CatalogPropertyTest {
         catalog.setAccessListener(accessedKeys::add);
         var output = new ByteWriter(64);
         catalog.execute(command.moveTo(0), step.timestampMs() * 1000 + 999, output);
+        assertThat(output.getLength())
+                .isLessThanOrEqualTo(
+                        ResultCodec.computeMaxResultBytes(step.command().getOperation(), payload.getLength()));
         CatalogResult result = ResultCodec.readResult(ByteReader.wrap(output.toByteArray()));
         if (!result.equals(step.result()) || !step.keys().containsAll(accessedKeys)) {
             assertThat(result).as("seed %d: %s", seed, step).isEqualTo(step.result());

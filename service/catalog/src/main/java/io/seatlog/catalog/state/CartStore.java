@@ -58,6 +58,11 @@ final class CartStore {
         return (long) Long.BYTES * CellPool.CELL_WORDS * (cells.getUsedCount() + (long) extensions.getUsedCount());
     }
 
+    long getFreeBytes() {
+        return (long) Long.BYTES * CellPool.CELL_WORDS * (cells.getLastSlot() + (long) extensions.getLastSlot())
+                - getUsedBytes();
+    }
+
     Buckets getIdBuckets() {
         return cartsById;
     }

@@ -54,6 +54,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
     private boolean isRestoring;
     private long restoreCount;
+    private volatile long usedExcessBytes;
 
     /** Sizes for metrics. Carts include the released and expired ones that are still retained. */
     public record Totals(long capacitySeats, long reservedSeats, int eventCount, int cartCount) {}
@@ -150,6 +151,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         tables.accessListener = null;
         cleaner.removeRecords(watermarkMicros / 1000);
         tables.accessListener = listener;
+        usedExcessBytes = Math.max(0, getExcessBytes() - tables.carts.store.getFreeBytes());
     }
 
     @Override
@@ -221,9 +223,14 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         return OptionalLong.of(BYTES_PER_SEAT * Math.max(0, eventExecutor.getCapacity() - UNRESERVED_SEATS));
     }
 
-    /** Returns the heap that the carts and the limit counts take, which is most of the catalog's. */
-    public long getCartBytes() {
-        return tables.carts.store.getUsedBytes() + tables.counts.getAllocatedBytes();
+    @Override
+    public long getExcessBytes() {
+        return Math.max(0, tables.getAllocatedBytes() - getMaxStateBytes().orElseThrow());
+    }
+
+    /** Like {@link #getExcessBytes} at the last watermark, without the memory that new carts can reuse. Does not block. */
+    public long getUsedExcessBytes() {
+        return usedExcessBytes;
     }
 
     public synchronized Totals getTotals() {

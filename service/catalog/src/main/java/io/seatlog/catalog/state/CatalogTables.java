@@ -46,6 +46,10 @@ final class CatalogTables {
         return List.of(carts, events, groups, counts);
     }
 
+    long getAllocatedBytes() {
+        return carts.store.getUsedBytes() + carts.store.getFreeBytes() + counts.getAllocatedBytes();
+    }
+
     void reportEventAccess(Event event) {
         if (accessListener != null) {
             accessListener.accept(CatalogKeys.getEventKey(event.getId()));

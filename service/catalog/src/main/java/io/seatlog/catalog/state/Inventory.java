@@ -124,10 +124,15 @@ public final class Inventory implements IncrementalStateMachine {
         }
     }
 
-    /** Also the size of a typical cart's result. Reserving that of the largest cart would admit a hundredth of the commands. */
+    /** Also the size of a typical cart's result. The server reserves {@link ResultCodec#computeMaxResultBytes} in addition. */
     @Override
     public int getMaxResultBytes() {
         return seats.getMaxResultBytes();
+    }
+
+    @Override
+    public long getExcessBytes() {
+        return catalog.getExcessBytes();
     }
 
     @Override

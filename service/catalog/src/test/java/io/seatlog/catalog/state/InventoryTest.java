@@ -30,7 +30,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Encoded commands on the numbered seats and the catalog together. */
 class InventoryTest {
@@ -123,12 +122,6 @@ class InventoryTest {
     }
 
     @Test
-    @ExpectedToFail("Admission reserves the same bytes for each command; see docs/known-issues.md")
-    void admissionReservesTheLargestResult() {
-        assertThat(inventory.getMaxResultBytes()).isGreaterThanOrEqualTo(ResultCodec.MAX_RESULT_BYTES);
-    }
-
-    @Test
     void theLargestCartWorksAndItsResultFits() {
         List<Item> items = new ArrayList<>();
         for (long eventId = Long.MAX_VALUE - CatalogLimits.MAX_CART_EVENTS; eventId < Long.MAX_VALUE; eventId++) {
@@ -142,7 +135,9 @@ class InventoryTest {
         inventory.restoreSnapshot(inventory.captureSnapshot());
         var exchange = new Exchange(1, 1, Item.listEvents(items), 1, "", items.reversed());
         byte[] result = executeBytes(inventory, listKeys(exchange), encodeCommand(exchange));
-        assertThat(result.length).isLessThanOrEqualTo(ResultCodec.MAX_RESULT_BYTES);
+        assertThat(result.length)
+                .isLessThanOrEqualTo(ResultCodec.computeMaxResultBytes(
+                        exchange.getOperation(), encodeCommand(exchange).getLength()));
         assertThat((CartResult) ResultCodec.readResult(ByteReader.wrap(result)))
                 .extracting(CartResult::items, CartResult::freedItems)
                 .containsExactly(items.reversed(), items);

@@ -1,0 +1,150 @@
+package io.seatlog.server.catalog;
+
+import static io.seatlog.command.Outcome.EXECUTED;
+import static io.seatlog.command.Outcome.OVERLOADED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
+import io.seatlog.catalog.CatalogCommand.CreateEvent;
+import io.seatlog.catalog.CatalogCommand.Hold;
+import io.seatlog.catalog.CatalogCommand.Purchase;
+import io.seatlog.catalog.CatalogCommand.ReadCart;
+import io.seatlog.catalog.CatalogCommand.Release;
+import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.Section;
+import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.Batch;
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.BatchReader;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.CommandLog;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
+import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
+import io.seatlog.command.ResultsBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CatalogGateTest {
+    private static final long LIMIT_BYTES = 4 << 20;
+    private static final long EVENT = Long.MAX_VALUE;
+    private static final List<Long> EVENTS = List.of(EVENT);
+
+    private final Inventory inventory = new Inventory(1, 10_000);
+    private final DeferredLog log = new DeferredLog();
+    private final CommandLog gate = new CatalogGate(log, inventory.getCatalog()::getUsedExcessBytes, () -> 1);
+    private long nowMicros = 1_800_000_000_000_000L;
+
+    /** Executes the submitted batches when the test says so. */
+    private final class DeferredLog implements CommandLog {
+        private final List<Runnable> executions = new ArrayList<>();
+        private long resultBytes;
+
+        @Override
+        public void submit(Batch commands, Consumer<Results> listener) {
+            executions.add(() -> {
+                var results = new ResultsBuilder();
+                var reader = new BatchReader().load(commands);
+                for (int index = 0; index < commands.commandCount(); index++) {
+                    ByteWriter output = results.addEntry(index, EXECUTED);
+                    resultBytes -= output.getLength();
+                    inventory.execute(reader.moveTo(index), nowMicros, output);
+                    resultBytes += output.getLength();
+                }
+                listener.accept(results.buildResults());
+            });
+        }
+
+        void executeBatches() {
+            executions.forEach(Runnable::run);
+            executions.clear();
+            inventory.onWatermarkAdvanced(nowMicros - 1);
+        }
+
+        @Override
+        public LogStatus getStatus() {
+            return new LogStatus(
+                    LogStatus.State.SERVING,
+                    List.of(),
+                    Map.of(
+                            Metric.DEDUPLICATION_LIMIT_BYTES,
+                            LIMIT_BYTES,
+                            Metric.DEDUPLICATION_BYTES,
+                            inventory.getExcessBytes()));
+        }
+    }
+
+    /** Returns a view of the outcomes, which are null until they are known. */
+    private List<Outcome> submitCommands(CatalogCommand... commands) {
+        var builder = new BatchBuilder();
+        var payload = new ByteWriter(16);
+        for (CatalogCommand command : commands) {
+            CatalogKeys keys = new CatalogKeys().load(command);
+            CommandCodec.writePayload(payload, command);
+            builder.addCommand(0, 0, keys.getArray(), keys.getCount(), payload);
+        }
+        var outcomes = new Outcome[commands.length];
+        gate.submit(builder.build(), results -> {
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                outcomes[results.getCommandIndex(entry)] = results.getOutcome(entry);
+            }
+        });
+        return Arrays.asList(outcomes);
+    }
+
+    private List<Outcome> executeCommands(CatalogCommand... commands) {
+        List<Outcome> outcomes = submitCommands(commands);
+        log.executeBatches();
+        return outcomes;
+    }
+
+    private static Hold createHold(long cartId, int itemCount) {
+        return new Hold(
+                cartId,
+                1,
+                1_000_000,
+                IntStream.range(0, itemCount)
+                        .mapToObj(_ -> Item.ofCount(EVENT, 0, 1))
+                        .toList());
+    }
+
+    @Test
+    void readsOfALargeCartInFlightFitTheShare() {
+        executeCommands(new CreateEvent(EVENT, List.of(Section.createSeated(1_000, 10))), createHold(1, 256));
+        for (int count = 0; count < 5_000; count++) {
+            submitCommands(new ReadCart(1, 1, EVENTS));
+        }
+        log.executeBatches();
+        assertThat(log.resultBytes).isBetween(LIMIT_BYTES / 8, LIMIT_BYTES);
+        assertThat(executeCommands(new ReadCart(1, 1, EVENTS))).containsExactly(EXECUTED);
+    }
+
+    @Test
+    void releasedCartsThatFillTheShareStopOnlyNewCartsUntilTheyAreDropped() {
+        executeCommands(new CreateEvent(EVENT, List.of(Section.createSeated(1_000, 10))), createHold(1, 1));
+        long cartId = 2;
+        while (executeCommands(createHold(cartId, 1), new Release(cartId, 1, EVENTS, 0))
+                        .getFirst()
+                == EXECUTED) {
+            assertThat(64 * cartId++).isLessThan(LIMIT_BYTES);
+        }
+        assertThat(executeCommands(createHold(cartId, 1), new Purchase(1, 1, EVENTS, 0), new ArchiveEvent(7, 0)))
+                .containsExactly(OVERLOADED, EXECUTED, EXECUTED);
+        assertThat(gate.getStatus().notices()).singleElement().asString().contains("Raise -Xmx");
+        for (int step = 0; step < 100; step++) {
+            nowMicros += 1_000_000;
+            log.executeBatches();
+            inventory.getCatalog().discardChanges();
+        }
+        assertThat(executeCommands(createHold(cartId, 1))).containsExactly(EXECUTED);
+    }
+}
