@@ -74,6 +74,7 @@ export const SHORT_FAULTS = {
     cluster.startReplicas([a, b]);
   },
   'kill-all': killAllReplicas,
+  // One replica gets the whole background load, reaches only two peers, and is killed with one of them.
   async 'recovery-storm'({ cluster, concentrateLoad }, [a, b, c, d, e]) {
     concentrateLoad(a);
     await sleep(1500);
@@ -113,6 +114,7 @@ export const SHORT_FAULTS = {
     // The next fault must not hit a request of that interval.
     await sleep(ANSWER_BOUND_MS - SETTLING_TIME_MS);
   },
+  // Two backups at once: from a connected replica, and from one that hears no peer until 3 s later.
   async 'backup-during-partition'({ cluster, backups }, [a, b, ...others]) {
     await cluster.setFaults([a], { blockedSenders: [b, ...others] });
     await sleep(1500);
@@ -122,6 +124,7 @@ export const SHORT_FAULTS = {
     // The replica that is cut off may refuse, but must not give an incomplete backup.
     backups.push(current, ...(stale ? [stale] : []));
   },
+  // One directory is emptied, while another gets a bit flip in each log segment and snapshot.
   async 'empty-and-corrupt'({ cluster, random }, [a, b]) {
     await cluster.stopReplicas([a, b]);
     await emptyDirectory(cluster.getDataDirectory(a));
@@ -144,6 +147,7 @@ export const SHORT_FAULTS = {
       await cluster.awaitReadiness(3);
     });
   },
+  // A random third of the one-way links is cut, and drawn again every 0.1 to 0.9 s.
   async 'random-cuts'({ cluster, random, intervals }, replicas) {
     await recordInterval(intervals, 'no-quorum', 'random-cuts', replicas, async () => {
       for (let round = 0; round < 14; round++) {
@@ -181,6 +185,7 @@ export const SHORT_FAULTS = {
       await sleep(2500);
     }
   },
+  // The only fault in which a hold may last longer: by the 2.5 s of the quorum's fast clock.
   async 'wrong-clock-and-two-down'({ cluster, random, intervals }, [a, b, c]) {
     await cluster.stopReplicas([b, c]);
     const clockOffsetMs = random.drawItem([HOUR_MS, -HOUR_MS]);
@@ -217,6 +222,7 @@ export const SHORT_FAULTS = {
     await emptyDirectory(cluster.getDataDirectory(e));
     cluster.startReplicas([d, e]);
   },
+  // Three to five clocks step a day ahead and back, and then a day behind and back.
   async 'majority-clock-step'(context, replicas) {
     const { cluster, random } = context;
     const majority = replicas.slice(0, 3 + random.drawInteger(3));

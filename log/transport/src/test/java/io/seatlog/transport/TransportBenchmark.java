@@ -16,7 +16,22 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
-/** Sends consensus-like traffic on every link and reports one-way delays. docs/transport.md lists the properties. */
+/**
+ * Sends consensus-like traffic on every link and reports one-way delays.
+ *
+ * <p>Run it with ZGC, on the class path that {@code mvn test-compile dependency:copy-dependencies} prepares, with these
+ * system properties:
+ *
+ * <ul>
+ *   <li>{@code addresses}: every replica's host:port
+ *   <li>{@code self}: runs only this replica, for separate machines
+ *   <li>{@code credentials}: a directory of PEM files, which {@code generate=true} creates
+ *   <li>{@code rate}, {@code seconds}: the bytes per second on each link, and the duration after the warm-up
+ *   <li>{@code roundTripMillis}, {@code loss}: turn on the emulation
+ *   <li>{@code carrier}: AUTO, TCP or UDP
+ *   <li>{@code bulkWindowMib}: also sends catch-up traffic from replica 0 to replica 1
+ * </ul>
+ */
 final class TransportBenchmark {
     private static final UUID CLUSTER_ID = new UUID(1, 1);
     private static final int BATCHES_PER_SECOND = 750;

@@ -17,7 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class GetCommand extends ClientCommand {
     private static final int MAX_SEAT_COUNT = 1000;
 
-    @Parameters(arity = "1..*", split = ",", paramLabel = "SEAT", description = "Each seat is read separately.")
+    @Parameters(arity = "1..*", split = ",", paramLabel = "SEAT", description = "Up to 1000, each read separately.")
     private List<Integer> seats;
 
     @Override

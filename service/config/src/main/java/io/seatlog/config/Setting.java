@@ -5,7 +5,8 @@ import java.util.Locale;
 
 /**
  * The top-level settings of {@code cluster.toml}: integers, or choices held as their index. A new constant is all that a new setting needs: loading,
- * saving and validation follow from it. Its key is its name in lower case.
+ * saving and validation follow from it. Its key is its name in lower case. One that requires agreement changes the
+ * fingerprint that data directories store, so existing directories then need a migration.
  */
 public enum Setting {
     SEAT_COUNT(3_000_000, 1, 1_000_000_000, true, "Seats are numbered from 0 to seat_count - 1."),

@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 
-/** The faults of a CSV file with the header {@code offset_ms,action,target,value}. See docs/cli.md. */
+/** The faults of a CSV file with the header {@code offset_ms,action,target,value}. See docs/bench.md. */
 public final class FaultSchedule {
     private static final List<String> COLUMNS = List.of("offset_ms", "action", "target", "value");
     private static final int OFFSET = 0;

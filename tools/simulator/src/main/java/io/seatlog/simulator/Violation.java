@@ -8,9 +8,12 @@ final class Violation extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     enum Property {
+        /** Like VISIBILITY, over every decision that a replica syncs, sends or executes, and all that a quorum accepts. */
         AGREEMENT,
         VISIBILITY,
+        /** Each proposal honors every lease of its coordinator. */
         LEASE,
+        /** One order per key and per request ID, across replicas, restarts and snapshots. */
         EXECUTION_ORDER,
         SEQUENTIAL_REPLAY,
         HOLD_DURATION,
@@ -18,13 +21,19 @@ final class Violation extends RuntimeException {
         CATALOG_INVARIANT,
         KEY_ACCESS,
         REAL_TIME_ORDER,
+        /** Each result that a client gets comes from an execution. */
         ACKNOWLEDGMENT,
+        /** No refused attempt executes. */
         REFUSAL,
+        /** A running replica reports each command exactly once. */
         SINGLE_REPORT,
+        /** A replica never votes with a disk that was rolled back. */
         ROLLBACK_DETECTION,
         REJOIN,
         CLUSTER_TIME,
+        /** The time limits after each healing. It is stricter than the promise, since it also counts refusals. */
         PROGRESS,
+        /** Every replica ends with every committed command, and with the model's state. */
         CONVERGENCE,
         RESULT_COMPARISON,
         BOUNDED_STATE,

@@ -9,7 +9,31 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The result of a run. The component names are the JSON keys, which docs/bench.md defines and scripts rely on. */
+/**
+ * The result of a run. The component names are the JSON keys, on which scripts rely.
+ *
+ * @param drawnFaults the random schedule, as the text of a fault file
+ * @param durationSeconds the scheduled duration, or up to 1 s before the last execution if that is later
+ * @param offered the requests after the warm-up: the sum of executed, refused, unknown and invalid
+ * @param retried the requests that were sent more than once
+ * @param attempts all transmissions
+ * @param fastPathRatio from the replicas' counters, summed across restarts
+ * @param latencyMs of the executed requests, rounded up by at most 0.1%
+ * @param outsideHotEventLatencyMs only for the workload {@code platform}
+ * @param worstSecondP99Ms the highest p99 in the timeline
+ * @param slowestAnswerMs the longest time to any final status, including refused and unknown
+ * @param disturbanceEndSeconds the last row of the fault file, or the end of the overload
+ * @param openConnections the direct connections that are open at the end
+ * @param disconnectedReaders the connections of the non-reading client that the replica has closed
+ * @param submitDelayMs the generator's share of the latency: per batch, from its first scheduled time to its flush
+ * @param faultedRegions the replicas that a fault other than {@code cut} names
+ * @param otherRegions all other regions together; null if a fault names none or all
+ * @param afterHeal the requests that were scheduled after the last {@code heal}
+ * @param peakRssMib of the largest replica; like {@code replicaCpuSeconds}, 0 for replicas on other machines
+ * @param generatorCpuSeconds during the load, checker included
+ * @param timeline by the second in which replies arrived
+ * @param scheduledTimeline by the second in which requests were scheduled
+ */
 public record BenchReport(
         String workload,
         long seed,

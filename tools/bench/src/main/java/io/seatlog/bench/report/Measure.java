@@ -8,7 +8,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** What a {@link Requirement} can limit. docs/bench.md defines each. */
+/** What a {@link Requirement} can limit. Those without a comment are as in {@link BenchReport}. */
 public enum Measure {
     P99_MS,
     HOLD_P99_MS,
@@ -16,21 +16,30 @@ public enum Measure {
     WORST_SECOND_P99_MS,
     SLOWEST_ANSWER_MS,
     SLOWEST_ANSWER_AFTER_HEAL_MS,
+    /** Omits the requests that were scheduled during the outage or in the 5 s before it. */
     SLOWEST_ANSWER_WITH_QUORUM_MS,
     SLOWEST_REFUSAL_MS,
+    /** Refused, unknown or invalid. */
     UNEXECUTED_COMMANDS,
+    /** Neither executed nor refused. */
     UNKNOWN_COMMANDS,
     UNKNOWN_COMMANDS_WITH_QUORUM,
+    /** In a burst that ends before a kill, these are the requests that the killed replica has acknowledged. */
     EXECUTED_WITHOUT_RETRY,
     EXECUTED_PER_SECOND,
     ATTEMPTS,
+    /** From the disturbance's end to that of the last second with a refusal, an unknown outcome or a high p99. */
     SETTLING_MS,
+    /** From the disturbance's end to that of the last second that executed less than half of the offered rate. */
     EXECUTING_AGAIN_MS,
     SERVING_AGAIN_MS,
     DECIDED_AFTER_KILL_MS,
+    /** The most commands that one replica has learned from recovery ballots. */
     RECOVERED_COMMANDS,
     PEAK_RSS_MIB,
+    /** The most memory that any replica used for instances. */
     PEAK_RETAINED_MIB,
+    /** Like the other growths: the median of the run's last third, less that of its middle third. */
     RSS_GROWTH_MIB,
     DISK_GROWTH_MIB,
     LAG_GROWTH_MS,
