@@ -65,6 +65,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Peer transport on a lossy network](peer-transport.md)
 - [One pipeline for the server and the simulator](pipeline.md)
 - [Planted bugs in the core](planted-bugs.md)
+- [Runs of the promise check](promise-check-runs.md)
 - [The comparison with Raft](raft-comparison.md)
 - [Read replicas](read-replicas.md)
 - [A restart under load, and the first failure](readiness.md)

@@ -31,3 +31,8 @@ round trip of 283 us at p50 and 980 us at p99, and a one-byte socket echo with o
 The client's own share of the p99 has not been separated from the server's and the scheduler's.
 
 Not tried: decoding `ResultBatch` into reusable arrays, which is the likely source of most of the remaining allocation.
+
+## A slow server
+
+In release 0.1.0, with 800,000 commands/s and a server in the same process that answered after 1 s, three runs took 0.29 to 0.31 cores. The round trip less that delay had
+a p50 of 0.98 to 1.04 ms and a p99 of 2.3 to 2.8 ms. That is `ClientBenchmark` with the arguments `800000 1000 1000` and `-Xms2g -Xmx2g`, on a busy 32-core AMD EPYC machine.

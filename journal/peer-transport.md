@@ -88,3 +88,27 @@ Times are in µs for one repair symbol, with a fifth of the source symbols short
 | Longs, in 30 buckets by the coefficient's nibbles | 32.2 | 6.8 |
 
 The thread then used 49 to 62%. [catch-up.md](catch-up.md#the-rate-of-bulk) has the later changes to the rate control of `BULK`.
+
+## Release 0.3.0
+
+Each link carries 2.5 MB/s in 1,500 messages a second, half of 100-200 bytes and half of 2-100 KB, at a 250 ms round
+trip. Delays are in milliseconds above the link's own. The real figures are the worst of all runs of 30-60 s between two
+4-core AMD EPYC virtual machines with TLS at an MTU of 1500. Their tunneled network adds noise, and its speed varies.
+The emulated figures are one run of 30 s without TLS on a busy 32-core AMD EPYC.
+
+| Packet loss | Real p99 | Real p99.9 | Emulated p99 | Emulated p99.9 | Real bytes per message byte |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 5.4 | 12.5 | 0.6 | 2.1 | 1.3 |
+| 0.1% | 4.9 | 12.4 | 0.7 | 3.3 | 1.3 |
+| 1% | 6.4 | 9.6 | 2.5 | 5.1 | 1.3 |
+| 5% | 5.6 | 9.5 | 3.3 | 6.8 | 1.5 |
+| 1%, with 10 ms jitter, 2% reordering and 1% duplication | 11.4 | 17.2 | | | 1.3 |
+
+- At 6.25 MB/s the real p99 stays under 8 ms at each of these loss ratios. At 25 MB/s it is usually 300-600 ms on that
+  network.
+- A snapshot transfer averages 30-45 MB/s there.
+- In simulation, 1% loss in bursts of 5, 10 and 20 packets gives a p99 of 10, 11 and 13 ms, and a p99.9 of 16, 29 and 307 ms.
+- While `BULK` saturates a simulated path of 10 or 30 MB/s, the `CONSENSUS` p99 there is 40 ms with a 30 ms buffer, and 80-175 ms with a 250 ms buffer.
+- On loopback with TCP (32-core AMD EPYC), five replicas with 25 MB/s on all 20 links use 2.4-2.6 cores in total, and 2.8 with
+  TLS. `BULK` reaches 268 MB/s, the limit of a 64 MiB window. Heartbeats alone cost a replica 2% of a core, and 3.5%
+  with UDP and TLS.

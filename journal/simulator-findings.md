@@ -174,3 +174,9 @@ The slowest seeds that remain restart with a cluster time that is up to 3 s behi
 | From 1,100,001 | 0 | |
 | From 1,200,001, with the admission controller | 4 | In 1227806 and 1278302, late packets of dead replicas kept arriving while routes failed. Every copy of their last link report counted as current; now only a later one does. Two were errors of the checks: a joined retry is answered while it is still in flight (1297664), and a replayed log had no room for one new instance (1256059). |
 | From 1,400,001 | 0 | |
+
+## The sweep of 0.4.0
+
+Two of 48,000 seeds failed. [One](store-exceeds-simulated-bound.md) showed a bug that is fixed, and [one](late-progress-after-restart-with-wrong-clocks.md) that `PROGRESS` is stricter than the promise.
+A few thousand seeds reach 17 of the 18 recovery branches. The margin of `PROGRESS` is small because, with round trips of 250 ms and replicas that fail several times a second,
+a command and its retry can each wait for a recovery or a snapshot.

@@ -6,7 +6,7 @@ used. After the upgrade, with five correct clocks, all holds had expired and eve
 **Cause.** The highest limit, less 3 s, counted as a time that the cluster had reached. A limit is only a permission.
 
 **Fix.** The log stores the time that a majority has reported, apart from the limits. The limits of earlier releases become one
-[inherited limit](../docs/protocol.md#inherited-limits). A rejoin would still have to wait for it, so all replicas report what they have
+[inherited limit](../docs/protocol.md#lost-disks). A rejoin would still have to wait for it, so all replicas report what they have
 records of, and only that must be decided.
 
 **Cost.** A new log record, which earlier releases cannot read. While an inherited limit is ahead, a rejoin needs all replicas, until all
