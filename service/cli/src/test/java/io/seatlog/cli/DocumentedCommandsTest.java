@@ -55,7 +55,16 @@ class DocumentedCommandsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"../README.md", "cli.md", "deployment.md", "feed.md", "membership.md", "operations.md"})
+    @ValueSource(
+            strings = {
+                "../README.md",
+                "bench.md",
+                "cli.md",
+                "deployment.md",
+                "feed.md",
+                "membership.md",
+                "operations.md"
+            })
     void commandLinesHaveValidOptions(String page) throws IOException {
         List<String> commandLines = COMMAND_LINE
                 .matcher(String.join("", Manual.readBlocks(page, "sh|console")))
@@ -79,7 +88,7 @@ class DocumentedCommandsTest {
                             .security())
                     .isPresent();
         }
-        for (String block : Manual.readTestedBlocks("cli.md", "csv")) {
+        for (String block : Manual.readTestedBlocks("bench.md", "csv")) {
             assertThat(FaultSchedule.parse(block).getFaults())
                     .hasSize((int) block.lines().count() - 1);
         }
