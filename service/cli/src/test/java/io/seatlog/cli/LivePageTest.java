@@ -110,11 +110,12 @@ class LivePageTest {
         String fetchScript = """
                 <script>
                 const responses = [
-                  Response.json({name: "a", state: "SERVING", seatCount: 4,
+                  Response.json({name: "a", state: "SERVING", seatCount: 4, events: [],
                     regions: [{name: "a", suspected: false}, {name: "b", suspected: false}],
                     samples: [[7, 7], null, [7, 7]].map((commandsPerSecond, index) =>
                       ({timeMs: 1000 * index, commandsPerSecond, p50Ms: null, p99Ms: null}))}),
-                  new Response(new Uint8Array(1), {headers: {"seatlog-staleness-ms": "100"}})];
+                  new Response(new Uint8Array(1), {headers: {"seatlog-staleness-ms": "100"}}),
+                  Response.json({readers: [{name: "<i>", address: "r:1", state: "SERVING", stalenessMs: 9, source: "a"}]})];
                 responses.forEach((response) => response.headers.set("seatlog-response", "1"));
                 // A proxy's error is not the replica's answer.
                 responses.push(Response.json({error: "upstream timeout"}, {status: 504}));
@@ -138,8 +139,8 @@ class LivePageTest {
         try {
             assertThat(loadPage(
                             URI.create("http://127.0.0.1:" + server.getAddress().getPort() + "/index.html"), 3800))
-                    .contains("id=\"free-count\">4<", ">This replica does not answer<", ">Unknown<")
-                    .doesNotContain(">Reachable<", ">Serving<", "id=\"throughput\">14<")
+                    .contains("id=\"free-count\">4<", ">This replica does not answer<", ">Unknown<", ">&lt;i&gt;<")
+                    .doesNotContain(">Reachable<", ">Serving<", "id=\"throughput\">14<", "9 ms old")
                     .containsPattern("as of [2-9][.\\d]* s ago");
         } finally {
             server.stop(0);
@@ -162,6 +163,8 @@ class LivePageTest {
                     "id=\"held-count\">20<",
                     "id=\"free-count\">40<",
                     ">Live<",
+                    "epoch 1 · cluster version 1<",
+                    ">member 0 · " + cluster.createUri("/").getAuthority() + "<",
                     ">Serving<",
                     ">Reachable<",
                     ">Unreachable<");
@@ -182,10 +185,16 @@ class LivePageTest {
                 catalog.holdCart(1, 1, Duration.ofHours(1), selectBest(7, 1, 30))
                         .join()
                         .requireSuccess();
+                catalog.createEvent(8, createGeneralSection(5)).join().requireSuccess();
             }
+            waitForPage(cluster.createUri("/?event=8"), ">Event 8: open<", "id=\"free-count\">5<");
             waitForPage(
-                    cluster.createUri("/?event=7"),
+                    cluster.createUri("/?event="), ">Numbered seats</span>", "id=\"sold-count\">40<", ">Event 8</b>");
+            waitForPage(
+                    cluster.createUri("/"),
                     ">Event 7: open<",
+                    "/?event=8\"",
+                    ">Open · 0% of 100 sold<",
                     "id=\"held-count\">30<",
                     "id=\"free-count\">60<");
             assertThat(countPixels(HELD_COLOR)).isGreaterThan(3000);

@@ -30,6 +30,7 @@ import io.seatlog.server.map.SeatMapRoute;
 import io.seatlog.server.map.SeatMapService;
 import io.seatlog.server.membership.MemberDirectory;
 import io.seatlog.server.metrics.MetricsExporter;
+import io.seatlog.server.page.BusyEvents;
 import io.seatlog.server.page.Overview;
 import io.seatlog.server.page.PageFiles;
 import java.nio.file.Path;
@@ -56,6 +57,7 @@ final class ReadSide implements AutoCloseable {
     private final ViewReader catalogReader;
     private final SalesMetrics salesMetrics;
     private final Overview overview;
+    private final BusyEvents busyEvents = new BusyEvents();
     private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("overview-sampler").factory());
     /** The ports open before {@link #startSampling}, and until then the replica may be in any state. */
@@ -98,11 +100,13 @@ final class ReadSide implements AutoCloseable {
                         progress::getWatermarkMicros,
                         () -> readClusterMicros.getAsLong()));
         salesMetrics = new SalesMetrics(memberId, System.currentTimeMillis() * 1000);
-        overview = new Overview(name, config.getReplicaNames(), config.getSeatCount());
+        overview = new Overview(name, config.getReplicasById(), config.getSeatCount());
     }
 
     ExecutionListener getListener() {
-        return ExecutionListener.combineListeners(ExecutionListener.combineListeners(progress, feed), salesMetrics);
+        return ExecutionListener.combineListeners(
+                ExecutionListener.combineListeners(progress, feed),
+                ExecutionListener.combineListeners(salesMetrics, busyEvents));
     }
 
     /** Returns the log through which the front end must submit. */
@@ -153,9 +157,7 @@ final class ReadSide implements AutoCloseable {
         if (epoch.number() != epochNumber && epoch.hasMember(memberId)) {
             epochNumber = epoch.number();
             SortedMap<Integer, ReplicaConfig> replicas = members.getReplicas(epoch);
-            if (epochNumber != Epoch.FIRST_NUMBER) {
-                overview.setMembers(Maps.transformValues(replicas, ReplicaConfig::name));
-            }
+            overview.setEpoch(epochNumber, epoch.clusterVersion(), replicas);
             feedPeers.connectPeers(
                     List.copyOf(Maps.filterKeys(replicas, id -> id != memberId).values()), epoch.maxFailures());
         }
@@ -176,7 +178,8 @@ final class ReadSide implements AutoCloseable {
                 IntStream.range(0, replicaCount)
                         .mapToObj(progress::getCommandCount)
                         .toList(),
-                frontEnd.collectExecutedLatencies());
+                frontEnd.collectExecutedLatencies(),
+                busyEvents.endInterval());
         overview.addReading(reading);
     }
 

@@ -1,9 +1,11 @@
 package io.seatlog.server.page;
 
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
+import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.http.CachePolicy;
@@ -14,7 +16,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,7 @@ public final class Overview {
     static final int MAX_SAMPLE_COUNT = 120;
 
     /**
-     * Totals since the start of the process.
+     * Totals since the start of the process, and the busiest events since the previous reading.
      *
      * @param commandCounts executed commands, by coordinator
      * @param latencies of the executed commands that clients sent to this replica
@@ -36,10 +37,17 @@ public final class Overview {
             long monotonicNanos,
             LogStatus status,
             List<Long> commandCounts,
-            ClassicHistogramBuckets latencies) {}
+            ClassicHistogramBuckets latencies,
+            List<BusyEvents.Event> events) {}
 
     /** @param suspected null if unknown, since a replica without a quorum starts no suspicion */
-    record Region(String name, @Nullable Boolean suspected) {}
+    record Region(
+            int id, String name, String address, @Nullable Boolean suspected) {}
+
+    /** @param eventId a string, since JavaScript would round a large number */
+    record Event(String eventId, @Nullable Long commandsPerSecond) {}
+
+    record EpochSummary(long number, int clusterVersion) {}
 
     /** The interval between two readings. A quantile or ratio is null if this replica executed no client's command. The rates are null if it did not keep up with the cluster. */
     record Sample(
@@ -49,29 +57,39 @@ public final class Overview {
             @Nullable Long p99Ms,
             @Nullable Double fastPathRatio) {}
 
-    record Document(String name, LogStatus.State state, int seatCount, List<Region> regions, List<Sample> samples) {}
+    /** @param epoch null until this replica knows that it is a member */
+    record Document(
+            String name,
+            LogStatus.State state,
+            int seatCount,
+            @Nullable EpochSummary epoch,
+            List<Region> regions,
+            List<Event> events,
+            List<Sample> samples) {}
 
     private static final long MAX_CURRENT_LAG_MICROS = 1_000_000;
 
     private final String name;
     private final int seatCount;
     private final Queue<Sample> samples = new ArrayDeque<>();
-    private SortedMap<Integer, String> namesById = new TreeMap<>();
+    private SortedMap<Integer, ReplicaConfig> membersById;
+    private @Nullable EpochSummary epoch;
     private @Nullable Reading previous;
     private volatile Document document;
     private @Nullable Document renderedDocument;
     private ByteString json = ByteString.EMPTY;
 
-    public Overview(String name, List<String> replicaNames, int seatCount) {
+    public Overview(String name, SortedMap<Integer, ReplicaConfig> membersById, int seatCount) {
         this.name = name;
-        replicaNames.forEach(replicaName -> namesById.put(namesById.size(), replicaName));
+        this.membersById = membersById;
         this.seatCount = seatCount;
-        document = createDocument(LogStatus.State.STARTING, List.of());
+        document = createDocument(LogStatus.State.STARTING, List.of(), List.of());
     }
 
     /** Drops the samples, whose rates are by index. Call it from the thread that adds readings. */
-    public void setMembers(SortedMap<Integer, String> newNamesById) {
-        namesById = new TreeMap<>(newNamesById);
+    public void setEpoch(long number, int clusterVersion, SortedMap<Integer, ReplicaConfig> newMembersById) {
+        epoch = new EpochSummary(number, clusterVersion);
+        membersById = newMembersById;
         samples.clear();
         previous = null;
     }
@@ -84,19 +102,34 @@ public final class Overview {
                 samples.remove();
             }
         }
+        List<Event> events = reading.events().stream()
+                .map(event -> new Event(Long.toString(event.id()), computeRate(event, reading)))
+                .toList();
         previous = reading;
-        document = createDocument(reading.status().state(), reading.status().suspectedReplicas());
+        document = createDocument(reading.status().state(), reading.status().suspectedReplicas(), events);
     }
 
-    private Document createDocument(LogStatus.State state, List<Integer> suspectedReplicas) {
-        List<Region> regions = namesById.entrySet().stream()
+    private @Nullable Long computeRate(BusyEvents.Event event, Reading end) {
+        return previous != null && isCurrent(previous.status()) && isCurrent(end.status())
+                ? Long.valueOf(
+                        Math.round(event.commandCount() * 1e9 / (end.monotonicNanos() - previous.monotonicNanos())))
+                : null;
+    }
+
+    private Document createDocument(LogStatus.State state, List<Integer> suspectedReplicas, List<Event> events) {
+        List<Region> regions = membersById.entrySet().stream()
                 .map(member -> new Region(
-                        member.getValue(),
+                        member.getKey(),
+                        member.getValue().name(),
+                        HostAndPort.fromParts(
+                                        member.getValue().host(),
+                                        member.getValue().httpPort())
+                                .toString(),
                         suspectedReplicas.contains(member.getKey())
                                 ? Boolean.TRUE
                                 : state.isServing() ? Boolean.FALSE : null))
                 .toList();
-        return new Document(name, state, seatCount, regions, List.copyOf(samples));
+        return new Document(name, state, seatCount, epoch, regions, events, List.copyOf(samples));
     }
 
     private static Sample computeSample(Reading start, Reading end) {

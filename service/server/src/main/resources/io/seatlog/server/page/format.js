@@ -1,4 +1,4 @@
-// Number formats and colors that the parts of the page share.
+// Formats, colors and templates that the parts of the page share.
 
 const REGION_COLORS = ["#4cc9f0", "#5b8cff", "#b892ff", "#3ddc97", "#f4a261", "#e9d758", "#f28ab2", "#9ad1a5", "#c0c7dd"];
 
@@ -8,6 +8,14 @@ export const formatPercent = new Intl.NumberFormat("en-US", { style: "percent", 
 
 export function formatMillis(millis) {
   return millis < 1000 ? `${millis} ms` : `${formatCompact(millis / 1000)} s`;
+}
+
+export function formatState(state) {
+  return state[0] + state.slice(1).toLowerCase().replace("_", " ");
+}
+
+export function cloneTemplate(id) {
+  return document.getElementById(id).content.firstElementChild.cloneNode(true);
 }
 
 export function getRegionColor(index) {

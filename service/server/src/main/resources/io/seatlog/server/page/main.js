@@ -1,8 +1,9 @@
 // Polls the replica that served the page, and renders its answers.
 
 import { drawChart } from "./chart.js";
+import { renderEvents } from "./events.js";
 import { formatCompact, formatCount, formatMillis, formatPercent, getRegionColor, getThemeColor } from "./format.js";
-import { renderRegions } from "./regions.js";
+import { renderReaders, renderRegions } from "./regions.js";
 import { describeDots, drawStadium, summarizeSeats, summarizeSections } from "./stadium.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -12,10 +13,13 @@ const MAX_NORMAL_STALENESS_MS = 3000;
 const MAX_RESPONSE_DELAY_MS = 1500;
 const STATUS_INTERVAL_MS = 500;
 
-const eventId = new URLSearchParams(location.search).get("event");
 const getElement = (id) => document.getElementById(id);
+// Empty for the numbered seats. Without the parameter, it becomes the first event that is the busiest.
+let eventId = new URLSearchParams(location.search).get("event");
 let overview = null;
 let seats = null;
+let readers = [];
+let areReadersCurrent = false;
 let isAnswering = true;
 let overviewError = null;
 let seatsError = null;
@@ -73,12 +77,14 @@ function computeAsOfMs(requestMs, response) {
 }
 
 function renderOverview() {
-  const { samples, regions } = overview;
+  const { samples, regions, epoch } = overview;
   const timesMs = samples.map((sample) => sample.timeMs);
   const latest = isAnswering ? samples.at(-1) : null;
   document.title = `seatlog · ${overview.name}`;
   setText("replica-name", overview.name);
+  setText("epoch", epoch ? `· epoch ${epoch.number} · cluster version ${epoch.clusterVersion}` : "");
   renderRegions(overview, isAnswering);
+  renderReaders(readers, isAnswering && areReadersCurrent);
 
   const sumRates = (sample, regionCount) =>
     sample.commandsPerSecond?.slice(0, regionCount).reduce((a, b) => a + b) ?? null;
@@ -140,7 +146,8 @@ async function refreshOverview() {
     const isFirstResponse = !overview;
     overview = await (await fetchPath("v1/overview")).json();
     overviewError = null;
-    if (isFirstResponse) pollReplica(refreshSeats);
+    eventId ??= overview.events[0]?.eventId ?? null;
+    if (isFirstResponse) [refreshSeats, refreshEvents, refreshReaders].forEach(pollReplica);
   } catch (error) {
     overviewError = error;
   }
@@ -150,13 +157,33 @@ async function refreshOverview() {
 
 async function refreshSeats() {
   try {
-    seats = await (eventId === null ? fetchSeats(overview.seatCount) : fetchEvent());
+    seats = await (eventId ? fetchEvent() : fetchSeats(overview.seatCount));
     seatsError = null;
     renderSeats();
   } catch (error) {
     seatsError = error;
   }
   renderStatus();
+}
+
+/** Omits the IDs that only failed commands have named. */
+async function refreshEvents() {
+  const fetchCounts = (event) =>
+    fetchPath(`v1/events/${event.eventId}`).then(
+      async (response) => [{ ...(await response.json()), ...event }],
+      (error) => (error.status === 404 ? [] : [{ ...event, state: "UNKNOWN" }]),
+    );
+  renderEvents((await Promise.all(overview.events.map(fetchCounts))).flat(), eventId);
+}
+
+async function refreshReaders() {
+  try {
+    ({ readers } = await (await fetchPath("v1/readers")).json());
+    areReadersCurrent = true;
+  } catch {
+    areReadersCurrent = false;
+  }
+  renderReaders(readers, isAnswering && areReadersCurrent);
 }
 
 async function pollReplica(refreshPart) {

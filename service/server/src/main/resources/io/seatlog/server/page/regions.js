@@ -1,6 +1,6 @@
-// One card per region. Names come from the configuration, so they are only ever set as text.
+// One card per member and per reader. Their names are others' input, so they are only ever set as text.
 
-import { formatCount, getRegionColor } from "./format.js";
+import { cloneTemplate, formatCount, formatMillis, formatState, getRegionColor } from "./format.js";
 
 const UNKNOWN_HEALTH = ["Unknown", "warning"];
 
@@ -10,21 +10,40 @@ function describeHealth(overview, region) {
     if (region.suspected === null) return UNKNOWN_HEALTH;
     return region.suspected ? ["Unreachable", "bad"] : ["Reachable", "good"];
   }
-  const label = overview.state[0] + overview.state.slice(1).toLowerCase().replace("_", " ");
-  return [label, { SERVING: "good", NO_QUORUM: "bad" }[overview.state] ?? "warning"];
+  return describeState(overview.state);
+}
+
+function describeState(state) {
+  return [formatState(state), { SERVING: "good", NO_QUORUM: "bad" }[state] ?? "warning"];
+}
+
+function setBadge(card, [label, healthClass]) {
+  card.querySelector(".badge").textContent = label;
+  card.querySelector(".badge").classList.add(healthClass);
 }
 
 export function renderRegions(overview, isCurrent) {
   const rates = isCurrent && overview.samples.at(-1)?.commandsPerSecond;
   const cards = overview.regions.map((region, index) => {
-    const card = document.getElementById("region-template").content.firstElementChild.cloneNode(true);
-    const [label, healthClass] = isCurrent ? describeHealth(overview, region) : UNKNOWN_HEALTH;
+    const card = cloneTemplate("region-template");
+    setBadge(card, isCurrent ? describeHealth(overview, region) : UNKNOWN_HEALTH);
     card.style.setProperty("--key", getRegionColor(index));
     card.querySelector("h2").textContent = region.name;
-    card.querySelector(".badge").textContent = label;
-    card.querySelector(".badge").classList.add(healthClass);
+    card.querySelector("small").textContent = `member ${region.id} · ${region.address}`;
     card.querySelector("b").textContent = rates ? formatCount(rates[index]) : "–";
     return card;
   });
   document.getElementById("regions").replaceChildren(...cards);
+}
+
+export function renderReaders(readers, isCurrent) {
+  const cards = readers.map(({ name, address, state, stalenessMs, source }) => {
+    const card = cloneTemplate("reader-template");
+    setBadge(card, isCurrent ? describeState(state) : UNKNOWN_HEALTH);
+    card.querySelector("h2").textContent = name;
+    const progress = isCurrent && state !== "STARTING" ? ` · ${formatMillis(stalenessMs)} old, from ${source}` : "";
+    card.querySelector("small").textContent = `reader · ${address}${progress}`;
+    return card;
+  });
+  document.getElementById("readers").replaceChildren(...cards);
 }

@@ -1,0 +1,29 @@
+// The list of the busiest events. A row keeps its element, so that an update interrupts no click and no focus.
+
+import { cloneTemplate, formatCompact, formatCount, formatPercent, formatState } from "./format.js";
+
+function renderRow(row, { eventId, commandsPerSecond, state, sections = [] }, selectedId) {
+  const sumSections = (field) => sections.reduce((sum, section) => sum + section[field], 0);
+  const capacity = sumSections("capacity");
+  const getShare = (field) => sumSections(field) / (capacity || 1);
+  const link = row.querySelector("a");
+  link.search = new URLSearchParams({ event: eventId });
+  link.ariaCurrent = eventId === selectedId;
+  row.querySelector("b").textContent = `Event ${eventId}`;
+  row.querySelector(".rate").textContent = commandsPerSecond ? `${formatCompact(commandsPerSecond)}/s` : "";
+  row.querySelector(".sold").style.width = `${100 * getShare("sold")}%`;
+  row.querySelector(".held").style.width = `${100 * getShare("held")}%`;
+  const sales = capacity ? ` · ${formatPercent(getShare("sold"))} of ${formatCount(capacity)} sold` : "";
+  row.querySelector("small").textContent = formatState(state) + sales;
+}
+
+export function renderEvents(events, selectedId) {
+  const list = document.getElementById("events");
+  events.forEach((event, index) =>
+    renderRow(list.children[index] ?? list.appendChild(cloneTemplate("event-template")), event, selectedId),
+  );
+  [...list.children].slice(events.length).forEach((row) => row.remove());
+  document.getElementById("events-caption").textContent = events.length
+    ? "Commands per second, from a sample."
+    : "No event has had a command since this replica started.";
+}
