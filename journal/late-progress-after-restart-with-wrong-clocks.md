@@ -15,4 +15,11 @@ needed the other five. Four of those restarted at once: three with clocks 29 min
 **Result.** No answer was wrong, and no promise was broken: the slowest attempt of that request took 2.6 s. `PROGRESS` is stricter than the promise, since it counts the refusals
 and both requests against one limit. Neither the protocol nor the check was changed. That a wrong majority sets the time at a start is a documented limit.
 
-**Test.** `WrongClockRestartTest` scripts the restart and the lost messages on a bare quorum, and requires the answer within 5 s.
+**Test.** The seed has another schedule now, so `WrongClockRestartTest` scripts it. The first script had five replicas and limited only each attempt, so it
+passed where the seed had failed. It now also restarts five of eight replicas, stalls one for 0.9 s, and applies the deadline of `PROGRESS`:
+
+| Clocks of the five | One-way delay | Time to the last member's first command, over 39 or 48 stalls |
+|---|---|---|
+| Four fast, one correct | 45 to 125 ms | 2.3 to 4.2 s. Cluster time stays correct, whether or not that replica restarts, so no request expires. |
+| All fast | 45 to 125 ms | 3.1 to 4.5 s |
+| All fast | 50 ms more, as for a relayed route | 4.5 to 5.3 s, each with a Nop. One of the 14 schedules over 5 s is the expected failure. |
