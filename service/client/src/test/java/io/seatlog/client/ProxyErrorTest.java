@@ -76,6 +76,30 @@ class ProxyErrorTest {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"INVALID_ARGUMENT", "UNAUTHENTICATED", "PERMISSION_DENIED", "UNIMPLEMENTED"})
+    void readContinuesAtTheNextReplica(Status.Code code) throws Exception {
+        Server proxy = startProxy(code);
+        try (var next = new ScriptedReplica()) {
+            next.ready = false;
+            var options = new ClientOptions(List.of(new Endpoint("127.0.0.1", proxy.getPort()), next.getEndpoint()))
+                    .withRequestTimeout(Duration.ofSeconds(20))
+                    .withMaxAttempts(100);
+            try (var client = new SeatClient(options)) {
+                var seatMap = client.getSeatMap(0, 8);
+                while (failedCallCount.get() == 0) {
+                    Thread.sleep(5);
+                }
+                next.ready = true;
+
+                assertThat(seatMap.join().getSeatCount()).isEqualTo(8);
+                assertThat(next.mapRequestCount).hasPositiveValue();
+            }
+        } finally {
+            proxy.shutdownNow();
+        }
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"INVALID_ARGUMENT", "OUT_OF_RANGE", "UNAUTHENTICATED"})
     void feedKeepsItsCursorAndRetries(Status.Code code) throws Exception {
         Server proxy = startProxy(code);
