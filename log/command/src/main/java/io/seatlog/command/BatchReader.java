@@ -21,33 +21,21 @@ public final class BatchReader implements Command {
         if (commandCount < 0 || commandCount > newBatch.getByteCount() / REQUEST_ID_BYTES) {
             throw new IllegalArgumentException("commandCount is invalid in " + newBatch);
         }
-        decodeCommands(newBatch, 0, commandCount);
+        decodeCommands(newBatch, commandCount);
         if (input.getRemaining() != 0) {
             throw new IllegalArgumentException(input.getRemaining() + " bytes follow the last command of " + batch);
         }
         return this;
     }
 
-    /**
-     * Decodes only the command at {@code offset} in the data of {@code newBatch}, and selects it as index 0.
-     *
-     * @return the offset of the next command
-     */
-    public int loadCommand(Batch newBatch, int offset) {
-        decodeCommands(newBatch, offset, 1);
-        commandIndex = 0;
-        return commandOffsets[1];
-    }
-
-    private void decodeCommands(Batch newBatch, int offset, int commandCount) {
+    private void decodeCommands(Batch newBatch, int commandCount) {
         if (payloadOffsets.length < commandCount) {
             payloadOffsets = new int[2 * commandCount];
             commandOffsets = new int[2 * commandCount + 1];
             keyOffsets = new int[2 * commandCount + 1];
         }
         batch = newBatch;
-        commandOffsets[0] = offset;
-        input.reset(batch.data(), offset, batch.getByteCount());
+        input.reset(batch.data(), 0, batch.getByteCount());
         for (int index = 0; index < commandCount; index++) {
             input.skipBytes(REQUEST_ID_BYTES);
             keyOffsets[index + 1] = decodeKeys(keyOffsets[index]);
