@@ -2,6 +2,7 @@ package io.seatlog.applier;
 
 import io.seatlog.command.Batch;
 import io.seatlog.command.CheckedParts;
+import io.seatlog.command.FutureRequestId;
 import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
@@ -208,12 +209,18 @@ public final class CommandApplier {
      * {@link StateMachine#captureSnapshot}.
      */
     public List<byte[]> captureSnapshot() {
-        return captureTable(stateMachine.captureSnapshot());
+        return captureParts(stateMachine.captureSnapshot(), true);
     }
 
-    /** Like {@link #captureSnapshot}, without the state machine's parts; see {@link #joinParts}. */
-    public List<byte[]> captureTable() {
-        return captureTable(List.of());
+    /** Returns the time below which no request ID has an entry any longer. */
+    public long getRetainedRequestStartMicros() {
+        return table.getFirstRetainedNumber() * TimeBucket.DURATION_MICROS;
+    }
+
+    /** Returns a time above that of every request ID that has executed with a timestamp of at most {@code timestampMicros}. */
+    public long computeRequestEndMicros(long timestampMicros) {
+        long endNumber = (timestampMicros + FutureRequestId.MAX_LEAD_MICROS) / TimeBucket.DURATION_MICROS + 1;
+        return Math.min(endNumber, table.getEndNumber()) * TimeBucket.DURATION_MICROS;
     }
 
     /** Returns a view of a whole snapshot, which reads each part only when it is accessed. */
@@ -239,7 +246,12 @@ public final class CommandApplier {
         };
     }
 
-    private List<byte[]> captureTable(List<byte[]> stateMachineParts) {
+    /**
+     * Like {@link #captureSnapshot}, with the given parts of the state machine; see {@link #joinParts} for adding them later.
+     *
+     * @param isTableWhole if false, the entries since the last whole capture or restore are omitted; see {@link TableBuilder}
+     */
+    public List<byte[]> captureParts(List<byte[]> stateMachineParts, boolean isTableWhole) {
         var header = new SnapshotHeader(
                 false,
                 retryWindowMicros,
@@ -250,7 +262,11 @@ public final class CommandApplier {
         List<byte[]> parts = new ArrayList<>();
         parts.add(header.encodeHeader());
         parts.addAll(stateMachineParts);
-        table.captureChunks(parts);
+        if (isTableWhole) {
+            table.captureChunks(parts);
+        } else {
+            table.listCapturedChunks(parts);
+        }
         return new CheckedParts(parts, new LazyVerifier(stateMachine, parts));
     }
 

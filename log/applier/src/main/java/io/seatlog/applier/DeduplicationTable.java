@@ -195,6 +195,20 @@ final class DeduplicationTable {
         return byteCount;
     }
 
+    /** Returns a bucket number above that of every entry. */
+    long getEndNumber() {
+        return highestNumber + 1;
+    }
+
+    /** Adds the chunks of the last {@link #captureChunks}, or the restored ones, that have not expired. */
+    void listCapturedChunks(List<byte[]> parts) {
+        verifyFields();
+        for (Map.Entry<Long, TimeBucket> entry : buckets.entrySet()) {
+            verifyBucket(entry);
+            entry.getValue().arena.listCapturedChunks(parts);
+        }
+    }
+
     void captureChunks(List<byte[]> parts) {
         verifyFields();
         for (Map.Entry<Long, TimeBucket> entry : buckets.entrySet()) {

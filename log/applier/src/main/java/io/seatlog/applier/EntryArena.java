@@ -29,6 +29,7 @@ final class EntryArena {
     private int entryCount;
     private long allocatedBytes;
     private long allocatedBytesAtSnapshot;
+    private int capturedChunkCount;
 
     EntryArena(long bucketNumber) {
         this.bucketNumber = bucketNumber;
@@ -75,11 +76,18 @@ final class EntryArena {
     void captureChunks(List<byte[]> parts) {
         sealChunk();
         allocatedBytesAtSnapshot = allocatedBytes;
-        parts.addAll(chunks);
+        capturedChunkCount = chunks.size();
+        listCapturedChunks(parts);
+    }
+
+    /** Adds the chunks of the last {@link #captureChunks}, or the restored ones. */
+    void listCapturedChunks(List<byte[]> parts) {
+        parts.addAll(chunks.subList(0, capturedChunkCount));
     }
 
     void restoreChunk(byte[] chunk) {
         chunks.add(chunk);
+        capturedChunkCount = chunks.size();
         entryCount += EntryChunks.readEntryCount(chunk);
         sealedEntryCount = entryCount;
         allocatedBytes += chunk.length;

@@ -9,6 +9,7 @@ import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.TableRestorer;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
@@ -47,7 +48,11 @@ public record ReplicaStorage(
     private static final Duration REPLAY_LISTENER_TIMEOUT = Duration.ofSeconds(10);
 
     /** @param needsExecution whether the log must be executed before the start, see {@link LogReplay} */
-    private record Replayed(ReplicaStorage storage, boolean needsExecution, long executableMicros) {}
+    private record Replayed(
+            ReplicaStorage storage,
+            CheckpointEvent.@Nullable Saved saved,
+            boolean needsExecution,
+            long executableMicros) {}
 
     /** Makes {@code disk} that of a founding member of a cluster. */
     public static void initializeDisk(Disk disk, PositionMarker marker, CoreConfig config, int segmentBytes) {
@@ -149,7 +154,8 @@ public record ReplicaStorage(
                 "The log spans two epochs, or needs more than its {} MiB of the heap; executing it before the start",
                 maxStoreBytes >> 20);
         replayed.storage.log.close();
-        var executor = new ReplayExecutor(config, stateMachine, replayListener, replayed.storage.checkpoints);
+        var executor =
+                new ReplayExecutor(config, stateMachine, replayListener, replayed.storage.checkpoints, replayed.saved);
         var decoder = new EnvelopeDecoder(config.getReplicaCount());
         WriteAheadLog.read(
                 disk,
@@ -214,7 +220,7 @@ public record ReplicaStorage(
         DiskInitializer.checkNotInterrupted(disk);
         var snapshotStore = new SnapshotStore(disk, config.identity());
         var checkpoints = new CheckpointStore(snapshotStore, snapshotStore.readRoots(), config.self());
-        CheckpointEvent.Saved saved = checkpoints.readSavedCheckpoint();
+        CheckpointEvent.Saved saved = readSavedCheckpoint(checkpoints, disk, config);
         if (saved != null) {
             config.heap()
                     .storedLimits()
@@ -237,8 +243,21 @@ public record ReplicaStorage(
         requiredPositions.stream().filter(replay.getEnd()::isBefore).forEach(core::checkMarker);
         return new Replayed(
                 new ReplicaStorage(core, log, snapshotStore, checkpoints, marker),
+                saved,
                 replay.hasOverflowed() || replay.needsEarlierEpoch(),
                 replay.getExecutableMicros());
+    }
+
+    /** @param config that of the first epoch */
+    static CheckpointEvent.@Nullable Saved readSavedCheckpoint(
+            CheckpointStore checkpoints, Disk disk, CoreConfig config) {
+        var decoder = new EnvelopeDecoder(config.getReplicaCount());
+        try {
+            return checkpoints.readSavedCheckpoint(onRecord ->
+                    WriteAheadLog.read(disk, config.identity(), record -> onRecord.accept(decoder.decode(record))));
+        } catch (TableRestorer.MissingProposalException exception) {
+            throw new CorruptedStorageException(disk + ": " + exception.getMessage());
+        }
     }
 
     private void startWriting(int segmentBytes) {

@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the state of a replica that is not running, even one that has diverged or counts as lost. Changes no file. */
 public final class SavedState {
@@ -40,15 +39,15 @@ public final class SavedState {
     public record ReplayedState(Backup backup, List<UndeterminedCommand> undeterminedCommands) {}
 
     /**
-     * Returns the last snapshot in {@code dataDirectory}, without the later commands in the log.
+     * Returns the last snapshot in {@code dataDirectory}, without the later commands in the log. Its deduplication table can
+     * be incomplete, so it must not start a cluster.
      *
      * @throws IllegalArgumentException if there is none
      */
     public static Backup loadSnapshot(Path dataDirectory) {
         try (var disk = openDisk(dataDirectory)) {
-            CheckpointEvent.Saved saved = readCheckpoint(new SnapshotStore(disk));
-            checkArgument(saved != null, "%s holds no snapshot", dataDirectory);
-            Snapshot snapshot = saved.snapshot();
+            Snapshot snapshot = openCheckpoints(new SnapshotStore(disk)).readSnapshotWithoutLog();
+            checkArgument(snapshot != null, "%s holds no snapshot", dataDirectory);
             return new Backup(snapshot.watermark(), List.copyOf(snapshot.applierParts()));
         }
     }
@@ -78,8 +77,8 @@ public final class SavedState {
         return new ReplayedState(new Backup(watermark, applier.captureSnapshot()), executor.listUndeterminedCommands());
     }
 
-    private static CheckpointEvent.@Nullable Saved readCheckpoint(SnapshotStore store) {
-        return new CheckpointStore(store, store.readRoots(), 0).readSavedCheckpoint();
+    private static CheckpointStore openCheckpoints(SnapshotStore store) {
+        return new CheckpointStore(store, store.readRoots(), 0);
     }
 
     private static FileDisk openDisk(Path dataDirectory) {
@@ -102,7 +101,8 @@ public final class SavedState {
                 ? List.of()
                 : recordsByEpoch.lastEntry().getValue();
         CoreConfig config = findOwner(disk, options, records);
-        CheckpointEvent.Saved saved = readCheckpoint(new SnapshotStore(disk, config.identity()));
+        CheckpointEvent.Saved saved = ReplicaStorage.readSavedCheckpoint(
+                openCheckpoints(new SnapshotStore(disk, config.identity())), disk, config);
         // The directory is closed before the execution.
         Snapshot snapshot = saved == null
                 ? null

@@ -32,11 +32,10 @@ class SalvageTest {
                 Stream.generate(() -> new byte[PART_BYTES]).limit(10).toList();
         parts.forEach(random::nextBytes);
         ReplicaStorage.restoreDisk(disk, marker, config, SEGMENT_BYTES, new Backup(5_000_000, parts));
-        Checkpoint peerCheckpoint =
-                openStorage().checkpoints().readSavedCheckpoint().checkpoint();
+        Checkpoint peerCheckpoint = openStorage().checkpoints().readSavedManifest();
 
         disk.flipBit("snapshot-data", 8L * 550_000);
-        assertThat(openStorage().checkpoints().readSavedCheckpoint()).isNull();
+        assertThat(openStorage().checkpoints().readSavedManifest()).isNull();
         disk.crash();
 
         var task = new CheckpointTask.PlanDownload(

@@ -113,9 +113,8 @@ class DivergedReplicaTest {
     private static void sellSeatInSnapshot(Path dataDirectory, int seat, long owner) {
         try (var disk = new FileDisk(dataDirectory)) {
             var store = new SnapshotStore(disk);
-            Snapshot snapshot = Objects.requireNonNull(
-                            new CheckpointStore(store, store.readRoots(), 0).readSavedCheckpoint())
-                    .snapshot();
+            Snapshot snapshot =
+                    Objects.requireNonNull(new CheckpointStore(store, store.readRoots(), 0).readSnapshotWithoutLog());
             var inventory = new SeatInventory(SEAT_COUNT);
             var applier = new CommandApplier(inventory, 60_000_000);
             applier.restoreSnapshot(snapshot.applierParts());

@@ -31,6 +31,8 @@ final class Coverage {
         FULL_STORE,
         /** A saved checkpoint that continues an earlier one with a delta. */
         INCREMENTAL_CHECKPOINT,
+        /** A saved checkpoint whose request IDs are in the log. */
+        RESULT_LOG,
         /** A download that combines records from this replica or an earlier source with those of its source. */
         MIXED_CHECKPOINT
     }

@@ -198,8 +198,7 @@ final class EpochProcess implements Environment, History.Target {
 
     private Snapshot readSnapshot(CoreConfig config) {
         var store = new SnapshotStore(host.disk.copy(), config.identity());
-        return Objects.requireNonNull(new CheckpointStore(store, store.readRoots(), 0).readSavedCheckpoint())
-                .snapshot();
+        return Objects.requireNonNull(new CheckpointStore(store, store.readRoots(), 0).readSnapshotWithoutLog());
     }
 
     /** Gives the {@link ExecutionChecker} member IDs in place of indexes. */

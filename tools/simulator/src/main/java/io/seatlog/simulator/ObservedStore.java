@@ -77,8 +77,11 @@ final class ObservedStore implements DurableStore {
         RecordLog records = checkers.bugInjector.rewriteRecords(checkpoint.records());
         checkers.coverage.addCount(
                 Coverage.Event.INCREMENTAL_CHECKPOINT, records.deltas().size() > 1 ? 1 : 0);
+        checkers.coverage.addCount(Coverage.Event.RESULT_LOG, checkpoint.isSelfContained() ? 0 : 1);
+
         var rewritten = new CheckpointTask.Save(
-                new Checkpoint(rewriteSnapshot(checkpoint.header()), records, checkpoint.parts()), isForced);
+                new Checkpoint(rewriteSnapshot(checkpoint.header()), records, checkpoint.parts(), checkpoint.results()),
+                isForced);
         return store.runCheckpointTask(rewritten, unthrottled) instanceof CheckpointEvent.Saved saved
                 ? new CheckpointEvent.Saved(
                         checkpoint,

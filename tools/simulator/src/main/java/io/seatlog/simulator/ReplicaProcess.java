@@ -263,8 +263,7 @@ final class ReplicaProcess implements Environment, History.Target {
     private Snapshot readSnapshot(CoreConfig config) {
         var store = new SnapshotStore(machine.disk.copy(), config.identity());
         return Objects.requireNonNull(
-                        new CheckpointStore(store, store.readRoots(), config.self()).readSavedCheckpoint())
-                .snapshot();
+                new CheckpointStore(store, store.readRoots(), config.self()).readSnapshotWithoutLog());
     }
 
     private SimulatedTransport createTransport() {

@@ -152,6 +152,11 @@ record Scenario(
         return retentionBytes + Math.round(INSTANCE_BYTES * instancesPerMicro * (2 * SECOND + 20 * maxLatencyMicros));
     }
 
+    /** A third of the seeds leave the request IDs in the log. A soak ends before the log could be truncated then. */
+    private long getMaxSavedTableBytes() {
+        return filterBits == 4 && !hasSoak ? 0 : Long.MAX_VALUE;
+    }
+
     /** @param replica a member ID, which is at least n for a newcomer */
     CoreConfig createConfig(int replica, Lookahead lookahead, int admissionStep) {
         return new CoreConfig(
@@ -162,7 +167,8 @@ record Scenario(
                 maxBatchCommands,
                 lookahead,
                 snapshotIntervalMicros,
-                new HeapBudget(retentionBytes, getMaxStoreBytes(), 256L << 20, 1L << 40, 0),
+                new HeapBudget(retentionBytes, getMaxStoreBytes(), 256L << 20, 1L << 40, 0)
+                        .withMaxSavedTableBytes(getMaxSavedTableBytes()),
                 ADMISSION_HEADROOM,
                 admissionStep,
                 filterBits,

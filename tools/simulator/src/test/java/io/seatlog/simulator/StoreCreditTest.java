@@ -38,7 +38,7 @@ class StoreCreditTest {
     private final ContactTimeout contactTimeout = new ContactTimeout(scheduler);
     private final StoreCredit credit = new StoreCredit(
             0,
-            new HeapBudget(0, MAX_STORE_BYTES, RESERVE_BYTES, 0, 0, 0, StoredLimits.UNLIMITED),
+            new HeapBudget(0, MAX_STORE_BYTES, RESERVE_BYTES, 0, 0, 0, 0, StoredLimits.UNLIMITED),
             contactTimeout::getMaxMicros,
             requests);
     private long now = 50 * SECOND;

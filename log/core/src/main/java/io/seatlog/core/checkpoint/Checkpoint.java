@@ -9,6 +9,7 @@ import io.seatlog.command.chunk.Chunk;
 import io.seatlog.command.chunk.ChunkContents;
 import io.seatlog.command.chunk.ChunkReader;
 import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.model.Proposal;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,15 +18,21 @@ import java.util.List;
  *
  * @param header a snapshot without parts
  * @param parts the applier's: its header, the parts of a state machine that is not incremental, and the deduplication table
+ * @param results stand for the entries that the table lacks
  */
-public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts) {
+public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts, ResultLog results) {
     /** No header of a {@link Snapshot} starts with this byte. */
     private static final int MANIFEST_TAG = 0;
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     public Checkpoint {
         header = header.withParts(List.of());
+    }
+
+    /** Creates a self-contained checkpoint. */
+    public Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts) {
+        this(header, records, parts, ResultLog.EMPTY);
     }
 
     /**
@@ -49,13 +56,24 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts) 
     }
 
     public Checkpoint withHeader(Snapshot newHeader) {
-        return new Checkpoint(newHeader, records, parts);
+        return new Checkpoint(newHeader, records, parts, results);
+    }
+
+    /** Whether a restore needs no log, as that of a peer or a backup. */
+    public boolean isSelfContained() {
+        return results.isEmpty();
+    }
+
+    /** Returns the timestamp through which the log can be truncated once this checkpoint is saved. */
+    public long computeTruncationLimit() {
+        return Math.min(getWatermark() - Proposal.STALENESS_BOUND_MICROS, results.findOldestTimestamp() - 1);
     }
 
     /** The deduplication table comes last, since it expires soonest. */
     public List<Chunk> listChunks() {
         List<Chunk> chunks = records.listChunks();
         chunks.addAll(parts);
+        chunks.addAll(results.listChunks());
         return chunks;
     }
 
@@ -66,7 +84,10 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts) 
         return chunks;
     }
 
-    /** Returns a snapshot whose parts one thread can read on demand, as long as the chunks are stored. Reads nothing yet. */
+    /**
+     * Returns a snapshot whose parts one thread can read on demand, as long as the chunks are stored. Reads nothing yet. Its table is
+     * incomplete unless this checkpoint {@link #isSelfContained}.
+     */
     public Snapshot loadSnapshot(ChunkReader reader) {
         var applierParts = new ChunkContents(parts, reader);
         return header.withParts(
@@ -84,6 +105,7 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts) 
         output.writeBytes(headerBytes, 0, headerBytes.length);
         records.encodeLog(output);
         Chunk.encodeChunks(parts, output);
+        results.encodeLog(output);
         return output.toByteArray();
     }
 
@@ -93,6 +115,7 @@ public record Checkpoint(Snapshot header, RecordLog records, List<Chunk> parts) 
         input.expectVarint("the first byte of a checkpoint manifest", MANIFEST_TAG);
         input.expectVarint("checkpoint manifest format version", FORMAT_VERSION);
         Snapshot header = Snapshot.decodeParts(List.of(input.readBytes(input.readCount())));
-        return new Checkpoint(header, RecordLog.decodeLog(input), Chunk.decodeChunks(input));
+        return new Checkpoint(
+                header, RecordLog.decodeLog(input), Chunk.decodeChunks(input), ResultLog.decodeLog(input));
     }
 }

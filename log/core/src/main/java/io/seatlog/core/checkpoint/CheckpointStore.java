@@ -27,6 +27,7 @@ public final class CheckpointStore {
     private List<Checkpoint> pinned = List.of();
 
     private long captureId;
+    private long truncationLimit = Long.MIN_VALUE;
     private final List<Image> capturedImages = new ArrayList<>();
     private final List<Chunk> capturedChanges = new ArrayList<>();
 
@@ -41,8 +42,26 @@ public final class CheckpointStore {
     }
 
     /** Returns the checkpoint from which the replica restarts, or null if there is none. */
-    public CheckpointEvent.@Nullable Saved readSavedCheckpoint() {
-        return savedRoot == null ? null : describeSaved(Checkpoint.readRoot(savedRoot, chunks));
+    public @Nullable Checkpoint readSavedManifest() {
+        return savedRoot == null ? null : Checkpoint.readRoot(savedRoot, chunks);
+    }
+
+    /** Returns the snapshot of {@link #readSavedManifest}, whose deduplication table can be incomplete. */
+    public @Nullable Snapshot readSnapshotWithoutLog() {
+        Checkpoint checkpoint = readSavedManifest();
+        return checkpoint == null ? null : checkpoint.loadSnapshot(chunks);
+    }
+
+    /**
+     * Like {@link #readSavedManifest}, with its snapshot.
+     *
+     * @throws TableRestorer.MissingProposalException if {@code log} does not belong to the checkpoint
+     */
+    public CheckpointEvent.@Nullable Saved readSavedCheckpoint(TableRestorer.LogReader log) {
+        Checkpoint checkpoint = readSavedManifest();
+        return checkpoint == null
+                ? null
+                : new CheckpointEvent.Saved(checkpoint, TableRestorer.loadSnapshot(checkpoint, chunks, log));
     }
 
     /**
@@ -103,7 +122,10 @@ public final class CheckpointStore {
                         image.firstPartition(), image.endPartition(), image.watermark(), image.horizon(), written));
             case CapturedPart.Changes _ -> capturedChanges.addAll(written);
             case CapturedPart.Cut cut -> {
-                lastSealed = new Checkpoint(cut.snapshot(), assembleRecords(cut, base), written);
+                ResultLog results = cut.results() == null
+                        ? ResultLog.EMPTY
+                        : ResultLog.appendDelta(base, cut.results(), contents -> chunks.writeChunks(contents, pace));
+                lastSealed = new Checkpoint(cut.snapshot(), assembleRecords(cut, base), written, results);
                 clearCapture();
                 return new CheckpointEvent.Sealed(captureId, lastSealed);
             }
@@ -135,7 +157,9 @@ public final class CheckpointStore {
     }
 
     private CheckpointEvent saveCheckpoint(Checkpoint checkpoint, WritePace pace) {
-        if (!checkpoint.listChunks().stream().allMatch(chunks::hasChunk)) {
+        // A peer's checkpoint truncates the log even if the replica catches up without restoring it.
+        if (checkpoint.results().findOldestTimestamp() <= truncationLimit
+                || !checkpoint.listChunks().stream().allMatch(chunks::hasChunk)) {
             return new CheckpointEvent.NotSaved(checkpoint);
         }
         if (download != null && download.getWatermark() <= checkpoint.getWatermark()) {
@@ -143,10 +167,7 @@ public final class CheckpointStore {
         }
         savedRoot = writeRoot(checkpoint, pace);
         commitRoots(pace);
-        return describeSaved(checkpoint);
-    }
-
-    private CheckpointEvent.Saved describeSaved(Checkpoint checkpoint) {
+        truncationLimit = Math.max(truncationLimit, checkpoint.computeTruncationLimit());
         return new CheckpointEvent.Saved(checkpoint, checkpoint.loadSnapshot(chunks));
     }
 

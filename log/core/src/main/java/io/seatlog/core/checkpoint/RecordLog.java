@@ -97,7 +97,8 @@ public record RecordLog(int partitionCount, List<Image> images, List<Delta> delt
                 partitionCount,
                 renewed.nextClearBit(images.getFirst().firstPartition),
                 imageBytes,
-                stateBytes);
+                stateBytes,
+                true);
     }
 
     void encodeLog(ByteWriter output) {

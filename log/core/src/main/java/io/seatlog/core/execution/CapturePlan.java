@@ -8,12 +8,23 @@ package io.seatlog.core.execution;
  * @param firstPartition the one with the oldest image
  * @param imageBytes the size of the images to renew, beside all changes
  * @param stateBytes the size of all images of the checkpoint to continue
+ * @param needsWholeTable false allows a {@link ResultDelta}, with which only this replica can restore the checkpoint
  */
-public record CapturePlan(long captureId, int partitionCount, int firstPartition, long imageBytes, long stateBytes) {
+public record CapturePlan(
+        long captureId,
+        int partitionCount,
+        int firstPartition,
+        long imageBytes,
+        long stateBytes,
+        boolean needsWholeTable) {
     /** For the state of a replica that has diverged, as it is in memory. */
     public static final CapturePlan FINAL = createFull(-1, 0);
 
     public static CapturePlan createFull(long captureId, long stateBytes) {
-        return new CapturePlan(captureId, 0, 0, 0, stateBytes);
+        return new CapturePlan(captureId, 0, 0, 0, stateBytes, true);
+    }
+
+    public CapturePlan allowResultDelta() {
+        return new CapturePlan(captureId, partitionCount, firstPartition, imageBytes, stateBytes, false);
     }
 }

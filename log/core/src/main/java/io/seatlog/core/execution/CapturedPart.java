@@ -1,6 +1,7 @@
 package io.seatlog.core.execution;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One capture yields any number of images and changes, and then its cut. */
 public sealed interface CapturedPart {
@@ -23,8 +24,15 @@ public sealed interface CapturedPart {
      * @param snapshot has the state machine's parts only if {@code partitionCount} is 0
      * @param isFull whether the capture has an image of each partition, and needs no earlier checkpoint
      * @param startHorizon the horizon at the start of the capture
+     * @param results null if {@code snapshot} has the whole deduplication table
      */
-    record Cut(long captureId, Snapshot snapshot, int partitionCount, boolean isFull, long startHorizon)
+    record Cut(
+            long captureId,
+            Snapshot snapshot,
+            int partitionCount,
+            boolean isFull,
+            long startHorizon,
+            @Nullable ResultDelta results)
             implements CapturedPart {
         @Override
         public List<byte[]> chunks() {

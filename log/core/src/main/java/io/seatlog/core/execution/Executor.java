@@ -44,6 +44,7 @@ public final class Executor {
     private final ExecutionListener listener;
     private final Consumer<ExecutorOutput> output;
     private final OwnResults ownResults;
+    private final ResultRecorder resultRecorder;
     private final ResultAccumulator accumulator = new ResultAccumulator();
 
     /** Ordered, but not yet applied: the applier overlaps the steps of consecutive batches. */
@@ -97,6 +98,7 @@ public final class Executor {
         this.output = output;
         ownResults = new OwnResults(config.retryWindowMicros(), output);
         applier = new CommandApplier(stateMachine, config.retryWindowMicros(), config.identity(), tableExecutor);
+        resultRecorder = new ResultRecorder(applier);
         resetGraph(null);
     }
 
@@ -201,7 +203,8 @@ public final class Executor {
         if (!capture.writeSlice(watermark, getHorizon())) {
             return capture.hasOpenPart();
         }
-        reportPart(capture.createCut(createSnapshot(applier.captureTable())));
+        ResultDelta results = takeResultDelta(capture.getPlan());
+        reportPart(capture.createCut(createSnapshot(applier.captureParts(List.of(), results == null)), results));
         capture = null;
         return false;
     }
@@ -216,9 +219,19 @@ public final class Executor {
             capture =
                     new RecordCapture(plan, incremental.getRecordTables(), getHorizon(), creditBytes, this::reportPart);
         } else {
-            reportPart(new CapturedPart.Cut(
-                    plan.captureId(), createSnapshot(applier.captureSnapshot()), 0, true, getHorizon()));
+            ResultDelta results = takeResultDelta(plan);
+            Snapshot snapshot = createSnapshot(applier.captureParts(stateMachine.captureSnapshot(), results == null));
+            reportPart(new CapturedPart.Cut(plan.captureId(), snapshot, 0, true, getHorizon(), results));
         }
+    }
+
+    /** Returns null if the whole table is to be captured. A small one is not worth a longer log. */
+    private @Nullable ResultDelta takeResultDelta(CapturePlan plan) {
+        if (plan.needsWholeTable() || applier.getTableBytes() <= config.heap().maxSavedTableBytes()) {
+            resultRecorder.clearResults();
+            return null;
+        }
+        return resultRecorder.takeDelta(watermark);
     }
 
     private void reportPart(CapturedPart part) {
@@ -328,6 +341,7 @@ public final class Executor {
             Results results = appliedBatches.get(index).results();
             accumulator.addResults(id.timestamp(), appliedBatches.get(index).resultSum());
             executedCommandCount += results.getCount();
+            resultRecorder.addResults(config.getEpoch().number(), id, results);
             Batch batch = orderedBatches.get(index).batch();
             listener.onExecuted(id.coordinator(), id.timestamp(), batch, results);
             if (isOwn(id)) {
@@ -405,6 +419,7 @@ public final class Executor {
             announceEpoch();
         }
         applier.restoreSnapshot(snapshot.applierParts());
+        resultRecorder.clearResults();
         measureTable();
         accumulator.restoreSnapshot(snapshot);
         watermark = snapshot.watermark();

@@ -4,6 +4,7 @@ import io.seatlog.command.RecordChunks;
 import io.seatlog.command.RecordTable;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the records for one checkpoint in short slices, between which commands execute: first the planned images, and then the
@@ -80,8 +81,13 @@ final class RecordCapture {
         return openPartitionCount > 0 || encoder.getByteCount() > 0;
     }
 
-    CapturedPart.Cut createCut(Snapshot snapshot) {
-        return new CapturedPart.Cut(plan.captureId(), snapshot, encoder.getPartitionCount(), isFull, startHorizon);
+    CapturePlan getPlan() {
+        return plan;
+    }
+
+    CapturedPart.Cut createCut(Snapshot snapshot, @Nullable ResultDelta results) {
+        return new CapturedPart.Cut(
+                plan.captureId(), snapshot, encoder.getPartitionCount(), isFull, startHorizon, results);
     }
 
     private boolean needsImage() {

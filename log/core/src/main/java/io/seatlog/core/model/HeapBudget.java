@@ -13,6 +13,7 @@ import io.seatlog.applier.CommandApplier;
  * @param reserveBytes what a full laggard may store beyond that, while a quorum needs its votes
  * @param maxQueuedBytes what waits between the stages
  * @param maxDeduplicationBytes all replicas refuse commands while the deduplication table is larger
+ * @param maxSavedTableBytes the periodic checkpoints of a larger table leave its request IDs in the log
  * @param maxResultBytes the largest result of one command
  * @param storedLimits what a start accepts from the data directory
  */
@@ -22,6 +23,7 @@ public record HeapBudget(
         long reserveBytes,
         long maxQueuedBytes,
         long maxDeduplicationBytes,
+        long maxSavedTableBytes,
         int maxResultBytes,
         StoredLimits storedLimits) {
     /** Class data, the early execution filter, the log's buffers and the results of one step of the executor. */
@@ -31,6 +33,9 @@ public record HeapBudget(
 
     /** A capture keeps the table's chunks until they are written, by when up to the table divided by this has expired. */
     private static final int CAPTURED_TABLE_DIVISOR = 4;
+
+    /** About 14,000 commands/s at the default retry window. */
+    private static final long MAX_SAVED_TABLE_BYTES = 32L << 20;
 
     /** The garbage collector needs free memory beside the live data. */
     private static final int COLLECTOR_DIVISOR = 8;
@@ -83,8 +88,21 @@ public record HeapBudget(
                 MIN_RESERVE_BYTES,
                 maxQueuedBytes,
                 maxDeduplicationBytes,
+                MAX_SAVED_TABLE_BYTES,
                 maxResultBytes,
                 StoredLimits.UNLIMITED);
+    }
+
+    public HeapBudget withMaxSavedTableBytes(long byteCount) {
+        return new HeapBudget(
+                retentionBytes,
+                maxStoreBytes,
+                reserveBytes,
+                maxQueuedBytes,
+                maxDeduplicationBytes,
+                byteCount,
+                maxResultBytes,
+                storedLimits);
     }
 
     public HeapBudget withStoredLimits(StoredLimits limits) {
@@ -94,6 +112,7 @@ public record HeapBudget(
                 reserveBytes,
                 maxQueuedBytes,
                 maxDeduplicationBytes,
+                maxSavedTableBytes,
                 maxResultBytes,
                 limits);
     }
@@ -142,6 +161,7 @@ public record HeapBudget(
                 reserveBytes,
                 queuedBytes,
                 tableBytes,
+                MAX_SAVED_TABLE_BYTES,
                 maxResultBytes,
                 new StoredLimits(storedTableBytes, stateBytes + storedTableBytes));
     }

@@ -109,7 +109,8 @@ final class ScriptedReplica {
         stateMachine = createStateMachine.get();
         chunks = chunks.copyCommitted();
         checkpoints = new CheckpointStore(chunks, chunks.getRoots(), config.self());
-        core = new ReplicaCore(config, checkpoints.readSavedCheckpoint(), 100L * ++startCount + config.self());
+        core = new ReplicaCore(
+                config, checkpoints.readSavedCheckpoint(this::readLog), 100L * ++startCount + config.self());
         var listener = new ExecutionListener() {};
         executor = new Executor(config, stateMachine, listener, core::onExecutorOutput);
         log.forEach(record -> core.replayRecord(record.envelope()));
@@ -207,7 +208,11 @@ final class ScriptedReplica {
 
     CheckpointEvent.@Nullable Saved readSavedCheckpoint() {
         MemoryChunkStore committed = chunks.copyCommitted();
-        return new CheckpointStore(committed, committed.getRoots(), 0).readSavedCheckpoint();
+        return new CheckpointStore(committed, committed.getRoots(), 0).readSavedCheckpoint(this::readLog);
+    }
+
+    private void readLog(Consumer<Envelope> onRecord) {
+        log.forEach(record -> onRecord.accept(record.envelope()));
     }
 
     @Nullable
@@ -216,11 +221,15 @@ final class ScriptedReplica {
         return saved == null ? null : saved.snapshot();
     }
 
+    void saveWithoutCore(Checkpoint checkpoint) {
+        checkpoints.runTask(new CheckpointTask.Save(checkpoint, true), WritePace.URGENT);
+    }
+
     /** Makes the results of a stopped process's saved checkpoint unknown. */
     void removeSavedSums() {
         Checkpoint saved = readSavedCheckpoint().checkpoint();
         var header = new Snapshot(saved.getWatermark(), saved.header().executedCommands(), List.of());
-        checkpoints.runTask(new CheckpointTask.Save(saved.withHeader(header), true), WritePace.URGENT);
+        saveWithoutCore(saved.withHeader(header));
     }
 
     /** Replaces the saved snapshot of a stopped process. */

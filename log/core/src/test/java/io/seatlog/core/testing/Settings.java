@@ -17,6 +17,7 @@ public final class Settings {
     private long maxStoreBytes = 1L << 30;
     private int admissionHeadroom = 100_000;
     private long maxDeduplicationBytes = 1L << 30;
+    private long maxSavedTableBytes = Long.MAX_VALUE;
     private int maxResultBytes;
     private int filterBits = 10;
 
@@ -48,6 +49,11 @@ public final class Settings {
 
     public Settings setMaxDeduplicationBytes(long byteCount) {
         maxDeduplicationBytes = byteCount;
+        return this;
+    }
+
+    public Settings setMaxSavedTableBytes(long byteCount) {
+        maxSavedTableBytes = byteCount;
         return this;
     }
 
@@ -91,7 +97,8 @@ public final class Settings {
                 maxBatchCommands,
                 lookaheads.get(Math.min(self, lookaheads.size() - 1)),
                 snapshotIntervalMicros,
-                new HeapBudget(retentionBytes, maxStoreBytes, Long.MAX_VALUE, maxDeduplicationBytes, maxResultBytes),
+                new HeapBudget(retentionBytes, maxStoreBytes, Long.MAX_VALUE, maxDeduplicationBytes, maxResultBytes)
+                        .withMaxSavedTableBytes(maxSavedTableBytes),
                 admissionHeadroom,
                 CoreConfig.DEFAULT_ADMISSION_STEP,
                 filterBits);

@@ -84,7 +84,7 @@ final class BackupCapture {
         } else if (output instanceof ExecutorOutput.Progress progress && !pendingBackups.isEmpty()) {
             pendingBackups.removeIf(pending -> pending.future.isDone());
             pendingBackups.forEach(pending -> checkBackup(pending, progress.watermark()));
-        } else if (output instanceof ExecutorOutput.PartCaptured(CapturedPart.Cut cut)) {
+        } else if (output instanceof ExecutorOutput.PartCaptured(CapturedPart.Cut cut) && cut.results() == null) {
             pendingBackups.stream()
                     .filter(pending -> pending.isDue)
                     .forEach(pending -> pending.captureId = OptionalLong.of(cut.captureId()));

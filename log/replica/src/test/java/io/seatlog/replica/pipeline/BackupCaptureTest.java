@@ -45,13 +45,13 @@ class BackupCaptureTest {
         var checkpoint = new Checkpoint(snapshot, RecordLog.EMPTY, List.of());
         capture.requestLocalBackup(backup);
 
-        capture.observeOutput(new ExecutorOutput.PartCaptured(new CapturedPart.Cut(1, snapshot, 0, true, 0)));
+        capture.observeOutput(new ExecutorOutput.PartCaptured(new CapturedPart.Cut(1, snapshot, 0, true, 0, null)));
         capture.observeOutput(createProgress(5_000_000));
         capture.onSealed(new CheckpointEvent.Sealed(1, checkpoint));
         assertThat(capture.hasDueBackup()).isTrue();
         assertThat(capture.listPinnedCheckpoints()).isEmpty();
 
-        capture.observeOutput(new ExecutorOutput.PartCaptured(new CapturedPart.Cut(2, snapshot, 0, true, 0)));
+        capture.observeOutput(new ExecutorOutput.PartCaptured(new CapturedPart.Cut(2, snapshot, 0, true, 0, null)));
         capture.onSealed(new CheckpointEvent.Sealed(2, checkpoint));
         assertThat(backup).succeedsWithin(Duration.ofSeconds(20)).isSameAs(checkpoint);
         assertThat(capture.listPinnedCheckpoints()).containsExactly(checkpoint);

@@ -24,6 +24,7 @@ public final class CheckpointTracker {
     private long captureId;
     private boolean isCapturing;
     private boolean hasDamagedChunk;
+    private boolean needsWholeTable;
     private long capturedCommandCount;
 
     /** @param seed distinguishes the captures from those of an earlier tracker of the same executor */
@@ -41,6 +42,7 @@ public final class CheckpointTracker {
     public void continueFrom(CheckpointTracker previous, boolean hasState) {
         base = hasState && previous.isCapturing ? null : previous.base;
         hasDamagedChunk = previous.hasDamagedChunk;
+        needsWholeTable = previous.needsWholeTable || previous.isCapturing;
         capturedCommandCount = previous.capturedCommandCount;
     }
 
@@ -48,8 +50,14 @@ public final class CheckpointTracker {
         return base;
     }
 
-    /** A capture in progress will do, since its cut is usually still to come. */
+    /** Requests a self-contained checkpoint. Others can be sealed before it. */
     public void requestCapture() {
+        needsWholeTable = true;
+        requestLocalCapture();
+    }
+
+    /** Requests a checkpoint that may depend on the log. A capture in progress will do, since its cut is usually still to come. */
+    void requestLocalCapture() {
         if (!isCapturing) {
             startCapture();
         }
@@ -77,6 +85,10 @@ public final class CheckpointTracker {
         }
         isCapturing = false;
         base = sealed.checkpoint();
+        needsWholeTable &= !base.isSelfContained();
+        if (needsWholeTable) {
+            startCapture();
+        }
         return true;
     }
 
@@ -100,8 +112,9 @@ public final class CheckpointTracker {
     private void startCapture() {
         long commandCount = feed.getProgress().executedCommandCount();
         RecordLog records = base == null || hasDamagedChunk ? RecordLog.EMPTY : base.records();
+        CapturePlan plan = records.planCapture(++captureId, commandCount - capturedCommandCount);
         outbox.sendToExecutor(
-                new ExecutorInput.StartCapture(records.planCapture(++captureId, commandCount - capturedCommandCount)));
+                new ExecutorInput.StartCapture(needsWholeTable || hasDamagedChunk ? plan : plan.allowResultDelta()));
         capturedCommandCount = commandCount;
         hasDamagedChunk = false;
         isCapturing = true;

@@ -92,7 +92,7 @@ public final class Compaction {
             capturedCommandCount = commandCount;
             capturedPosition = outbox.getPosition();
             needsRepair = false;
-            tracker.requestCapture();
+            tracker.requestLocalCapture();
         }
     }
 
@@ -119,9 +119,10 @@ public final class Compaction {
     }
 
     public void onSaved() {
-        savedWatermark = savingCheckpoints.removeFirst().getWatermark();
+        Checkpoint saved = savingCheckpoints.removeFirst();
+        savedWatermark = saved.getWatermark();
         outbox.appendRecord(new SnapshotSaved(savedWatermark), 0);
-        outbox.truncateLog(savedWatermark - Proposal.STALENESS_BOUND_MICROS);
+        outbox.truncateLog(saved.computeTruncationLimit());
     }
 
     public void onNotSaved() {

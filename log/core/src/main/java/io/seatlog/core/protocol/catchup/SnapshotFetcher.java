@@ -68,6 +68,9 @@ public final class SnapshotFetcher {
     /** Allows 19 s for the first pack. A link that needs longer has hardly the bandwidth for heartbeats. */
     private static final long MAX_TIMEOUT_FACTOR = 16;
 
+    /** A source must capture its changes and write its table before the first part. Its table's size reflects both. */
+    private static final long CAPTURE_BYTES_PER_MICRO = 50;
+
     /** A restart of this replica loses the parts of about this long. */
     private static final long COMMIT_INTERVAL = 1_000_000;
 
@@ -241,6 +244,7 @@ public final class SnapshotFetcher {
         }
         // A local stall that delays the answer must be detected before the source is blamed.
         long timeout = LOCAL_STALL
+                + estimateCaptureMicros()
                 + Math.min(detector.getPeer(source).getRetransmissionTimeout(), detector.getRetransmissionTimeout());
         long recentSince = clock.getMonotonicMicros() - 2 * TRANSFER_TIMEOUT;
         int replacementMask = candidateMask
@@ -384,7 +388,7 @@ public final class SnapshotFetcher {
         long extension = Math.min(
                 Timeouts.TRANSFER_PER_BYTE * (receivedBytes + packBytes), MAX_TIMEOUT_PER_PART * receivedPartCount);
         long timeout = detector.getPeer(source).isInContact(now)
-                ? Math.min(TRANSFER_TIMEOUT + extension, MAX_TRANSFER_TIMEOUT) * timeoutFactor
+                ? Math.min(TRANSFER_TIMEOUT + extension + estimateCaptureMicros(), MAX_TRANSFER_TIMEOUT) * timeoutFactor
                         + 2 * detector.getSyncDelayMicros()
                 : TRANSFER_TIMEOUT;
         long minTimeout = Math.min((progressAt - startedAt) / DURATION_PER_TIMEOUT, MAX_TRANSFER_TIMEOUT);
@@ -400,6 +404,16 @@ public final class SnapshotFetcher {
             boolean isSmall = plan != null && packBytes < SMALL_PART_BYTES;
             (isSmall ? List.copyOf(requestTimes.keySet()) : List.of(last.getKey())).forEach(this::requestPart);
         }
+    }
+
+    /** Asking the next peer sooner would make all of them write a checkpoint at once. */
+    private long estimateCaptureMicros() {
+        Peer peer = detector.getPeer(source);
+        return snapshotId != 0
+                        || peer.heartbeat == null
+                        || peer.heartbeat.table().byteCount() <= heap.maxSavedTableBytes()
+                ? 0
+                : peer.heartbeat.table().byteCount() / CAPTURE_BYTES_PER_MICRO;
     }
 
     /** Parts arrive in the order of their requests, so those requested before {@code receivedIndex} are lost. */

@@ -105,7 +105,7 @@ public final class SnapshotSender {
     }
 
     public void onSealed(Checkpoint checkpoint) {
-        if (waitingPeers.isEmpty()) {
+        if (waitingPeers.isEmpty() || !checkpoint.isSelfContained()) {
             return;
         }
         var content = new Content(checkpoint, ChunkPacks.splitManifest(checkpoint), ChunkPacks.groupChunks(checkpoint));

@@ -41,15 +41,15 @@ public final class ReplayExecutor {
 
     /**
      * @param firstConfig that of the first epoch
-     * @param checkpoints its saved checkpoint is the one that the log continues
+     * @param saved the checkpoint in {@code checkpoints} that the log continues
      */
     public ReplayExecutor(
             CoreConfig firstConfig,
             StateMachine stateMachine,
             ExecutionListener listener,
-            CheckpointStore checkpoints) {
+            CheckpointStore checkpoints,
+            CheckpointEvent.@Nullable Saved saved) {
         this.checkpoints = checkpoints;
-        CheckpointEvent.Saved saved = checkpoints.readSavedCheckpoint();
         base = saved == null ? null : saved.checkpoint();
         enterEpoch(
                 base == null
