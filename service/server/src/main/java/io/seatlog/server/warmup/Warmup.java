@@ -57,6 +57,9 @@ public final class Warmup {
     /** A busy machine can need the whole warm-up time, during which the clients pay for a more distant replica. */
     private static final Duration MAX_READINESS_DELAY = Duration.ofSeconds(10);
 
+    /** A replica that needed this long to restore its state or to catch up is not held back any longer. */
+    private static final Duration MAX_STARTING_DURATION = Duration.ofSeconds(20);
+
     /** Twice the lag of a replica that has caught up, at round trips of 250 ms. */
     private static final long CAUGHT_UP_LAG_MICROS = 500_000;
 
@@ -121,8 +124,13 @@ public final class Warmup {
     private void runWarmup() {
         try {
             deleteDirectory(directory);
+            long startNanos = System.nanoTime();
             waitUntil(() -> gate.getLogStatus().state().isServing());
-            readinessDeadline = System.nanoTime() + MAX_READINESS_DELAY.toNanos();
+            long servingNanos = System.nanoTime();
+            readinessDeadline = servingNanos
+                    + Math.min(
+                            MAX_READINESS_DELAY.toNanos(),
+                            MAX_STARTING_DURATION.toNanos() - (servingNanos - startNanos));
             if (!gate.isOpen() && !isStopped) {
                 LOGGER.info("Clients see STARTING during the warm-up, for up to {} s", MAX_READINESS_DELAY.toSeconds());
             }
