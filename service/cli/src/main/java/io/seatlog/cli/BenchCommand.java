@@ -19,6 +19,7 @@ import io.seatlog.bench.report.RequirementResult;
 import io.seatlog.bench.report.TextReport;
 import io.seatlog.bench.report.TimelineSecond;
 import io.seatlog.bench.workload.GeneratedWorkload;
+import io.seatlog.bench.workload.PlatformTraffic;
 import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.ClusterOrigin;
@@ -35,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -123,6 +125,16 @@ final class BenchCommand implements Callable<Integer> {
             description =
                     "For platform: first load N events of about 2000 seats, 45%% sold. Default: 250000, or 2500 in a scenario.")
     private @Nullable Integer eventCount;
+
+    @Option(names = "--even", description = "For platform: spread the commands evenly over all events.")
+    private boolean isEven;
+
+    @Option(
+            names = "--baseline",
+            paramLabel = "F",
+            description =
+                    "The --json report of a run with faults. Require a p99 within 10%% of it in the regions without a fault.")
+    private @Nullable Path baselineFile;
 
     @Option(
             names = "--trace",
@@ -235,20 +247,26 @@ final class BenchCommand implements Callable<Integer> {
                 ? new Scenario("", DEFAULT_LOAD, null, null, null, ClientSetup.Stress.NONE, "", "")
                 : Scenario.findScenario(scenarioName);
         BenchOptions options = createOptions(scenario);
+        Stream<Requirement> baseline =
+                Stream.ofNullable(baselineFile == null ? null : Requirement.loadBaseline(baselineFile));
         if (!allowsInventoryChanges) {
             requireTestCluster();
         }
         SoftHeapLimit.startAdjusting(
                 options.load() instanceof LoadSource.Generated load
-                        ? HeapReservation.computeGarbageBytes(load.rate())
+                        ? HeapReservation.computeGarbageBytes(
+                                load.rate() * load.traffic().peakFactor())
                         : 0);
 
         BenchReport report = Bench.runBenchmark(
                 options, new ProgressPrinter(spec.commandLine().getErr()));
-        List<RequirementResult> results =
-                selectRequirements(scenario, options.faults(), report.regions().size()).stream()
-                        .map(requirement -> requirement.evaluateReport(report))
-                        .toList();
+        List<RequirementResult> results = Stream.concat(
+                        selectRequirements(
+                                scenario, options.faults(), report.regions().size())
+                                .stream(),
+                        baseline)
+                .map(requirement -> requirement.evaluateReport(report))
+                .toList();
         output.println(
                 isJson
                         ? report.formatJson(results)
@@ -316,8 +334,9 @@ final class BenchCommand implements Callable<Integer> {
         WorkloadProfile profile =
                 workloadName == null ? scenario.load().profile() : WorkloadProfile.parseName(workloadName);
         boolean isPlatform = profile == WorkloadProfile.PLATFORM && traceFile == null;
-        if (eventCount != null && !isPlatform) {
-            throw new ParameterException(spec.commandLine(), "--events requires --workload platform");
+        if ((eventCount != null || isEven) && !isPlatform) {
+            throw new ParameterException(
+                    spec.commandLine(), (isEven ? "--even" : "--events") + " requires --workload platform");
         }
         double defaultRate = isPlatform && scenarioName == null
                 ? PlatformWorkload.REFERENCE_RATE
@@ -329,7 +348,8 @@ final class BenchCommand implements Callable<Integer> {
                         Objects.requireNonNullElse(rate, defaultRate),
                         Objects.requireNonNullElse(duration, scenario.load().duration()),
                         scenario.load().recoveryDuration(),
-                        Objects.requireNonNullElse(eventCount, scenario.load().eventCount()));
+                        Objects.requireNonNullElse(eventCount, scenario.load().eventCount()),
+                        isPlatform ? scenario.load().traffic().withEvenSpread(isEven) : PlatformTraffic.STEADY);
         int defaultCount = clientInterface == ClientInterface.STREAM ? 0 : DEFAULT_CONNECTION_COUNT;
         var clients = new ClientSetup(
                 clientInterface, Objects.requireNonNullElse(connectionCount, defaultCount), scenario.stress());

@@ -23,6 +23,7 @@ import io.seatlog.bench.report.Disturbance;
 import io.seatlog.bench.report.Measurement;
 import io.seatlog.bench.workload.GeneratedWorkload;
 import io.seatlog.bench.workload.PlatformCatalog;
+import io.seatlog.bench.workload.PlatformTraffic;
 import io.seatlog.bench.workload.PlatformWorkload;
 import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.TraceWorkload;
@@ -157,7 +158,10 @@ final class BenchRun {
                 }
             }
             if (options.load() instanceof LoadSource.Generated generated) {
-                HeapReservation.reserveHeap(checker, workload, generated.rate());
+                HeapReservation.reserveHeap(
+                        checker,
+                        workload,
+                        generated.rate() * generated.traffic().peakFactor());
             }
             checker.loadInitialState(awaitReadyReplicas(loads));
             return runLoad(plan, loads, checker, threads);
@@ -190,6 +194,7 @@ final class BenchRun {
             PlatformCatalog catalog = loader.loadCatalog(load.eventCount());
             return new PlatformWorkload(
                     catalog,
+                    load.traffic(),
                     options.seed(),
                     load.rate(),
                     options.warmup(),
@@ -206,7 +211,8 @@ final class BenchRun {
                     double rate,
                     Duration duration,
                     Duration recoveryDuration,
-                    int _) -> {
+                    int _,
+                    PlatformTraffic _) -> {
                 var workload = new GeneratedWorkload(
                         profile,
                         options.seed(),

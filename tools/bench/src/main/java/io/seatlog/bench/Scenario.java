@@ -10,6 +10,7 @@ import io.seatlog.bench.fault.PartialPartition;
 import io.seatlog.bench.fault.Stutter;
 import io.seatlog.bench.report.Measure;
 import io.seatlog.bench.report.Requirement;
+import io.seatlog.bench.workload.PlatformTraffic;
 import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.CsvRowReader;
 import io.seatlog.cluster.FaultSchedule;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A named workload with a fault schedule. The resource {@code scenarios.csv} has a row for each, which names its fault
- * file in the resource directory {@code faults}, and {@code requirements.csv} has the limits that it must meet.
+ * file in the resource directory {@code faults}, {@code peaks.csv} can raise its rate for a while, and
+ * {@code requirements.csv} has the limits that it must meet.
  *
  * @param batchLimit null for the cluster's default
  * @param lookahead null for the cluster's default
@@ -55,6 +57,9 @@ public record Scenario(
             "description");
     private static final String REQUIREMENTS_NAME = "requirements.csv";
     private static final List<String> REQUIREMENT_COLUMNS = List.of("scenarios", "measure", "bound", "limit", "except");
+    private static final String PEAKS_NAME = "peaks.csv";
+    private static final List<String> PEAK_COLUMNS = List.of("scenarios", "factor", "start_s", "duration_s");
+
     private static final Splitter NAME_SPLITTER = Splitter.on(';').omitEmptyStrings();
 
     public static List<Scenario> listScenarios() throws IOException {
@@ -66,7 +71,8 @@ public record Scenario(
                         row.getDouble(2, 1, Integer.MAX_VALUE),
                         Duration.ofMillis(Math.round(1000 * row.getDouble(3, 0, Integer.MAX_VALUE))),
                         Duration.ofSeconds(row.getText(4).isEmpty() ? 0 : row.getLong(4, 0, Integer.MAX_VALUE)),
-                        EVENT_COUNT);
+                        EVENT_COUNT,
+                        loadTraffic(row.getText(0)));
                 scenarios.add(new Scenario(
                         row.getText(0),
                         load,
@@ -81,6 +87,21 @@ public record Scenario(
             }
         }
         return scenarios;
+    }
+
+    private static PlatformTraffic loadTraffic(String name) throws IOException {
+        try (CsvRowReader row = CsvRowReader.fromText(PEAKS_NAME, readResource(PEAKS_NAME), PEAK_COLUMNS)) {
+            while (row.readNextRow()) {
+                if (NAME_SPLITTER.splitToList(row.getText(0)).contains(name)) {
+                    return new PlatformTraffic(
+                            false,
+                            row.getDouble(1, 1, 100),
+                            Duration.ofSeconds(row.getLong(2, 0, Integer.MAX_VALUE)),
+                            Duration.ofSeconds(row.getLong(3, 0, Integer.MAX_VALUE)));
+                }
+            }
+        }
+        return PlatformTraffic.STEADY;
     }
 
     public static Scenario findScenario(String name) throws IOException {

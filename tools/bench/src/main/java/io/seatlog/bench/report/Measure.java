@@ -13,6 +13,7 @@ public enum Measure {
     P99_MS,
     HOLD_P99_MS,
     OUTSIDE_HOT_EVENT_P99_MS,
+    OTHER_REGIONS_P99_MS,
     WORST_SECOND_P99_MS,
     SLOWEST_ANSWER_MS,
     SLOWEST_ANSWER_AFTER_HEAL_MS,
@@ -67,6 +68,11 @@ public enum Measure {
                 report.outsideHotEventLatencyMs() == null
                         ? Double.NaN
                         : report.outsideHotEventLatencyMs().p99();
+            case OTHER_REGIONS_P99_MS ->
+                report.otherRegions() == null
+                        ? Double.NaN
+                        : report.otherRegions().latencyMs().p99();
+
             case WORST_SECOND_P99_MS -> report.worstSecondP99Ms();
             case SLOWEST_ANSWER_MS -> findMaximum(scope.regions, BenchReport.Region::slowestAnswerMs);
             case SLOWEST_ANSWER_AFTER_HEAL_MS ->

@@ -1,8 +1,16 @@
 package io.seatlog.bench.report;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A limit on one measure of a run.
@@ -11,6 +19,7 @@ import java.util.Map;
  */
 public record Requirement(Measure measure, Bound bound, long limit, List<String> exceptedRegions) {
     static final long MAX_ANSWER_MILLIS = 5_000;
+    private static final double MAX_BASELINE_RATIO = 1.1;
 
     /** What the system promises while the clients reach a connected majority. */
     public static final List<Requirement> ANSWER_PROMISE = List.of(
@@ -20,6 +29,26 @@ public record Requirement(Measure measure, Bound bound, long limit, List<String>
     public enum Bound {
         AT_MOST,
         AT_LEAST
+    }
+
+    /**
+     * Limits the p99 of the regions without a fault to 10% above that of an earlier run.
+     *
+     * @throws IllegalArgumentException if {@code reportFile} is not the JSON report of a run with such regions
+     */
+    public static Requirement loadBaseline(Path reportFile) throws IOException {
+        JsonNode p99;
+        try {
+            p99 = JsonMapper.shared().readTree(Files.readAllBytes(reportFile)).at("/otherRegions/latencyMs/p99");
+        } catch (JacksonException exception) {
+            throw new IllegalArgumentException(reportFile + " is not the output of 'bench --json'", exception);
+        }
+        checkArgument(
+                p99.isNumber(),
+                "%s has no otherRegions.latencyMs.p99, expected the report of a run with faults",
+                reportFile);
+        return new Requirement(
+                Measure.OTHER_REGIONS_P99_MS, Bound.AT_MOST, (long) (p99.asDouble() * MAX_BASELINE_RATIO), List.of());
     }
 
     public RequirementResult evaluateReport(BenchReport report) {

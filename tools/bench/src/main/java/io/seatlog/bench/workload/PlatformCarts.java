@@ -15,7 +15,7 @@ import io.seatlog.catalog.SoldCart;
 import java.util.List;
 
 /**
- * The cart commands of the {@link PlatformWorkload}. Half of the carts are in the hot event, and the others follow Zipf's law.
+ * The cart commands of the {@link PlatformWorkload}. Half of the carts are in the hot event, and the others follow Zipf's law, unless the spread is even.
  * The share of purchases in each event follows from its expected traffic, so that its stock lasts the run.
  */
 final class PlatformCarts {
@@ -47,6 +47,7 @@ final class PlatformCarts {
     private record Draw(long cartId, long owner, int rank, int secondRank, long bits) {}
 
     private final PlatformCatalog catalog;
+    private final boolean isEven;
     private final long seed;
     private final int regionCount;
     private final double logEventCount;
@@ -56,7 +57,14 @@ final class PlatformCarts {
     /** How many periods after its hold a cart ends. */
     private final long distance;
 
-    PlatformCarts(PlatformCatalog catalog, long seed, int regionCount, double periodRate, double periodCount) {
+    PlatformCarts(
+            PlatformCatalog catalog,
+            boolean isEven,
+            long seed,
+            int regionCount,
+            double periodRate,
+            double periodCount) {
+        this.isEven = isEven;
         this.catalog = catalog;
         this.seed = seed;
         this.regionCount = regionCount;
@@ -69,14 +77,20 @@ final class PlatformCarts {
     }
 
     private double getTrafficShare(int rank) {
+        if (isEven) {
+            return 1.0 / catalog.getEventCount();
+        }
         if (rank == 0) {
             return catalog.getEventCount() == 1 ? 1 : 0.5;
         }
         return 0.5 / (rank + 0.5) / logEventCount;
     }
 
-    /** Draws from 1 to the event count, exclusive, with a probability of about 1 / rank. */
+    /** Draws from 1 to the event count, exclusive, with a probability of about 1 / rank. An even spread includes 0. */
     private int drawColdRank(long bits) {
+        if (isEven) {
+            return (int) (toFraction(bits) * catalog.getEventCount());
+        }
         return Math.min(catalog.getEventCount() - 1, (int) Math.exp(toFraction(bits) * logEventCount));
     }
 
@@ -92,7 +106,7 @@ final class PlatformCarts {
     private Draw drawCart(int region, long period, int position) {
         long number = FIRST_CART_NUMBER + (period * PERIOD_CARTS + position) * regionCount + region;
         long bits = Hashes.mixBits(seed + number * 0x9E3779B97F4A7C15L);
-        int rank = (bits & 1) == 0 ? 0 : drawColdRank(bits);
+        int rank = !isEven && (bits & 1) == 0 ? 0 : drawColdRank(bits);
         int secondRank = drawBelow(bits, 1, 100) < SPANNING_PERCENT ? drawColdRank(Hashes.mixBits(bits + 2)) : rank;
         long ownerNumber = drawBelow(bits, 3, 100) == 0
                 ? 2 * FIRST_CART_NUMBER + drawBelow(bits, 4, FREQUENT_OWNER_COUNT)

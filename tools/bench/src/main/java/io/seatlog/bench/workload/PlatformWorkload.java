@@ -20,6 +20,7 @@ public final class PlatformWorkload implements Workload {
     private static final int PERIOD_COMMANDS = 2 * PlatformCarts.PERIOD_CARTS + 1;
 
     private final PlatformCatalog catalog;
+    private final PlatformTraffic traffic;
     private final PlatformCarts carts;
     private final PlatformEventChanges eventChanges;
     private final long seed;
@@ -29,10 +30,22 @@ public final class PlatformWorkload implements Workload {
     private final long durationMicros;
     private final long regionCommandCount;
 
-    /** @param rate commands per second, in all regions together */
     public PlatformWorkload(
             PlatformCatalog catalog, long seed, double rate, Duration warmup, Duration duration, int regionCount) {
-        GeneratedWorkload.checkLimits(rate, warmup.plus(duration));
+        this(catalog, PlatformTraffic.STEADY, seed, rate, warmup, duration, regionCount);
+    }
+
+    /** @param rate commands per second, in all regions together */
+    public PlatformWorkload(
+            PlatformCatalog catalog,
+            PlatformTraffic traffic,
+            long seed,
+            double rate,
+            Duration warmup,
+            Duration duration,
+            int regionCount) {
+        GeneratedWorkload.checkLimits(rate * traffic.peakFactor(), warmup.plus(duration));
+        this.traffic = traffic;
         this.catalog = catalog;
         this.seed = Hashes.mixBits(seed);
         this.regionCount = regionCount;
@@ -41,11 +54,17 @@ public final class PlatformWorkload implements Workload {
         durationMicros = warmupMicros + duration.toNanos() / 1_000;
         double periodRate = regionRate / PERIOD_COMMANDS;
         double warmupPeriods = periodRate * warmupMicros / 1e6 / WARMUP_DIVISOR;
-        double measuredPeriods = periodRate * (durationMicros - warmupMicros) / 1e6;
+        double measuredPeriods = periodRate * traffic.computeBaseSeconds(duration);
         regionCommandCount = (long) ((warmupPeriods + measuredPeriods) * PERIOD_COMMANDS);
-        carts = new PlatformCarts(catalog, this.seed, regionCount, periodRate, warmupPeriods + measuredPeriods);
+        carts = new PlatformCarts(
+                catalog,
+                traffic.isEven(),
+                this.seed,
+                regionCount,
+                periodRate * traffic.peakFactor(),
+                warmupPeriods + measuredPeriods);
         eventChanges = new PlatformEventChanges(
-                catalog, regionCount, periodRate, (long) warmupPeriods, (long) measuredPeriods);
+                catalog, regionCount, periodRate * traffic.peakFactor(), (long) warmupPeriods, (long) measuredPeriods);
     }
 
     public PlatformCatalog getCatalog() {
@@ -61,7 +80,12 @@ public final class PlatformWorkload implements Workload {
     public Arrivals openArrivals(int region) {
         double gapMicros = 1e6 / regionRate;
         var schedule = new PoissonArrivals.Schedule(
-                micros -> micros < warmupMicros ? gapMicros * WARMUP_DIVISOR : gapMicros, 0, 0, durationMicros);
+                micros -> micros < warmupMicros
+                        ? gapMicros * WARMUP_DIVISOR
+                        : gapMicros / traffic.getRateFactor(micros - warmupMicros),
+                0,
+                0,
+                durationMicros);
         return new PoissonArrivals(region, regionCount, seed, schedule);
     }
 

@@ -1,17 +1,21 @@
 package io.seatlog.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.seatlog.bench.Scenario;
 import io.seatlog.bench.check.CheckReport;
 import io.seatlog.bench.load.ScheduledCounters;
 import io.seatlog.bench.report.Requirement.Bound;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,7 +56,7 @@ class RequirementTest {
                         List.of()))
                 .toList();
         Map<String, BenchReport.Region> regions = Map.of(
-                "sydney", new BenchReport.Region(100, 100, 0, 0, 0, LATENCY, 300),
+                "sydney", new BenchReport.Region(100, 100, 0, 0, 0, new LatencySummary(0, 0, 214, 0, 0), 300),
                 "tokyo", new BenchReport.Region(100, 90, 6, 4, 20, LATENCY, slowestAnswerMs));
         var sydney =
                 new BenchReport.Replica("SERVING", 2_000, 200, 0, 0L, 700L, Map.of("recovered_commands_total", 55L));
@@ -115,6 +119,20 @@ class RequirementTest {
         return new Requirement(measure, bound, limit, List.of(exceptedRegions)).evaluateReport(report);
     }
 
+    @Test
+    void baselineAllowsATenthMoreInTheOtherRegions(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("baseline.json"), createReport().formatJson());
+
+        assertThat(Requirement.loadBaseline(file)).hasToString("other_regions_p99_ms at most 235");
+        for (String content : List.of("{}", "Commands 100")) {
+            Files.writeString(file, content);
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> Requirement.loadBaseline(file))
+                    .withMessageContaining("baseline.json");
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void eachMeasurePassesAtItsValueAndFailsBeyondIt(Measure measure) {
@@ -123,6 +141,7 @@ class RequirementTest {
             case HOLD_P99_MS -> 211;
             case OUTSIDE_HOT_EVENT_P99_MS -> 212;
             case WORST_SECOND_P99_MS -> 213;
+            case OTHER_REGIONS_P99_MS -> 214;
             case SLOWEST_ANSWER_MS, SLOWEST_ANSWER_WITH_QUORUM_MS -> 900;
             case SLOWEST_ANSWER_AFTER_HEAL_MS -> 250;
             case SLOWEST_REFUSAL_MS -> 150;

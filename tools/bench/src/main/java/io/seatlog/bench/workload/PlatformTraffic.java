@@ -1,0 +1,30 @@
+package io.seatlog.bench.workload;
+
+import java.time.Duration;
+
+/**
+ * How the {@link PlatformWorkload} varies over the events and over time.
+ *
+ * @param isEven whether all events are equally popular
+ * @param peakFactor the rate during the peak, divided by the rate outside it
+ * @param peakStart counts from the end of the warm-up
+ */
+public record PlatformTraffic(boolean isEven, double peakFactor, Duration peakStart, Duration peakDuration) {
+    public static final PlatformTraffic STEADY = new PlatformTraffic(false, 1, Duration.ZERO, Duration.ZERO);
+
+    public PlatformTraffic withEvenSpread(boolean isSpreadEvenly) {
+        return new PlatformTraffic(isSpreadEvenly, peakFactor, peakStart, peakDuration);
+    }
+
+    /** Returns the multiple of the base rate at {@code micros} after the warm-up. */
+    double getRateFactor(double micros) {
+        double peakMicros = micros - peakStart.toNanos() / 1e3;
+        return peakMicros >= 0 && peakMicros < peakDuration.toNanos() / 1e3 ? peakFactor : 1;
+    }
+
+    /** Returns how long the base rate would take for the commands of a run of {@code duration}. */
+    double computeBaseSeconds(Duration duration) {
+        long peakNanos = Math.clamp(duration.minus(peakStart).toNanos(), 0, peakDuration.toNanos());
+        return (duration.toNanos() + (peakFactor - 1) * peakNanos) / 1e9;
+    }
+}

@@ -1,0 +1,50 @@
+package io.seatlog.bench.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.seatlog.catalog.CatalogCommand.Hold;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class PlatformTrafficTest {
+    private static final int EVENT_COUNT = 20;
+    private static final int RATE = 9_000;
+
+    private final PlatformCatalog catalog = new PlatformCatalog(EVENT_COUNT, 1);
+
+    @Test
+    void peakMultipliesTheRateAfterTheWarmup() {
+        var traffic = new PlatformTraffic(false, 6, Duration.ofSeconds(1), Duration.ofSeconds(2));
+        long[] countBySecond = new long[5];
+        for (Workload.Arrivals arrivals = createWorkload(traffic).openArrivals(0); arrivals.advanceCursor(); ) {
+            countBySecond[(int) (arrivals.getOffsetMicros() / 1_000_000)]++;
+        }
+
+        long[] expectedCounts = {RATE / 10, RATE, 6 * RATE, 6 * RATE, RATE};
+        for (int second = 0; second < expectedCounts.length; second++) {
+            assertThat(countBySecond[second]).isCloseTo(expectedCounts[second], withinPercentage(10));
+        }
+    }
+
+    @Test
+    void evenSpreadGivesEachEventTheSameShareOfTheHolds() {
+        PlatformWorkload workload = createWorkload(PlatformTraffic.STEADY.withEvenSpread(true));
+        long[] countByRank = new long[EVENT_COUNT];
+        for (Workload.Arrivals arrivals = workload.openArrivals(0); arrivals.advanceCursor(); ) {
+            if (workload.createCommand(arrivals.getIndex(), 1) instanceof Hold hold
+                    && catalog.findRank(hold.items().getFirst().event()) >= 0) {
+                countByRank[catalog.findRank(hold.items().getFirst().event())]++;
+            }
+        }
+
+        long meanCount = Arrays.stream(countByRank).sum() / EVENT_COUNT;
+        assertThat(meanCount).isGreaterThan(500);
+        assertThat(Arrays.stream(countByRank)).allMatch(count -> Math.abs(count - meanCount) < meanCount / 5);
+    }
+
+    private PlatformWorkload createWorkload(PlatformTraffic traffic) {
+        return new PlatformWorkload(catalog, traffic, 1, RATE, Duration.ofSeconds(1), Duration.ofSeconds(4), 1);
+    }
+}
