@@ -3,7 +3,7 @@
 ## Problem
 
 Until these runs, the replicas had only met on loopback, which uses TCP, and no disk had lost power.
-[docs/sizing.md](../docs/sizing.md) has the machines, the method and the current figures. The last two sections are about release 0.2.0 and
+[Another entry](separate-machine-figures.md) has the machines, the method and the figures. The last two sections are about release 0.2.0 and
 later commits, and the others about 0.1.0. Those have one run per figure, at 400,000 commands/s unless stated. Nothing was run three times, and no change was timed by alternation.
 The runs at 0, 1 and 5% loss and with jitter used commit b98cda7 with temporary logging in the transport.
 

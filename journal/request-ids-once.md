@@ -1,0 +1,31 @@
+# Writing each request ID once
+
+**Problem.** The log has each command with its request ID. Each checkpoint then wrote the new entries of the deduplication table: the ID again, a fingerprint
+of the command, a check value and the result. That was about 30 of the 61 to 65 disk bytes per command.
+
+| Option | Verdict |
+|---|---|
+| Rarer checkpoints | An entry lives for 60 s, so nothing is saved below that interval. Four bytes per command need 6 minutes, which a restart would execute again |
+| Smaller entries | 8 bytes of a hash of the ID and 4 of a fingerprint are still 13 bytes plus the result, and make collisions likely |
+| Execute the retry window again at a start | Needs a state from 60 s ago, and 36,000,000 commands |
+| **Save only the results, and join them with the log** | Chosen |
+
+The executor appends each batch's first results to a block, under the instance's ID. A checkpoint has the compressed blocks of the retry window, and the log
+is truncated only below the oldest instance that they name. A start reads the log one more time, and recreates the entries with their fingerprints.
+
+## Costs
+
+- The log holds 70 s instead of up to 20 s.
+- Such a checkpoint is of no use to a peer or a backup. For those, the source writes the whole table, and later only its new chunks. So does the first checkpoint after a start.
+  Serving the table from memory would avoid that, but a transfer of minutes would then keep a whole expired table on the heap.
+- The source's first part thus comes later. A laggard used to ask the next peer after 1.2 s, which would now make all of them write their tables at once. It waits 1 s more
+  per 50 MB of the source's table, up to 8 s in all.
+
+A table of up to 32 MiB is saved whole, so a small cluster's checkpoint depends on no log.
+
+## A trap
+
+A replica can save a peer's checkpoint, which truncates its log, and then not restore it because it has caught up meanwhile. Its executor's next checkpoint would
+name instances that are gone. The store refuses that one, and the next is whole (`ResultLogTest`).
+
+A third of the simulator's seeds use the result log from the first command on.
