@@ -102,11 +102,21 @@ public final class CertificateAuthority {
      * also a valid server certificate for {@code hosts}, which are DNS names or IP addresses.
      */
     public PeerCredentials issueCredentials(int replica, String name, List<String> hosts) throws IOException {
+        return issueCertificate(name, List.of(PeerTls.formatIdentity(clusterId, replica)), hosts);
+    }
+
+    /** Like {@link #issueCredentials}, for a server that is no member. No replica accepts the certificate from a peer. */
+    public PeerCredentials issueServerCredentials(String name, List<String> hosts) throws IOException {
+        return issueCertificate(name, List.of(), hosts);
+    }
+
+    private PeerCredentials issueCertificate(String name, List<String> identities, List<String> hosts)
+            throws IOException {
         if (!name.matches("[\\w-][\\w.-]*")) {
             throw new IllegalArgumentException("name is '" + name + "', expected letters, digits, '_', '-' or '.'");
         }
         List<GeneralName> names = new ArrayList<>();
-        names.add(new GeneralName(GeneralName.uniformResourceIdentifier, PeerTls.formatIdentity(clusterId, replica)));
+        identities.forEach(identity -> names.add(new GeneralName(GeneralName.uniformResourceIdentifier, identity)));
         for (String host : hosts) {
             boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
             names.add(new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host));

@@ -2,6 +2,8 @@ package io.seatlog.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.net.HostAndPort;
+import io.seatlog.client.Endpoint;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.PidFile;
 import io.seatlog.cluster.ReplicaProgram;
@@ -28,6 +30,8 @@ import picocli.CommandLine.Option;
         })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class ReaderCommand implements Callable<Integer> {
+    static final int DEFAULT_HTTP_PORT = 7050;
+
     private static final int GRPC_PORT_OFFSET = 100;
     private static final int MAX_PORT = 65_535;
 
@@ -52,7 +56,7 @@ final class ReaderCommand implements Callable<Integer> {
     private String listenHost = ReplicaConfig.DEFAULT_HOST;
 
     @Option(names = "--http-port", paramLabel = "P", description = "Default: 7050.")
-    private int httpPort = 7050;
+    private int httpPort = DEFAULT_HTTP_PORT;
 
     @Option(names = "--grpc-port", paramLabel = "P", description = "Default: the HTTP port + 100.")
     private @Nullable Integer grpcPort;
@@ -65,6 +69,17 @@ final class ReaderCommand implements Callable<Integer> {
                     "The age beyond which it refuses a read without maxStalenessMs, and is not ready. Default: 5s.")
     private Duration maxStaleness = Duration.ofSeconds(5);
 
+    @Option(
+            names = "--no-feed",
+            description = "Keep no copy of the change feed, and serve neither it nor ownership history.")
+    private boolean omitsFeed;
+
+    @Option(
+            names = "--follow",
+            paramLabel = "HOST:PORT",
+            description = "Follow the reader with this gRPC address while it is current, and a voter otherwise.")
+    private @Nullable String upstreamAddress;
+
     @Override
     public Integer call() throws Exception {
         ReplicaProgram.haltWhenOwnerExits();
@@ -75,7 +90,9 @@ final class ReaderCommand implements Callable<Integer> {
                 dataDirectory,
                 createAddress("--grpc-port", grpcPort == null ? httpPort + GRPC_PORT_OFFSET : grpcPort),
                 createAddress("--http-port", httpPort),
-                maxStaleness);
+                maxStaleness,
+                !omitsFeed,
+                upstreamAddress == null ? null : parseUpstream(upstreamAddress));
         // Logging must be initialized before other threads use it.
         Logger log = LoggerFactory.getLogger(ReaderCommand.class);
         SoftHeapLimit.startAdjusting();
@@ -96,5 +113,14 @@ final class ReaderCommand implements Callable<Integer> {
     private InetSocketAddress createAddress(String option, int port) {
         checkArgument(port >= 1 && port <= MAX_PORT, "%s is %s; expected 1 to %s", option, port, MAX_PORT);
         return new InetSocketAddress(listenHost, port);
+    }
+
+    private static Endpoint parseUpstream(String text) {
+        try {
+            HostAndPort address = HostAndPort.fromString(text);
+            return new Endpoint(address.getHost(), address.getPortOrDefault(0));
+        } catch (IllegalArgumentException exception) {
+            throw new IllegalArgumentException("--follow is '" + text + "'; expected HOST:PORT", exception);
+        }
     }
 }

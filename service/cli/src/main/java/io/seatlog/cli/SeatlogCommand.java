@@ -29,6 +29,7 @@ public final class SeatlogCommand {
             InitCommand.class,
             ServerCommand.class,
             ReaderCommand.class,
+            ReaderCertificateCommand.class,
             EventCommands.class,
             CartCommands.class,
             ImportCommand.class,

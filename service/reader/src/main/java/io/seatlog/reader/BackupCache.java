@@ -48,7 +48,7 @@ final class BackupCache implements AutoCloseable {
         }
     }
 
-    /** Returns a backup with every command that was acknowledged before this call. */
+    /** Returns a backup with every command that was acknowledged before this call, whose results a quorum has confirmed. */
     BackupParts downloadBackup(Channel voter) throws IOException {
         try (var leftovers = Files.newDirectoryStream(directory, NEW_FILE_NAME + "*")) {
             for (Path leftover : leftovers) {
@@ -59,6 +59,7 @@ final class BackupCache implements AutoCloseable {
         BackupParts base = findBase(file);
         BlockingClientCall<?, BackupChunk> call = BackupsGrpc.newBlockingV2Stub(voter)
                 .download(DownloadRequest.newBuilder()
+                        .setRequireConfirmedResults(true)
                         .addAllKnownParts(base == null ? List.of() : base.listKnownParts())
                         .build());
         Iterator<BackupChunk> chunks = new AbstractIterator<>() {

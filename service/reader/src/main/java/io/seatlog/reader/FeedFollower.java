@@ -10,16 +10,17 @@ import io.seatlog.api.FeedReplicationGrpc;
 import io.seatlog.api.ReadFeedBlocksRequest;
 import io.seatlog.api.backup.BackupHeader;
 import io.seatlog.catalog.state.Inventory;
+import io.seatlog.client.Endpoint;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.feed.BlockCodec;
 import io.seatlog.feed.ChangeBlock;
-import io.seatlog.reader.VoterSelector.Connection;
 import io.seatlog.server.backup.BackupParts;
 import io.seatlog.server.feed.StateReplayer;
 import io.seatlog.server.metrics.MetricsExporter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps an inventory current: it loads a backup, and then applies the feed of one voter at a time, on one thread. */
+/** Keeps an inventory current: it loads a backup, and then applies the feed of one source at a time, on one thread. */
 final class FeedFollower {
     private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
 
@@ -40,33 +41,50 @@ final class FeedFollower {
     /** The nearest voter may be back after a failover. */
     private static final Duration RESELECTION_INTERVAL = Duration.ofMinutes(5);
 
+    private static final Duration UPSTREAM_RETRY_INTERVAL = Duration.ofSeconds(10);
+
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
     private final ClusterConfig config;
     private final Inventory inventory;
     private final ReaderClock clock;
-    private final VoterSelector voters;
+    private final SourceSelector sources;
+    private final @Nullable Endpoint upstreamReader;
+    private final ChangeVerifier verifier;
     private final BackupCache backups;
     private final AtomicLong loadCount = new AtomicLong();
     private final AtomicLong failureCount = new AtomicLong();
     private volatile boolean isCorrupted;
+    private volatile String sourceName = "";
 
     /** Null while a backup is needed. */
     private @Nullable StateReplayer replayer;
 
     private long horizonMicros;
+    private boolean hasUpstreamFailed;
     private Duration retryDelay = MIN_RETRY_DELAY;
     private @Nullable String lastProblem;
 
     FeedFollower(
-            ClusterConfig config, Inventory inventory, ReaderClock clock, VoterSelector voters, BackupCache backups) {
+            ClusterConfig config,
+            Inventory inventory,
+            ReaderClock clock,
+            SourceSelector sources,
+            @Nullable Endpoint upstreamReader,
+            ChangeVerifier verifier,
+            BackupCache backups) {
         this.config = config;
         this.inventory = inventory;
         this.clock = clock;
-        this.voters = voters;
+        this.sources = sources;
+        this.upstreamReader = upstreamReader;
+        this.verifier = verifier;
         this.backups = backups;
-        inventory.setCorruptionHandler(_ -> isCorrupted = true);
+        inventory.setCorruptionHandler(_ -> {
+            isCorrupted = true;
+            clock.withdrawState();
+        });
     }
 
     void registerMetrics(MetricsExporter metrics) {
@@ -75,18 +93,37 @@ final class FeedFollower {
                 "reader_failures_total", "Failed attempts to load a backup or to follow a voter", failureCount::get);
     }
 
+    /** Returns the voter or the reader whose feed it follows, or an empty string. */
+    String getSourceName() {
+        return sourceName;
+    }
+
     /** Runs until the thread is interrupted. */
     void followVoters() throws InterruptedException {
         while (true) {
             String source = "the voters";
-            try (Connection voter = voters.connectVoter()) {
-                source = voter.name();
-                voters.recordFailure(source);
-                followFeed(voter, replayer == null ? loadBackup(voter) : replayer);
+            Endpoint upstream = replayer == null || hasUpstreamFailed ? null : upstreamReader;
+            hasUpstreamFailed = upstream != null;
+            try (Connection connection = upstream != null ? sources.connectReader(upstream) : sources.connectVoter()) {
+                source = connection.name();
+                if (upstream != null) {
+                    followFeed(connection, RESELECTION_INTERVAL, false);
+                    hasUpstreamFailed = false;
+                    continue;
+                }
+                sources.recordFailure(source);
+                if (replayer == null) {
+                    loadBackup(connection);
+                    if (upstreamReader != null) {
+                        continue;
+                    }
+                }
+                followFeed(connection, upstreamReader == null ? RESELECTION_INTERVAL : UPSTREAM_RETRY_INTERVAL, true);
             } catch (IOException | StatusException | RuntimeException exception) {
                 if (Thread.interrupted()) {
                     throw new InterruptedException();
                 }
+                sourceName = "";
                 failureCount.incrementAndGet();
                 reportProblem("cannot follow " + source + ": " + exception.getMessage());
                 Thread.sleep(retryDelay);
@@ -108,7 +145,7 @@ final class FeedFollower {
         replayer = null;
     }
 
-    private StateReplayer loadBackup(Connection voter) throws IOException {
+    private void loadBackup(Connection voter) throws IOException {
         BackupParts parts = backups.downloadBackup(voter.channel());
         BackupHeader header = parts.getFile().header();
         checkArgument(
@@ -125,29 +162,31 @@ final class FeedFollower {
         // read.
         inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);
         replayer = loaded;
+        verifier.restartAfter(loaded.getCursorMicros());
         horizonMicros = header.getHorizonMicros();
         loadCount.incrementAndGet();
         LOG.info("Loaded a backup of {} parts from {}", parts.size(), voter.name());
-        return loaded;
     }
 
-    /** Returns when it is time to select a voter again. */
-    private void followFeed(Connection voter, StateReplayer state)
+    /** Returns after {@code duration}, when it is time to select a source again. */
+    private void followFeed(Connection source, Duration duration, boolean isVoter)
             throws IOException, StatusException, InterruptedException {
+        StateReplayer state = Objects.requireNonNull(replayer);
         long startNanos = System.nanoTime();
-        BlockingClientCall<?, FeedBlock> call = FeedReplicationGrpc.newBlockingV2Stub(voter.channel())
+        BlockingClientCall<?, FeedBlock> call = FeedReplicationGrpc.newBlockingV2Stub(source.channel())
                 .readFeedBlocks(ReadFeedBlocksRequest.newBuilder()
                         .setClusterId(config.clusterId().toString())
                         .setAfterMicros(state.getCursorMicros())
                         .build());
-        FeedBlock message = readBlock(voter, call);
+        FeedBlock message = readBlock(call, isVoter);
         long checkNanos = System.nanoTime();
         if (checkNanos - startNanos < SILENCE_TIMEOUT.toNanos()) {
             clock.resetClusterTime(message.getClusterMicros());
         }
-        LOG.info("Following {}", voter.name());
+        LOG.info("Following {}", source.name());
+        sourceName = source.name();
         long checkedAgeMillis = measureAgeMillis(state);
-        for (; System.nanoTime() - startNanos < RESELECTION_INTERVAL.toNanos(); message = readBlock(voter, call)) {
+        for (; System.nanoTime() - startNanos < duration.toNanos(); message = readBlock(call, isVoter)) {
             clock.addClusterTime(message.getClusterMicros());
             applyBlock(
                     state,
@@ -159,7 +198,7 @@ final class FeedFollower {
                 }
                 checkNanos = System.nanoTime();
                 checkedAgeMillis = ageMillis;
-                voters.clearFailures();
+                sources.clearFailures();
                 retryDelay = MIN_RETRY_DELAY;
                 reportProblem(null);
             }
@@ -170,7 +209,7 @@ final class FeedFollower {
         return clock.readCurrentMillis() - state.getCursorMicros() / 1000;
     }
 
-    private FeedBlock readBlock(Connection voter, BlockingClientCall<?, FeedBlock> call)
+    private FeedBlock readBlock(BlockingClientCall<?, FeedBlock> call, boolean isVoter)
             throws IOException, StatusException, InterruptedException {
         FeedBlock message;
         try {
@@ -178,7 +217,7 @@ final class FeedFollower {
         } catch (TimeoutException exception) {
             throw new IOException("no block within " + SILENCE_TIMEOUT.toMillis() + " ms", exception);
         } catch (StatusException exception) {
-            if (exception.getStatus().getCode() == Status.Code.OUT_OF_RANGE || voter.hasDisputedResults()) {
+            if (isVoter && exception.getStatus().getCode() == Status.Code.OUT_OF_RANGE) {
                 discardState();
             }
             throw exception;
@@ -189,11 +228,27 @@ final class FeedFollower {
         return message;
     }
 
-    private void applyBlock(StateReplayer state, ChangeBlock block) throws IOException {
-        if (isCorrupted) {
-            discardState();
-            throw new IOException("a read has found damaged memory");
+    /** Waits while too many changes are unconfirmed, and fails if the state is known to be wrong. */
+    private void awaitConfirmation() throws IOException, InterruptedException {
+        while (true) {
+            boolean hasCapacity = verifier.awaitCapacity(SILENCE_TIMEOUT);
+            if (isCorrupted || verifier.isOutvoted()) {
+                discardState();
+                String cause = isCorrupted
+                        ? "a read has found damaged memory"
+                        : "no quorum has the changes that it has applied";
+                LOG.error("The reader loads a new backup, since {}", cause);
+                throw new IOException(cause);
+            }
+            if (hasCapacity) {
+                return;
+            }
+            reportProblem("waits until a quorum of the voters confirms its changes");
         }
+    }
+
+    private void applyBlock(StateReplayer state, ChangeBlock block) throws IOException, InterruptedException {
+        awaitConfirmation();
         try {
             state.applyBlock(block);
         } catch (RuntimeException exception) {
@@ -201,8 +256,9 @@ final class FeedFollower {
             LOG.error("A change does not fit the state, so the reader loads a new backup", exception);
             throw exception;
         }
+        verifier.addBlock(block);
         // Until its horizon, a backup has some later changes without the earlier ones.
-        if (block.throughMicros() >= horizonMicros) {
+        if (block.throughMicros() >= horizonMicros && !isCorrupted) {
             state.dropRequestIds();
             clock.publishState(block.throughMicros());
         }

@@ -13,20 +13,21 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.command.ResultsBuilder;
-import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -57,11 +58,10 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
 
     private record Answer(int commandIndex, Outcome outcome, byte[] result) {}
 
-    private final List<Endpoint> endpoints;
     private final CredentialSource credentialSource;
     private final ReaderClock clock;
-    private final ExecutorService executor = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("forwarder").factory());
+    private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("forwarder").factory());
     private final Queue<Submission> unsentSubmissions = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Submission> submissionsById = new ConcurrentHashMap<>();
     private final AtomicInteger lastSubmissionId = new AtomicInteger();
@@ -70,20 +70,36 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
     private volatile boolean isAccessDenied;
     private boolean isClosed;
 
-    // Only the executor uses these two.
+    // Only the executor uses these.
+    private final Set<VoterClients> retiredClients = new HashSet<>();
+    private Voters voters;
     private VoterClients clients;
     private long connectNanos = System.nanoTime();
 
-    ForwardingLog(List<ReplicaConfig> voters, CredentialSource credentialSource, ReaderClock clock) throws IOException {
-        endpoints = voters.stream()
-                .map(voter -> new Endpoint(voter.host(), voter.grpcPort()))
-                .toList();
+    ForwardingLog(Voters voters, CredentialSource credentialSource, ReaderClock clock) throws IOException {
+        this.voters = voters;
         this.credentialSource = credentialSource;
         this.clock = clock;
         clients = connectClients();
+        executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    }
+
+    /** Sends the following commands to {@code newVoters}. */
+    synchronized void setVoters(Voters newVoters) {
+        if (!isClosed) {
+            executor.execute(() -> {
+                if (!newVoters.equals(voters)) {
+                    voters = newVoters;
+                    reconnectClients();
+                }
+            });
+        }
     }
 
     private VoterClients connectClients() throws IOException {
+        List<Endpoint> endpoints = voters.replicas().stream()
+                .map(voter -> new Endpoint(voter.host(), voter.grpcPort()))
+                .toList();
         return new VoterClients(
                 new ClientOptions(endpoints)
                         .withCredentials(credentialSource.loadCredentials())
@@ -121,7 +137,7 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
 
     private void sendSubmissions() {
         if (isAccessDenied && System.nanoTime() - connectNanos > RECONNECT_INTERVAL.toNanos()) {
-            reloadCredentials();
+            reconnectClients();
         }
         // A bounded count, so that the flush is not delayed by further arrivals.
         for (int count = unsentSubmissions.size(); count > 0; count--) {
@@ -134,15 +150,25 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
         clients.flushCommands();
     }
 
-    private void reloadCredentials() {
+    /** Loads the credentials again. The previous clients finish their commands. */
+    private void reconnectClients() {
         isAccessDenied = false;
         connectNanos = System.nanoTime();
         try {
             VoterClients previous = clients;
             clients = connectClients();
-            previous.close();
+            retiredClients.add(previous);
+            var _ = executor.schedule(
+                    () -> closeRetiredClients(previous), REQUEST_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         } catch (IOException | IllegalArgumentException exception) {
+            isAccessDenied = true;
             LOG.warn("Cannot load the reader's credentials: {}", exception.toString());
+        }
+    }
+
+    private void closeRetiredClients(VoterClients retired) {
+        if (retiredClients.remove(retired)) {
+            retired.close();
         }
     }
 
@@ -154,7 +180,10 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
                 return;
             }
             isClosed = true;
-            executor.execute(() -> clients.close());
+            executor.execute(() -> {
+                clients.close();
+                List.copyOf(retiredClients).forEach(this::closeRetiredClients);
+            });
         }
         executor.close();
     }

@@ -1,8 +1,12 @@
 package io.seatlog.reader;
 
 import com.google.common.io.Closer;
+import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.seatlog.api.readers.ReaderStatus;
 import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.server.FrontEnd;
 import io.seatlog.server.catalog.ViewReader;
@@ -17,33 +21,39 @@ import io.seatlog.server.map.SeatMapReader;
 import io.seatlog.server.map.SeatMapRoute;
 import io.seatlog.server.map.SeatMapService;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 
 /** A process that serves stale reads from its own copy of the state, and forwards everything else. It never votes. */
 public final class ReadReplica implements AutoCloseable {
     private final Closer resources;
     private final FrontEnd frontEnd;
-    private final FutureTask<Void> following;
+    private final FeedFollower follower;
+    private final FutureTask<@Nullable Void> following;
 
     private ReadReplica(Closer resources, FrontEnd frontEnd, FeedFollower follower) {
         this.resources = resources;
         this.frontEnd = frontEnd;
-        following = new FutureTask<>(() -> {
-            try {
-                follower.followVoters();
-            } catch (InterruptedException _) {
-                // Closed.
-            }
-            return null;
-        });
+        this.follower = follower;
+        following = new FutureTask<>(this::followUntilClosed, null);
         Thread thread = Thread.ofPlatform().daemon().name("feed-follower").start(following);
         resources.register(() -> {
             thread.interrupt();
             Uninterruptibles.joinUninterruptibly(thread);
         });
+    }
+
+    private void followUntilClosed() {
+        try {
+            follower.followVoters();
+        } catch (InterruptedException _) {
+            // Closed.
+        }
     }
 
     /**
@@ -64,17 +74,61 @@ public final class ReadReplica implements AutoCloseable {
             var maps = new SeatMapReader(
                     inventory.getSeats(), clock::getStateMicros, clock, new CursorCodec(config.clusterId()));
             resources.register(maps::close);
-            var log = new ForwardingLog(config.replicas(), credentials, clock);
+            // The copies of an earlier cluster stay, since they may be the last of its history.
+            Path directory = Files.createDirectories(
+                    options.dataDirectory().resolve(config.clusterId().toString()));
+            var voters = new VoterDirectory(config, directory.resolve("members"));
+            ReaderFeed feed = options.servesFeed() ? new ReaderFeed(config, directory, clock) : null;
+            if (feed != null) {
+                resources.register(feed::close);
+                voters.addListener(feed::setVoters);
+            }
+            var log = new ForwardingLog(voters.getVoters(), credentials, clock);
             resources.register(log::close);
-            FrontEnd frontEnd =
-                    startFrontEnd(config, options, log, new ViewReader(inventory.getCatalog(), clock), maps);
+            voters.addListener(log::setVoters);
+            var views = new ViewReader(inventory.getCatalog(), clock);
+            var voterOnlyApis = new VoterOnlyApis(voters::getVoters, feed != null);
+            List<GrpcService> services = new ArrayList<>(voterOnlyApis.listServices());
+            services.add(new ViewService(views).createService());
+            services.add(new SeatMapService(maps).createService());
+            List<Route> routes = new ArrayList<>(new ViewRoutes(views).listRoutes());
+            routes.add(new SeatMapRoute(maps).createRoute());
+            routes.addAll(voterOnlyApis.listRoutes());
+            if (feed != null) {
+                services.addAll(feed.getServices().listServices());
+                routes.addAll(feed.getServices().listRoutes());
+            }
+            FrontEnd frontEnd = FrontEnd.start(log, createFrontEndOptions(config, options, services), routes);
             resources.register(() -> {
                 log.close();
+                if (feed != null) {
+                    feed.getServices().close();
+                }
                 frontEnd.close();
             });
+            if (feed != null) {
+                feed.getServices().registerMetrics(frontEnd.getMetrics());
+            }
+            var verifier = new ChangeVerifier(
+                    voters::getVoters, feed == null ? _ -> {} : feed::addConfirmedBlock, clock::setDisputed);
             var follower = new FeedFollower(
-                    config, inventory, clock, new VoterSelector(config.replicas(), credentials), backups);
+                    config,
+                    inventory,
+                    clock,
+                    new SourceSelector(voters::getVoters, credentials),
+                    options.upstreamReader(),
+                    verifier,
+                    backups);
             follower.registerMetrics(frontEnd.getMetrics());
+            String address = HostAndPort.fromParts(options.httpAddress().getHostString(), frontEnd.getHttpPort())
+                    .toString();
+            var poller = new VoterPoller(
+                    voters,
+                    verifier,
+                    credentials,
+                    () -> describeReader(options.name(), address, clock.getStatus(), follower.getSourceName()));
+            resources.register(poller::close);
+            voters.addListener(poller::setVoters);
             return new ReadReplica(resources, frontEnd, follower);
         } catch (IOException | RuntimeException exception) {
             resources.close();
@@ -82,31 +136,29 @@ public final class ReadReplica implements AutoCloseable {
         }
     }
 
-    private static FrontEnd startFrontEnd(
-            ClusterConfig config, ReaderOptions options, ForwardingLog log, ViewReader views, SeatMapReader maps)
-            throws IOException {
-        var voterOnlyApis = new VoterOnlyApis(config.replicas());
-        List<GrpcService> services = new ArrayList<>(voterOnlyApis.listServices());
-        services.add(new ViewService(views).createService());
-        services.add(new SeatMapService(maps).createService());
-        List<Route> routes = new ArrayList<>(new ViewRoutes(views).listRoutes());
-        routes.add(new SeatMapRoute(maps).createRoute());
-        routes.addAll(voterOnlyApis.listRoutes());
-        ClientSecurity security = config.security().isPresent()
-                ? new ClientSecurity(config.security().get(), options.name())
-                : null;
-        return FrontEnd.start(
-                log,
-                new FrontEndOptions(
-                        options.name(),
-                        config.getReplicaNames(),
-                        config.getSeatCount(),
-                        options.grpcAddress(),
-                        options.httpAddress(),
-                        services,
-                        security,
-                        config.clusterId()),
-                routes);
+    private static FrontEndOptions createFrontEndOptions(
+            ClusterConfig config, ReaderOptions options, List<GrpcService> services) throws IOException {
+        return new FrontEndOptions(
+                options.name(),
+                config.getReplicaNames(),
+                config.getSeatCount(),
+                options.grpcAddress(),
+                options.httpAddress(),
+                services,
+                config.security().isPresent()
+                        ? new ClientSecurity(config.security().get(), options.name())
+                        : null,
+                config.clusterId());
+    }
+
+    private static ReaderStatus describeReader(String name, String address, LogStatus status, String source) {
+        ReaderStatus.Builder reader = ReaderStatus.newBuilder()
+                .setName(name)
+                .setAddress(address)
+                .setState(status.state().name())
+                .setSource(source);
+        Long lagMicros = status.metrics().get(Metric.EXECUTION_LAG_MICROS);
+        return (lagMicros == null ? reader : reader.setStalenessMs(lagMicros / 1000)).build();
     }
 
     public int getGrpcPort() {

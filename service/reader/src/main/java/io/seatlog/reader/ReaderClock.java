@@ -34,6 +34,7 @@ final class ReaderClock implements StateClock {
     /** 0 while the state must not be served. */
     private volatile long stateMicros;
 
+    private volatile boolean isDisputed;
     private volatile @Nullable String problem;
 
     ReaderClock(long defaultMaxStalenessMillis, LongSupplier readWallMillis, LongSupplier readNanos) {
@@ -65,6 +66,11 @@ final class ReaderClock implements StateClock {
         stateMicros = 0;
     }
 
+    /** Suspends the reads while a voter has other changes. */
+    void setDisputed(boolean newIsDisputed) {
+        isDisputed = newIsDisputed;
+    }
+
     long getStateMicros() {
         return stateMicros;
     }
@@ -76,10 +82,15 @@ final class ReaderClock implements StateClock {
 
     @Override
     public long readStateMillis() throws StatusException {
+        // A dispute ends only after the disputed state was withdrawn, so this order cannot miss both.
+        boolean wasDisputed = isDisputed;
         long micros = stateMicros;
-        if (micros == 0) {
+        if (micros == 0 || wasDisputed) {
             throw Status.UNAVAILABLE
-                    .withDescription("the reader is loading its state")
+                    .withDescription(
+                            micros == 0
+                                    ? "the reader is loading its state"
+                                    : "the reader's changes differ from a voter's")
                     .asException();
         }
         return micros / 1000;
@@ -106,7 +117,9 @@ final class ReaderClock implements StateClock {
         }
         long lagMillis = Math.max(0, readCurrentMillis() - micros / 1000);
         return new LogStatus(
-                lagMillis > defaultMaxStalenessMillis ? LogStatus.State.CATCHING_UP : LogStatus.State.SERVING,
+                isDisputed
+                        ? LogStatus.State.DISPUTED
+                        : lagMillis > defaultMaxStalenessMillis ? LogStatus.State.CATCHING_UP : LogStatus.State.SERVING,
                 List.of(),
                 Map.of(Metric.EXECUTED_WATERMARK_MICROS, micros, Metric.EXECUTION_LAG_MICROS, lagMillis * 1000),
                 notices);

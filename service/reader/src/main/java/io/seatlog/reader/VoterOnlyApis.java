@@ -19,34 +19,38 @@ import io.seatlog.server.http.Response;
 import io.seatlog.server.http.Route;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /** Answers the requests that only a voter serves with an error that lists the voters. */
-record VoterOnlyApis(List<ReplicaConfig> voters) {
+record VoterOnlyApis(Supplier<Voters> voters, boolean servesFeed) {
     List<Route> listRoutes() {
-        return List.of(
-                createRoute("/", List.of()),
-                createRoute("/v1/changes", FeedServices.CHANGES_PARAMETERS),
-                createRoute("/v1/ownership", FeedServices.OWNERSHIP_PARAMETERS));
+        return servesFeed
+                ? List.of(createRoute("/", List.of()))
+                : List.of(
+                        createRoute("/", List.of()),
+                        createRoute("/v1/changes", FeedServices.CHANGES_PARAMETERS),
+                        createRoute("/v1/ownership", FeedServices.OWNERSHIP_PARAMETERS));
     }
 
     private Route createRoute(String path, List<String> parameters) {
-        Response error =
-                Response.createError(HttpResponseStatus.NOT_IMPLEMENTED, formatError(path, ReplicaConfig::httpPort));
         return Route.createGet(
                 path,
                 parameters,
                 CachePolicy.NO_STORE,
                 Access.ANY_TOKEN,
-                _ -> CompletableFuture.completedFuture(error));
+                _ -> CompletableFuture.completedFuture(Response.createError(
+                        HttpResponseStatus.NOT_IMPLEMENTED, formatError(path, ReplicaConfig::httpPort))));
     }
 
     List<GrpcService> listServices() {
-        return Stream.of(
-                        ChangeFeedGrpc.getServiceDescriptor(),
-                        SeatHistoryGrpc.getServiceDescriptor(),
-                        BackupsGrpc.getServiceDescriptor())
+        return (servesFeed
+                        ? Stream.of(BackupsGrpc.getServiceDescriptor())
+                        : Stream.of(
+                                ChangeFeedGrpc.getServiceDescriptor(),
+                                SeatHistoryGrpc.getServiceDescriptor(),
+                                BackupsGrpc.getServiceDescriptor()))
                 .map(this::createService)
                 .toList();
     }
@@ -58,17 +62,18 @@ record VoterOnlyApis(List<ReplicaConfig> voters) {
     }
 
     private <Q, R> void addMethod(ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method) {
-        Status error =
-                Status.UNIMPLEMENTED.withDescription(formatError(method.getFullMethodName(), ReplicaConfig::grpcPort));
         definition.addMethod(method, (call, _) -> {
-            call.close(error, new Metadata());
+            call.close(
+                    Status.UNIMPLEMENTED.withDescription(
+                            formatError(method.getFullMethodName(), ReplicaConfig::grpcPort)),
+                    new Metadata());
             return new ServerCall.Listener<>() {};
         });
     }
 
     private String formatError(String subject, ToIntFunction<ReplicaConfig> getPort) {
-        return "a read replica does not serve " + subject + "; use one of the voters "
-                + voters.stream()
+        return "this read replica does not serve " + subject + "; use one of the voters "
+                + voters.get().replicas().stream()
                         .map(voter -> voter.host() + ":" + getPort.applyAsInt(voter))
                         .toList();
     }

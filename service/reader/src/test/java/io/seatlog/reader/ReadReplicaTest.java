@@ -6,9 +6,14 @@ import io.grpc.Status;
 import io.seatlog.api.CatalogResponse;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.client.CatalogBatchClient;
+import io.seatlog.client.Change;
 import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
+import io.seatlog.client.FeedQuery;
+import io.seatlog.client.FeedSubscription;
 import io.seatlog.client.RequestIds;
 import io.seatlog.client.Statuses;
+import io.seatlog.config.ReplicaConfig;
 import io.seatlog.mapping.RequestMapper;
 import io.seatlog.mapping.ResponseMapper;
 import io.seatlog.model.RandomCommands;
@@ -16,6 +21,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +30,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,19 +172,12 @@ class ReadReplicaTest {
     }
 
     private static String awaitStateTime(int port, long minMillis) throws IOException, InterruptedException {
-        return cluster.awaitResponse(
-                        port,
-                        "/v1/seat-map",
-                        response -> response.headers()
-                                        .firstValueAsLong("seatlog-as-of-ms")
-                                        .orElse(0)
-                                >= minMillis)
-                .body();
+        return cluster.awaitSeatMap(port, "/v1/seat-map", minMillis);
     }
 
     @Test
     void numberedSeatsAreForwardedAndMapped() throws Exception {
-        try (ReadReplica reader = cluster.startReader("seats")) {
+        try (ReadReplica reader = cluster.startReader("seats", cluster.config, false, null)) {
             int port = reader.getHttpPort();
             cluster.awaitStatusCode(port, "/v1/seats/0", 200);
             String hold = formatHold(RequestIds.createRequestId(), 5);
@@ -229,10 +229,6 @@ class ReadReplicaTest {
                             .orElseThrow())
                     .isGreaterThanOrEqualTo(horizonMillis);
             assertThat(cluster.sendGet(port, "/metrics").body()).contains("seatlog_reader_loads_total 2.0");
-
-            proxy.state = "DISPUTED";
-            proxy.feedFailure.set(Status.UNAVAILABLE);
-            assertThat(cluster.awaitStatusCode(port, path, 503).body()).contains("loading");
         }
     }
 
@@ -270,6 +266,52 @@ class ReadReplicaTest {
                 cluster.awaitStatusCode(port, path, 200);
                 cluster.awaitStatusCode(empty.getHttpPort(), path, 200);
             }
+        }
+    }
+
+    @Test
+    void readerOfAReaderServesTheFeedAndOutlivesIt() throws Exception {
+        cluster.sellSeat(voterPort, 100);
+        ReadReplica upstream = cluster.startReader("upstream");
+        cluster.awaitSale(upstream.getHttpPort(), 100);
+        var address = new Endpoint(ReplicaConfig.DEFAULT_HOST, upstream.getGrpcPort());
+        try (ReadReplica downstream = cluster.startReader("downstream", cluster.config, true, address)) {
+            int port = downstream.getHttpPort();
+            String listed =
+                    "\"name\":\"downstream\",\"address\":\"127.0.0.1:%d\",\"state\":\"SERVING\",\"stalenessMs\":\\d+,\"source\":\"127.0.0.1:%d\""
+                            .formatted(port, address.port());
+            cluster.awaitResponse(
+                    voterPort,
+                    "/v1/readers",
+                    response -> Pattern.compile(listed).matcher(response.body()).find());
+            cluster.sellSeat(port, 101);
+            cluster.awaitSale(port, 101);
+
+            // It has copied the first sale from a voter's disk, and got the second from the other reader.
+            List<Change> changes = new ArrayList<>();
+            FeedQuery query = FeedQuery.startAtOldest().withSeats(List.of(100, 101));
+            try (var feed = new FeedSubscription(ReaderFixture.createClientOptions(downstream.getGrpcPort()), query)) {
+                while (changes.size() < 4) {
+                    changes.addAll(feed.pollChanges(Duration.ofSeconds(60))
+                            .orElseThrow()
+                            .listChanges());
+                }
+            }
+            assertThat(changes)
+                    .map(change -> change.command().operation().name())
+                    .containsExactly("HOLD", "PURCHASE", "HOLD", "PURCHASE");
+            String ownership = "/v1/ownership?seat=100&time=" + System.currentTimeMillis();
+            assertThat(cluster.awaitStatusCode(port, ownership, 200).body())
+                    .contains("SOLD")
+                    .isEqualTo(
+                            cluster.awaitStatusCode(voterPort, ownership, 200).body());
+
+            upstream.close();
+            cluster.sellSeat(voterPort, 102);
+            cluster.awaitSale(port, 102);
+            cluster.awaitLoadCount(downstream, 1);
+        } finally {
+            upstream.close();
         }
     }
 }

@@ -1,12 +1,24 @@
 package io.seatlog.reader;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import io.grpc.CallOptions;
+import io.grpc.HandlerRegistry;
 import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
 import io.grpc.Server;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import io.grpc.netty.NettyServerBuilder;
+import io.grpc.protobuf.ProtoUtils;
+import io.grpc.stub.ClientCalls;
+import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.FeedBlock;
 import io.seatlog.api.FeedReplicationGrpc;
+import io.seatlog.api.FeedReport;
+import io.seatlog.api.GetFeedReportRequest;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReadFeedBlocksRequest;
 import io.seatlog.api.ReplicaStatus;
@@ -17,19 +29,30 @@ import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.feed.BlockCodec;
+import io.seatlog.feed.ChangeBlock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
-/** Stands between a reader and a voter, to end the feed with an error and to postpone a backup's horizon. */
+/** Stands between a reader and a voter, to falsify or end the feed and to postpone a backup's horizon. */
 final class VoterProxy implements AutoCloseable {
     /** Ends the next block's stream, once. */
     final AtomicReference<Status> feedFailure = new AtomicReference<>(Status.OK);
 
     volatile String state = "SERVING";
     volatile long minHorizonMicros;
+
+    /** The feed omits every change, like that of a voter whose commands fail wrongly. */
+    volatile boolean dropsChanges;
+
+    /** Fails the unary calls other than GetStatus. */
+    volatile boolean isCutOff;
 
     private final ManagedChannel channel;
     private final Server server;
@@ -42,6 +65,7 @@ final class VoterProxy implements AutoCloseable {
                 .addService(new StatusService())
                 .addService(new BackupService())
                 .addService(new FeedService())
+                .fallbackHandlerRegistry(new UnaryForwarder())
                 .intercept(new ResponseMarker())
                 .build()
                 .start();
@@ -75,17 +99,72 @@ final class VoterProxy implements AutoCloseable {
 
     private final class FeedService extends FeedReplicationGrpc.FeedReplicationImplBase {
         @Override
-        public void readFeedBlocks(ReadFeedBlocksRequest request, StreamObserver<FeedBlock> responses) {
-            Iterator<FeedBlock> blocks =
-                    FeedReplicationGrpc.newBlockingStub(channel).readFeedBlocks(request);
-            while (blocks.hasNext()) {
-                Status failure = feedFailure.getAndSet(Status.OK);
-                if (!failure.isOk()) {
-                    responses.onError(failure.asException());
-                    return;
-                }
-                responses.onNext(blocks.next());
+        public void getFeedReport(GetFeedReportRequest request, StreamObserver<FeedReport> responses) {
+            if (isCutOff) {
+                responses.onError(Status.UNAVAILABLE.asException());
+            } else {
+                FeedReplicationGrpc.newStub(channel).getFeedReport(request, responses);
             }
+        }
+
+        @Override
+        public void readFeedBlocks(ReadFeedBlocksRequest request, StreamObserver<FeedBlock> responses) {
+            FeedReplicationGrpc.newStub(channel).readFeedBlocks(request, new StreamObserver<>() {
+                @Override
+                public void onNext(FeedBlock block) {
+                    Status failure = feedFailure.getAndSet(Status.OK);
+                    if (!failure.isOk()) {
+                        throw failure.asRuntimeException();
+                    }
+                    responses.onNext(filterBlock(block));
+                }
+
+                @Override
+                public void onError(Throwable failure) {
+                    responses.onError(
+                            failure.getCause() instanceof StatusRuntimeException injected ? injected : failure);
+                }
+
+                @Override
+                public void onCompleted() {
+                    responses.onCompleted();
+                }
+            });
+        }
+
+        private FeedBlock filterBlock(FeedBlock message) {
+            if (!dropsChanges) {
+                return message;
+            }
+            try {
+                ChangeBlock block = BlockCodec.decodeBlock(
+                        ByteBuffer.wrap(message.getBlock().toByteArray()));
+                return message.toBuilder()
+                        .setBlock(ByteString.copyFrom(BlockCodec.encodeBlock(
+                                ChangeBlock.createEmpty(block.afterMicros(), block.throughMicros()))))
+                        .build();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+    }
+
+    private final class UnaryForwarder extends HandlerRegistry {
+        @Override
+        public ServerMethodDefinition<?, ?> lookupMethod(String name, @Nullable String authority) {
+            // A message keeps its unknown fields.
+            var marshaller = ProtoUtils.marshaller(Empty.getDefaultInstance());
+            MethodDescriptor<Empty, Empty> method = MethodDescriptor.newBuilder(marshaller, marshaller)
+                    .setType(MethodDescriptor.MethodType.UNARY)
+                    .setFullMethodName(name)
+                    .build();
+            return ServerMethodDefinition.create(method, ServerCalls.asyncUnaryCall((request, responses) -> {
+                if (isCutOff) {
+                    responses.onError(Status.UNAVAILABLE.asException());
+                } else {
+                    ClientCalls.asyncUnaryCall(channel.newCall(method, CallOptions.DEFAULT), request, responses);
+                }
+            }));
         }
     }
 

@@ -33,6 +33,7 @@ import io.seatlog.server.metrics.MetricsExporter;
 import io.seatlog.server.page.BusyEvents;
 import io.seatlog.server.page.Overview;
 import io.seatlog.server.page.PageFiles;
+import io.seatlog.server.readers.ReadersService;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,7 @@ final class ReadSide implements AutoCloseable {
     private final ChangeFeed feed;
     private final FeedServices feedServices;
     private final FeedPeers feedPeers;
+    private final ReadersService readers;
     private final SeatMapReader mapReader;
     private final ViewReader catalogReader;
     private final SalesMetrics salesMetrics;
@@ -80,11 +82,10 @@ final class ReadSide implements AutoCloseable {
         replicaCount = config.getReplicaNames().size();
         progress = new ExecutionProgress(ClusterConfig.MAX_REPLICA_COUNT);
         feed = FeedServices.createFeed(config, dataDirectory);
-        feedServices = new FeedServices(
-                config,
-                feed,
-                new ReplicaFeedHost(
-                        () -> getStatus.get(), progress::getWatermarkMicros, () -> readClusterMicros.getAsLong()));
+        var feedHost = new ReplicaFeedHost(
+                () -> getStatus.get(), progress::getWatermarkMicros, () -> readClusterMicros.getAsLong());
+        feedServices = new FeedServices(config, feed, feedHost);
+        readers = new ReadersService(feed, feedHost);
         feedPeers = new FeedPeers(config, feed);
         var cursors = new CursorCodec(config.clusterId());
         mapReader = new SeatMapReader(
@@ -118,6 +119,7 @@ final class ReadSide implements AutoCloseable {
         List<GrpcService> services = new ArrayList<>(feedServices.listServices());
         services.add(new SeatMapService(mapReader).createService());
         services.add(new ViewService(catalogReader).createService());
+        services.add(readers.createService());
         return services;
     }
 
@@ -127,6 +129,7 @@ final class ReadSide implements AutoCloseable {
         routes.add(overview.createRoute());
         routes.addAll(feedServices.listRoutes());
         routes.addAll(new ViewRoutes(catalogReader).listRoutes());
+        routes.add(readers.createRoute());
         return routes;
     }
 
@@ -187,6 +190,7 @@ final class ReadSide implements AutoCloseable {
     public void close() {
         sampler.shutdownNow();
         feedServices.close();
+        readers.close();
         feedPeers.close();
         feed.close();
         mapReader.close();

@@ -33,6 +33,30 @@ class DisputeTest extends DivergenceScenario {
     }
 
     @Test
+    void resultsAreConfirmedOnlyWhileAQuorumHasThem() {
+        startCluster();
+        crashReplicas(R4);
+        runCommands(2 * SECOND);
+        long agreedMicros = getReplica(R0).getMetric(Metric.EXECUTED_WATERMARK_MICROS);
+        runFor(SECOND);
+        assertThat(listMetrics(Metric.CONFIRMED_RESULTS_MICROS).subList(0, 4))
+                .allMatch(micros -> micros > agreedMicros);
+
+        corruptResult(R2, R3);
+        runFor(2 * SECOND);
+        long disputedMicros = getReplica(R0).getMetric(Metric.EXECUTED_WATERMARK_MICROS);
+        runFor(2 * SECOND);
+        assertThat(listMetrics(Metric.CONFIRMED_RESULTS_MICROS).subList(0, 4))
+                .allMatch(micros -> micros < disputedMicros);
+
+        getReplica(R4).startProcess();
+        runFor(4 * SECOND);
+        assertThat(listMetrics(Metric.CONFIRMED_RESULTS_MICROS))
+                .map(micros -> micros > disputedMicros)
+                .containsExactly(true, true, false, false, true);
+    }
+
+    @Test
     void peersThatDifferFromEachOtherAreNoQuorum() {
         startCluster();
         corruptKey(R3, R4);

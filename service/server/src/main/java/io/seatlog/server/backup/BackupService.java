@@ -1,6 +1,9 @@
 package io.seatlog.server.backup;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -10,6 +13,7 @@ import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
 import io.seatlog.api.backup.KnownPart;
 import io.seatlog.command.LogStatus;
+import io.seatlog.command.Metric;
 import io.seatlog.command.chunk.Chunk;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.PinnedBackup;
@@ -28,6 +32,7 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
     public static final int MAX_REQUEST_BYTES = 4 << 20;
 
     private static final Duration CAPTURE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CONFIRMATION_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final ClusterConfig config;
     private final Replica replica;
@@ -94,11 +99,26 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
                     }
                     call.onNext(index < 0 ? createHeaderChunk(backup) : createPartChunk(backup, index, knownParts));
                 }
+                if (request.getRequireConfirmedResults()) {
+                    awaitConfirmation(backup.getHorizonMicros());
+                }
                 call.onCompleted();
             } catch (IllegalStateException | StorageException exception) {
                 call.onError(Status.UNAVAILABLE
                         .withDescription(exception.getMessage())
                         .asException());
+            }
+        }
+
+        private void awaitConfirmation(long horizonMicros) {
+            long startNanos = System.nanoTime();
+            for (LogStatus status = replica.getStatus();
+                    status.metrics().getOrDefault(Metric.CONFIRMED_RESULTS_MICROS, 0L) < horizonMicros;
+                    status = replica.getStatus()) {
+                checkState(
+                        !status.hasDisputedResults() && System.nanoTime() - startNanos < CAPTURE_TIMEOUT.toNanos(),
+                        "no quorum confirms the results in the backup");
+                Uninterruptibles.sleepUninterruptibly(CONFIRMATION_POLL_INTERVAL);
             }
         }
 

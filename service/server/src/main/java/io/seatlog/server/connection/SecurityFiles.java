@@ -43,13 +43,27 @@ public final class SecurityFiles {
     /** Writes the certificate and key of a member that {@code config} adds, with the existing authority. Returns both files. */
     public static List<Path> issueCertificate(ClusterConfig config, String name) throws IOException {
         ReplicaConfig replica = config.getReplica(name);
-        replica.requireConnectableHost();
+        return listFiles(loadAuthority(config, replica)
+                .issueCredentials(config.getMemberId(name), name, List.of(replica.host())));
+    }
+
+    /** Like {@link #issueCertificate}, for a read replica. It cannot act as a member with that certificate. */
+    public static List<Path> issueReaderCertificate(ClusterConfig config, ReplicaConfig reader) throws IOException {
+        return listFiles(loadAuthority(config, reader).issueServerCredentials(reader.name(), List.of(reader.host())));
+    }
+
+    /** Fails unless a certificate can be issued for {@code subject}. */
+    private static CertificateAuthority loadAuthority(ClusterConfig config, ReplicaConfig subject) throws IOException {
+        subject.requireConnectableHost();
         SecurityConfig security = config.security().orElseThrow();
-        for (Path file : List.of(security.getCertificateFile(name), security.getPrivateKeyFile(name))) {
-            checkArgument(Files.notExists(file), "%s exists; delete it if no member has or awaits it", file);
+        for (Path file :
+                List.of(security.getCertificateFile(subject.name()), security.getPrivateKeyFile(subject.name()))) {
+            checkArgument(Files.notExists(file), "%s exists; delete it if no member or reader has or awaits it", file);
         }
-        PeerCredentials credentials = CertificateAuthority.load(config.clusterId(), security.directory())
-                .issueCredentials(config.getMemberId(name), name, List.of(replica.host()));
+        return CertificateAuthority.load(config.clusterId(), security.directory());
+    }
+
+    private static List<Path> listFiles(PeerCredentials credentials) {
         return List.of(credentials.certificate(), credentials.privateKey());
     }
 

@@ -5,10 +5,10 @@ import io.grpc.StatusException;
 import io.seatlog.feed.MissingChangesException;
 
 /** Maps the feed's exceptions to those of the API. */
-final class FeedErrors {
+public final class FeedErrors {
     private FeedErrors() {}
 
-    static StatusException convertException(MissingChangesException exception) {
+    public static StatusException convertException(MissingChangesException exception) {
         return (exception.isTemporary() ? Status.UNAVAILABLE : Status.OUT_OF_RANGE)
                 .withDescription(exception.getMessage())
                 .asException();

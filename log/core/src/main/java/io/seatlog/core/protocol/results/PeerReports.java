@@ -4,6 +4,7 @@ import io.seatlog.core.message.Message.ResultReport;
 import io.seatlog.core.model.ReplicaSums;
 import io.seatlog.core.model.ResultSums;
 import io.seatlog.core.model.Thresholds;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,5 +84,16 @@ final class PeerReports {
             }
         }
         return thresholds.isQuorum(quorumMask) ? quorumMask : 0;
+    }
+
+    /** Returns the last checkpoint through which a quorum has {@code ownSums}, or 0. No other results can then win a dispute. */
+    long findConfirmedCheckpoint(ResultSums ownSums) {
+        return Stream.concat(Stream.of(ownSums), listSums().stream().map(ReplicaSums::sums))
+                .filter(sums -> sums.agreesThrough(ownSums, 0))
+                .map(sums -> sums.findCommonCheckpoint(ownSums))
+                .sorted(Comparator.reverseOrder())
+                .skip(thresholds.getQuorumSize() - 1)
+                .findFirst()
+                .orElse(0L);
     }
 }

@@ -199,6 +199,7 @@ public final class ResultComparison {
         int differingMask = divergence != null
                 ? divergence.quorumMask()
                 : disputesByPeer.keySet().stream().mapToInt(peer -> 1 << peer).sum();
+        metrics.put(Metric.CONFIRMED_RESULTS_MICROS, reports.findConfirmedCheckpoint(getOwnSums()));
         metrics.put(Metric.DIVERGED, hasDiverged() ? 1L : 0L);
         metrics.put(Metric.DIFFERING_PEERS, (long) Integer.bitCount(differingMask));
         if (divergence != null) {

@@ -1,13 +1,12 @@
 package io.seatlog.reader;
 
-import io.grpc.ManagedChannel;
 import io.grpc.Status;
-import io.grpc.StatusException;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.client.ClientCredentials;
+import io.seatlog.client.Endpoint;
 import io.seatlog.command.LogStatus;
 import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
@@ -18,40 +17,20 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Connects to the nearest serving voter, which is the first to answer. Not thread-safe. */
-final class VoterSelector {
+/** Connects to the source of a reader's state. Not thread-safe. */
+final class SourceSelector {
     private static final int PROBE_TIMEOUT_SECONDS = 3;
-    private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
-
-    record Connection(String name, ManagedChannel channel) implements AutoCloseable {
-        /** Whether the voter reports that what it has sent may be wrong. */
-        boolean hasDisputedResults() {
-            try {
-                String state = SeatLogGrpc.newBlockingV2Stub(channel)
-                        .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                        .getStatus(GetStatusRequest.getDefaultInstance())
-                        .getState();
-                return state.equals(LogStatus.State.DIVERGED.name()) || state.equals(LogStatus.State.DISPUTED.name());
-            } catch (StatusException _) {
-                return false;
-            }
-        }
-
-        @Override
-        public void close() {
-            channel.shutdownNow();
-        }
-    }
 
     private record Probe(Connection connection, @Nullable String failure) {}
 
-    private final List<ReplicaConfig> voters;
+    private final Supplier<Voters> voters;
     private final CredentialSource credentialSource;
     private final Set<String> failedNames = new HashSet<>();
 
-    VoterSelector(List<ReplicaConfig> voters, CredentialSource credentialSource) {
+    SourceSelector(Supplier<Voters> voters, CredentialSource credentialSource) {
         this.voters = voters;
         this.credentialSource = credentialSource;
     }
@@ -65,17 +44,24 @@ final class VoterSelector {
         failedNames.clear();
     }
 
+    Connection connectReader(Endpoint reader) throws IOException {
+        return Connection.create(reader.host() + ":" + reader.port(), reader, credentialSource.loadCredentials());
+    }
+
+    /** Selects the nearest serving voter, which is the first to answer. */
     Connection connectVoter() throws IOException, InterruptedException {
-        if (failedNames.size() == voters.size()) {
+        Voters current = voters.get();
+        if (current.countMembers(failedNames) == current.replicas().size()) {
             clearFailures();
         }
         ClientCredentials credentials = credentialSource.loadCredentials();
         BlockingQueue<Probe> probes = new LinkedBlockingQueue<>();
         List<Connection> connections = new ArrayList<>();
         try {
-            for (ReplicaConfig voter : voters) {
+            for (ReplicaConfig voter : current.replicas()) {
                 if (!failedNames.contains(voter.name())) {
-                    connections.add(createConnection(voter, credentials));
+                    connections.add(
+                            Connection.create(voter.name(), new Endpoint(voter.host(), voter.grpcPort()), credentials));
                     startProbe(connections.getLast(), probes);
                 }
             }
@@ -94,18 +80,6 @@ final class VoterSelector {
         } finally {
             connections.forEach(Connection::close);
         }
-    }
-
-    private static Connection createConnection(ReplicaConfig voter, ClientCredentials credentials) {
-        return new Connection(
-                voter.name(),
-                credentials
-                        .createChannelBuilder(voter.host(), voter.grpcPort())
-                        .directExecutor()
-                        .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
-                        // A block has all changes of a rank.
-                        .maxInboundMessageSize(Integer.MAX_VALUE)
-                        .build());
     }
 
     private static void startProbe(Connection connection, BlockingQueue<Probe> probes) {

@@ -1,0 +1,119 @@
+package io.seatlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import io.seatlog.api.SeatState;
+import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
+import io.seatlog.client.SeatClient;
+import io.seatlog.cluster.ClusterCredentials;
+import io.seatlog.cluster.PortLayout;
+import io.seatlog.config.ConfigFile;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.reader.ReadReplica;
+import io.seatlog.reader.ReaderOptions;
+import io.seatlog.server.SeatServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A read replica with TLS, whose configuration file has only voters that were removed since. */
+@Timeout(240)
+@SuppressWarnings("NullAway.Init") // the test creates the deployment
+@Tag("slow")
+class ReaderMembershipTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    @TempDir
+    Path directory;
+
+    private final Map<String, SeatServer> servers = new HashMap<>();
+    private TestDeployment deployment;
+
+    @AfterEach
+    void stopServers() {
+        servers.values().parallelStream().forEach(SeatServer::close);
+    }
+
+    @Test
+    void readerOutlivesTheReplacementOfEveryVoter() throws Exception {
+        deployment = TestDeployment.createWithTls(directory);
+        deployment.initializeReplicas();
+        for (String name : TestDeployment.NAMES) {
+            startServer(name);
+        }
+        assertThat(runCommand("reader-certificate", "edge=127.0.0.1").output()).contains("edge.pem", "edge-key.pem");
+        assertThat(runCommand("reader-certificate", "edge=127.0.0.1").errors()).contains("edge.pem exists");
+        assertThat(runCommand("reader-certificate", "tokyo=127.0.0.1").errors()).contains("a voter's");
+
+        try (ReadReplica reader = startReader()) {
+            sellSeat(reader, 1);
+            for (String name : TestDeployment.NAMES) {
+                replaceVoter(name, "new-" + name);
+            }
+            sellSeat(reader, 2);
+        }
+        try (ReadReplica restarted = startReader()) {
+            sellSeat(restarted, 3);
+        }
+    }
+
+    private void replaceVoter(String name, String newName) throws IOException {
+        int port = PortLayout.assignFreePorts(List.of(newName)).getFirst().httpPort();
+        TestDeployment.requireSuccess(
+                runCommand("member", "add", newName + "=127.0.0.1", "--replace", name, "--base-port", port));
+        TestDeployment.requireSuccess(deployment.runInit(newName));
+        startServer(newName);
+        TestDeployment.requireSuccess(runCommand("status", "--wait", "2m"));
+        Objects.requireNonNull(servers.remove(name)).close();
+    }
+
+    /** Sells {@code seat} through the reader, and waits until its map shows that and every lower seat from 1 as sold. */
+    private void sellSeat(ReadReplica reader, int seat) throws IOException, InterruptedException {
+        ClientOptions options = new ClientOptions(
+                        List.of(new Endpoint(ReplicaConfig.DEFAULT_HOST, reader.getGrpcPort())))
+                .withCredentials(ClusterCredentials.loadCredentials(deployment.config))
+                .withRequestTimeout(TIMEOUT)
+                .withMaxAttempts(100);
+        try (var client = new SeatClient(options)) {
+            assertThat(client.hold(42, TIMEOUT, seat).join().toString()).contains("OK");
+            assertThat(client.purchase(42, seat).join().toString()).contains("OK");
+            for (int soldSeat = seat; soldSeat > 0; soldSeat--) {
+                while (client.getSeatMap(0, 4).join().getState(soldSeat) != SeatState.SOLD) {
+                    Thread.sleep(20);
+                }
+            }
+        }
+    }
+
+    private ReadReplica startReader() throws IOException {
+        var anyPort = new InetSocketAddress(InetAddress.ofLiteral(ReplicaConfig.DEFAULT_HOST), 0);
+        return ReadReplica.start(
+                deployment.config,
+                new ReaderOptions(
+                        "edge", directory.resolve("edge"), anyPort, anyPort, Duration.ofSeconds(5), true, null),
+                () -> ClusterCredentials.loadCredentials(deployment.config));
+    }
+
+    private void startServer(String name) throws IOException {
+        servers.put(
+                name, SeatServer.start(ConfigFile.loadConfig(deployment.configFile), name, directory.resolve(name)));
+    }
+
+    private CliResult runCommand(Object... arguments) {
+        return CliResult.runCommand(
+                ObjectArrays.concat(arguments, new Object[] {"--config", deployment.configFile}, Object.class));
+    }
+}

@@ -1,0 +1,75 @@
+package io.seatlog.reader;
+
+import io.grpc.Status;
+import io.grpc.StatusException;
+import io.seatlog.command.LogStatus;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.feed.ChangeBlock;
+import io.seatlog.feed.ChangeFeed;
+import io.seatlog.server.feed.FeedHost;
+import io.seatlog.server.feed.FeedPeers;
+import io.seatlog.server.feed.FeedServices;
+import java.nio.file.Path;
+
+/** A reader's copy of the change feed. It has only changes that a quorum has confirmed, so a reload keeps it. Thread-safe. */
+final class ReaderFeed implements FeedHost, AutoCloseable {
+    private final ChangeFeed feed;
+    private final FeedPeers peers;
+    private final FeedServices services;
+    private final ReaderClock clock;
+
+    ReaderFeed(ClusterConfig config, Path directory, ReaderClock clock) {
+        this.clock = clock;
+        feed = FeedServices.createFeed(config, directory);
+        peers = new FeedPeers(config, feed);
+        services = new FeedServices(config, feed, this);
+        feed.startFeed();
+    }
+
+    FeedServices getServices() {
+        return services;
+    }
+
+    /** The feed fills its gaps from them. */
+    void setVoters(Voters voters) {
+        peers.connectPeers(voters.replicas(), voters.maxFailures());
+    }
+
+    /** After a reload, {@code block} can overlap the feed, or leave a gap. One thread at a time may call this. */
+    void addConfirmedBlock(ChangeBlock block) {
+        if (block.throughMicros() > feed.getHeadMicros()) {
+            feed.addBlock(block.selectRange(feed.getHeadMicros(), Long.MAX_VALUE));
+        }
+    }
+
+    @Override
+    public void checkAvailable() throws StatusException {
+        if (feed.getHeadMicros() == 0) {
+            throw Status.UNAVAILABLE
+                    .withDescription("the reader is loading its state")
+                    .asException();
+        }
+    }
+
+    @Override
+    public boolean isServing() {
+        return clock.getStatus().state() == LogStatus.State.SERVING;
+    }
+
+    @Override
+    public long getWatermarkMicros() {
+        return feed.getHeadMicros();
+    }
+
+    @Override
+    public long readClusterMicros() {
+        return clock.readCurrentMillis() * 1000;
+    }
+
+    @Override
+    public void close() {
+        services.close();
+        peers.close();
+        feed.close();
+    }
+}

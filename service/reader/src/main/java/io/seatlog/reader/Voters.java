@@ -1,0 +1,41 @@
+package io.seatlog.reader;
+
+import io.seatlog.api.members.Epoch;
+import io.seatlog.config.ClusterConfig;
+import io.seatlog.config.ReplicaConfig;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The voting members of one epoch. */
+record Voters(List<ReplicaConfig> replicas, int maxFailures) {
+    /** Returns those of the later epoch of the two. An address in {@code config} takes precedence, as it does on a voter. */
+    static Voters selectLatest(ClusterConfig config, Epoch epoch) {
+        if (epoch.getNumber() <= config.getEpochNumber()) {
+            return new Voters(config.replicas(), config.getMaxFailures());
+        }
+        Map<Integer, ReplicaConfig> configured = config.getReplicasById();
+        return new Voters(
+                epoch.getMembersList().stream()
+                        .map(member -> configured.getOrDefault(
+                                member.getId(),
+                                new ReplicaConfig(
+                                        member.getName(),
+                                        member.getHost(),
+                                        member.getPeerPort(),
+                                        member.getGrpcPort(),
+                                        member.getHttpPort())))
+                        .toList(),
+                epoch.getF());
+    }
+
+    int getQuorumSize() {
+        return replicas.size() - maxFailures;
+    }
+
+    long countMembers(Set<String> names) {
+        return replicas.stream()
+                .filter(replica -> names.contains(replica.name()))
+                .count();
+    }
+}
