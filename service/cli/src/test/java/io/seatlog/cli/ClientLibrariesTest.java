@@ -94,6 +94,17 @@ class ClientLibrariesTest {
                     "token", "add", "checkout", "--scopes", "read,sell", "--config", deployment.configFile);
             deployment.initializeReplicas();
             deployment.startReplicas();
+            assertThat(CliResult.runCommand(
+                                    "event",
+                                    "create",
+                                    7,
+                                    "seated:40:10",
+                                    "--config",
+                                    deployment.configFile,
+                                    "--timeout",
+                                    "60s")
+                            .exitCode())
+                    .isZero();
             Files.createSymbolicLink(
                     Files.createDirectory(deployment.directory.resolve("node_modules"))
                             .resolve("seatlog"),

@@ -24,6 +24,6 @@ export function renderEvents(events, selectedId) {
   );
   [...list.children].slice(events.length).forEach((row) => row.remove());
   document.getElementById("events-caption").textContent = events.length
-    ? "Commands per second, from a sample."
+    ? "Rates are from a sample."
     : "No event has had a command since this replica started.";
 }
