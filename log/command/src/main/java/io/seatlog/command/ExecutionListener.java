@@ -21,12 +21,22 @@ public interface ExecutionListener {
     default void onSnapshotRestored(long watermarkMicros, long horizonMicros) {}
 
     /**
-     * Returns the timestamp through which this listener needs no command reported again after a crash. The replica keeps
-     * its log and its last snapshot until this has reached the horizon of the next one, unless that is a peer's. Any
-     * thread may call it.
+     * Returns what this listener must know of the reported commands above the watermark, which a restore does not report
+     * again. It becomes part of a snapshot. Of combined listeners, only one may return any bytes.
      */
-    default long getDurableMicros() {
-        return Long.MAX_VALUE;
+    default byte[] captureState() {
+        return new byte[0];
+    }
+
+    /** Precedes {@link #onSnapshotRestored} if the snapshot has a {@linkplain #captureState state}, which may be a peer's. */
+    default void restoreState(long watermarkMicros, byte[] state) {}
+
+    /**
+     * Returns whether the replica may give up its log through {@code watermarkMicros}, for a snapshot of its own or of a peer.
+     * If not, the listener works towards that, and is asked again. Any thread may call it.
+     */
+    default boolean requestDurability(long watermarkMicros) {
+        return true;
     }
 
     /** Reports that the following commands or snapshot belong to {@code epoch}, which is not the first. */
@@ -59,8 +69,24 @@ public interface ExecutionListener {
             }
 
             @Override
-            public long getDurableMicros() {
-                return Math.min(first.getDurableMicros(), second.getDurableMicros());
+            public byte[] captureState() {
+                byte[] firstState = first.captureState();
+                byte[] secondState = second.captureState();
+                if (firstState.length > 0 && secondState.length > 0) {
+                    throw new IllegalStateException("both " + first + " and " + second + " have a state");
+                }
+                return firstState.length > 0 ? firstState : secondState;
+            }
+
+            @Override
+            public void restoreState(long watermarkMicros, byte[] state) {
+                first.restoreState(watermarkMicros, state);
+                second.restoreState(watermarkMicros, state);
+            }
+
+            @Override
+            public boolean requestDurability(long watermarkMicros) {
+                return first.requestDurability(watermarkMicros) && second.requestDurability(watermarkMicros);
             }
 
             @Override

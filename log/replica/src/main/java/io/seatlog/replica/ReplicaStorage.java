@@ -1,6 +1,5 @@
 package io.seatlog.replica;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.StateMachine;
 import io.seatlog.command.chunk.Chunk;
@@ -28,7 +27,6 @@ import io.seatlog.storage.Quarantine;
 import io.seatlog.storage.SnapshotStore;
 import io.seatlog.storage.WriteAheadLog;
 import io.seatlog.storage.WrongOwnerException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -45,7 +43,6 @@ public record ReplicaStorage(
         PositionMarker marker)
         implements DurableStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
-    private static final Duration REPLAY_LISTENER_TIMEOUT = Duration.ofSeconds(10);
 
     /** @param needsExecution whether the log must be executed before the start, see {@link LogReplay} */
     private record Replayed(
@@ -157,24 +154,18 @@ public record ReplicaStorage(
         var executor =
                 new ReplayExecutor(config, stateMachine, replayListener, replayed.storage.checkpoints, replayed.saved);
         var decoder = new EnvelopeDecoder(config.getReplicaCount());
-        WriteAheadLog.read(
-                disk,
-                config.identity(),
-                record -> executor.replayRecord(decoder.decode(record), replayed.executableMicros));
+        var pacer = new ReplayPacer(replayListener);
+        WriteAheadLog.read(disk, config.identity(), record -> {
+            executor.replayRecord(decoder.decode(record), replayed.executableMicros);
+            pacer.onRecordReplayed(record.length, executor.getWatermark());
+        });
         Checkpoint checkpoint = executor.sealCheckpoint();
         if (checkpoint != null) {
-            waitUntilDurable(replayListener, checkpoint.getWatermark());
-            replayed.storage.runCheckpointTask(new CheckpointTask.Save(checkpoint, true), WritePace.URGENT);
+            pacer.waitUntilDurable(checkpoint.getWatermark());
+            replayed.storage.runCheckpointTask(
+                    new CheckpointTask.Save(checkpoint, CheckpointTask.Save.Condition.NONE), WritePace.URGENT);
         }
         return null;
-    }
-
-    /** The timeout keeps a listener with a failed disk from preventing the start. */
-    private static void waitUntilDurable(ExecutionListener listener, long watermarkMicros) {
-        long deadlineNanos = System.nanoTime() + REPLAY_LISTENER_TIMEOUT.toNanos();
-        while (listener.getDurableMicros() < watermarkMicros && System.nanoTime() - deadlineNanos < 0) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
-        }
     }
 
     private static Replayed openFiles(

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
+import io.seatlog.command.Batch;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
+import io.seatlog.command.Results;
 import io.seatlog.command.StateMachine;
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.message.Message;
@@ -28,7 +30,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +90,44 @@ class HeapLimitTest {
             executor.executeReadyInstances();
             assertThat(counter.commandCount).isEqualTo(500L * round);
         }
+    }
+
+    @Test
+    @Tag("slow")
+    void longLogIsKeptWhileTheListenerHasNotWrittenIt() {
+        stored.startProcess();
+        logCommands(500);
+        var failingListener = new ExecutionListener() {
+            @Override
+            public boolean requestDurability(long watermarkMicros) {
+                return watermarkMicros == 0;
+            }
+        };
+        assertThatThrownBy(() -> ReplicaStorage.open(
+                        stored.disk,
+                        stored.marker,
+                        config,
+                        StoredReplica.SEGMENT_BYTES,
+                        1,
+                        new CommandCounter(),
+                        failingListener))
+                .hasMessageContaining("the change feed has not been written for 10 s");
+
+        var reportedCount = new AtomicInteger();
+        var listener = new ExecutionListener() {
+            @Override
+            public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
+                reportedCount.incrementAndGet();
+            }
+        };
+        ReplicaStorage storage = ReplicaStorage.open(
+                stored.disk, stored.marker, config, StoredReplica.SEGMENT_BYTES, 1, new CommandCounter(), listener);
+        storage.core().setTime(1, timestamp + STEP_MICROS);
+        storage.core().start();
+        var executor = new Executor(config, new CommandCounter(), listener, _ -> {});
+        storage.core().takeOutput().executorInputs().forEach(executor::addInput);
+        executor.executeReadyInstances();
+        assertThat(reportedCount).hasValue(500);
     }
 
     /** After slow syncs, limits allow ballots up to 43 s ahead. The watermark of a snapshot becomes the stored time. */

@@ -159,7 +159,8 @@ final class StoredReplica {
                 new Snapshot(watermark, new TreeMap<>(), List.of()),
                 RecordLog.EMPTY,
                 storage.snapshotStore().writeChunks(createBackup().parts(), WritePace.URGENT));
-        storage.runCheckpointTask(new CheckpointTask.Save(checkpoint, true), WritePace.URGENT);
+        storage.runCheckpointTask(
+                new CheckpointTask.Save(checkpoint, CheckpointTask.Save.Condition.NONE), WritePace.URGENT);
         syncRecord(new Message.SnapshotSaved(watermark), createCurrentState(StoredTime.UNKNOWN));
         writeMarker();
         storage.truncateLog(watermark);

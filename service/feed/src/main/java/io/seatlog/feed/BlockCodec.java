@@ -20,17 +20,21 @@ public final class BlockCodec {
 
     public static byte[] encodeBlock(ChangeBlock block) {
         var output = new ByteWriter(block.countBytes() + 128);
+        writeContent(block, true, output);
+        return Frames.createFrame(output);
+    }
+
+    static void writeContent(ChangeBlock block, boolean isCompressed, ByteWriter output) {
         output.writeVarint(block.afterMicros());
         output.writeVarint(block.throughMicros() - block.afterMicros());
         output.writeVarint(block.changeCount());
         for (int column = 0; column < ChangeBlock.COLUMN_COUNT && block.changeCount() > 0; column++) {
             byte[] bytes = block.columns()[column];
-            byte[] storedBytes = column == ChangeBlock.REQUEST_BITS ? bytes : compressIfSmaller(bytes);
+            byte[] storedBytes = isCompressed && column != ChangeBlock.REQUEST_BITS ? compressIfSmaller(bytes) : bytes;
             output.writeVarint(bytes.length);
             output.writeVarint(storedBytes.length);
             output.writeBytes(storedBytes, 0, storedBytes.length);
         }
-        return Frames.createFrame(output);
     }
 
     private static byte[] compressIfSmaller(byte[] bytes) {
@@ -45,7 +49,10 @@ public final class BlockCodec {
 
     /** Decodes the block at the position of {@code input}, which must have an array, and advances past it. */
     public static ChangeBlock decodeBlock(ByteBuffer input) throws DamagedFeedException {
-        ByteReader content = Frames.readFrame(input);
+        return readContent(Frames.readFrame(input));
+    }
+
+    static ChangeBlock readContent(ByteReader content) {
         long afterMicros = content.readVarint();
         long throughMicros = afterMicros + content.readVarint();
         int changeCount = (int) content.readVarint();

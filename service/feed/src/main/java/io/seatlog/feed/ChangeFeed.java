@@ -38,7 +38,9 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     private volatile Runnable headListener = () -> {};
     private volatile boolean hasFailedCommands = true;
     private volatile boolean isBacklogFull;
+    private volatile boolean isSequencerFull;
     private volatile long firstHeadMicros;
+    private volatile long executedMicros;
 
     /** Touches no file before {@link #startFeed} or the first event, which show that the replica owns the directory. */
     public ChangeFeed(FeedOptions options) {
@@ -86,13 +88,43 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     @Override
     public void onWatermarkAdvanced(long watermarkMicros) {
         startFeed();
+        executedMicros = watermarkMicros;
         sequencer.onWatermarkAdvanced(watermarkMicros);
     }
 
     @Override
     public void onSnapshotRestored(long watermarkMicros, long horizonMicros) {
         startFeed();
+        executedMicros = watermarkMicros;
+        replicator.raiseNeededRank(watermarkMicros);
         sequencer.onSnapshotRestored(watermarkMicros, horizonMicros);
+    }
+
+    @Override
+    public byte[] captureState() {
+        startFeed();
+        return sequencer.captureState();
+    }
+
+    @Override
+    public void restoreState(long watermarkMicros, byte[] state) {
+        startFeed();
+        sequencer.restoreState(watermarkMicros, state);
+    }
+
+    /** For a peer's snapshot, it copies the changes that fewer than f+1 peers have. */
+    @Override
+    public boolean requestDurability(long watermarkMicros) {
+        if (getDurableMicros() >= watermarkMicros) {
+            return true;
+        }
+        startFeed();
+        writer.requestWrite(watermarkMicros);
+        if (watermarkMicros > executedMicros) {
+            replicator.raiseNeededRank(watermarkMicros);
+            replicator.requestRound();
+        }
+        return false;
     }
 
     /** Adds successful changes that another feed has sequenced, in a process that executes nothing. Use one thread. */
@@ -114,7 +146,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         return recent.getCapacityBytes() + SequencerThread.MAX_QUEUED_BYTES + INDEX_BYTES;
     }
 
-    @Override
+    /** Returns the rank through which the replica needs its log no longer. */
     public long getDurableMicros() {
         RangeSet<Long> safeRanges = TreeRangeSet.create(replicator.getReplicatedRanges());
         FeedStore store = writer.getStore();
@@ -127,7 +159,10 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         return durableMicros.accumulateAndGet(next == null ? knownMicros : next.upperEndpoint(), Math::max);
     }
 
-    private void checkBacklog() {
+    private void checkBacklog(long pendingBytes) {
+        recent.setPendingBytes(pendingBytes);
+        // A snapshot copies them, and at the end of a stall they all join the backlog.
+        isSequencerFull = pendingBytes > recent.getCapacityBytes() / 4;
         long floorMicros = recent.getFloorMicros();
         long limitBytes = recent.getCapacityBytes() / 2;
         long knownMicros = durableMicros.get();
@@ -135,6 +170,11 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
             knownMicros = getDurableMicros();
         }
         isBacklogFull = knownMicros < floorMicros || recent.countBytesAfter(knownMicros) > limitBytes;
+    }
+
+    /** Whether the commands above a stalled watermark fill their memory, so that the replica must refuse new ones. */
+    public boolean isSequencerFull() {
+        return isSequencerFull;
     }
 
     /**
@@ -216,14 +256,18 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         return recent.getHeadMicros();
     }
 
-    public FeedPeer.Report createReport() {
+    /** See {@link FeedPeer#requestReport}. */
+    public FeedPeer.Report createReport(long neededMicros) {
+        writer.requestWrite(neededMicros);
+        // The coverage must include what this has counted.
+        long knownMicros = getDurableMicros();
         // A block moves from memory to disk, so this order cannot miss it.
         long floorMicros = recent.getFloorMicros();
         FeedStore store = writer.getStore();
         // A directory that has not been read may have any range.
         return store == null
-                ? new FeedPeer.Report(ImmutableRangeSet.of(), 0, isBacklogFull)
-                : new FeedPeer.Report(store.getSegmentMap().getCoverage(), floorMicros, isBacklogFull);
+                ? new FeedPeer.Report(ImmutableRangeSet.of(), 0, knownMicros, isBacklogFull)
+                : new FeedPeer.Report(store.getSegmentMap().getCoverage(), floorMicros, knownMicros, isBacklogFull);
     }
 
     /** Returns why the feed cannot be written, or null. */
@@ -238,11 +282,34 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     public record Statistics(
             long diskBytes, long maxDiskBytes, long retainedMicros, long undurableMicros, int gapCount) {}
 
-    /** Whether a peer has reported changes that this feed lacks. */
-    public boolean hasObtainableGap() {
+    /**
+     * Returns the rank through which this disk has every successful change that is retained and that a peer offers. Returns 0
+     * while it copies such a gap, or while too few peers answer to rule one out. Does not block.
+     */
+    public long getCompleteThroughMicros() {
         FeedStore store = writer.getStore();
-        RangeSet<Long> obtainable = replicator.getReports().findObtainableRanges();
-        return store != null && replicator.findGaps(store).asRanges().stream().anyMatch(obtainable::intersects);
+        if (store == null) {
+            return 0;
+        }
+        RangeSet<Long> coverage = store.getSegmentMap().getCoverage();
+        long throughMicros = coverage.isEmpty() ? 0 : coverage.span().upperEndpoint();
+        RangeSet<Long> gaps = replicator.findGaps(store);
+        // A range that is still in memory can precede a copied one.
+        Range<Long> unwritten = coverage.complement()
+                .subRangeSet(Range.greaterThan(recent.getFloorMicros()))
+                .span();
+        RangeSet<Long> offeredRanges = replicator.getReports().findOfferedRanges();
+        return gaps.isEmpty()
+                        || (replicator.hasEnoughReports()
+                                && gaps.asRanges().stream().noneMatch(offeredRanges::intersects))
+                ? Math.min(throughMicros, unwritten.lowerEndpoint())
+                : 0;
+    }
+
+    /** Whether a peer's snapshot waits for changes that neither this feed nor enough peers are known to have. */
+    public boolean isDelayingSnapshot() {
+        long neededMicros = replicator.getNeededMicros();
+        return neededMicros > executedMicros && neededMicros > getDurableMicros();
     }
 
     public Statistics collectStatistics() {

@@ -3,6 +3,8 @@ package io.seatlog.feed;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.seatlog.command.Batch;
+import io.seatlog.command.ByteReader;
+import io.seatlog.command.ByteWriter;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Results;
 import java.util.Comparator;
@@ -17,8 +19,8 @@ import java.util.function.Consumer;
  *
  * <p>A command's rank is the maximum of its timestamp and the ranks of the earlier commands on its keys. It depends
  * only on the per-key order, which is the same everywhere, and never decreases along that order. A command that has
- * yet to execute has a rank above the watermark, so the ranks through the watermark are complete. Ranks above a snapshot's
- * horizon stem from timestamps above it, so the sequencer can start there with no state.
+ * yet to execute has a rank above the watermark, so the ranks through the watermark are complete. A snapshot carries the
+ * executed commands with higher ranks. Without them, as in a backup, the sequencer starts at the snapshot's horizon.
  *
  * <p>Only a rank above a command's timestamp can raise its rank. So keys enter {@link KeyRanks} only when a lower
  * timestamp follows them, and execution in timestamp order needs no lookup. Not thread-safe.
@@ -26,6 +28,9 @@ import java.util.function.Consumer;
 final class ChangeSequencer implements ExecutionListener {
     /** The changes of one instance that have one rank. */
     private record Group(long rankMicros, long sequence, ChangeBlock changes) {}
+
+    private static final int STATE_FORMAT_VERSION = 1;
+    private static final long OVERHEAD_BYTES_PER_GROUP = 384;
 
     private static final Comparator<Group> FEED_ORDER =
             Comparator.comparingLong(Group::rankMicros).thenComparingLong(Group::sequence);
@@ -42,6 +47,7 @@ final class ChangeSequencer implements ExecutionListener {
     private long nextSequence;
     private long watermarkMicros;
     private long emittedMicros;
+    private long pendingBytes;
 
     /** @param output gets adjacent blocks, except that a snapshot causes a gap, followed by a block with an empty range */
     ChangeSequencer(ChangeSchema schema, Consumer<ChangeBlock> output) {
@@ -73,7 +79,7 @@ final class ChangeSequencer implements ExecutionListener {
         if (builder.getChangeCount() > 0) {
             unindexedGroups.add(addGroup(timestampMicros, builder));
         }
-        raisedBuildersByRank.forEach(this::addGroup);
+        raisedBuildersByRank.forEach((rankMicros, changes) -> addGroup(rankMicros, changes));
         raisedBuildersByRank.clear();
     }
 
@@ -87,9 +93,14 @@ final class ChangeSequencer implements ExecutionListener {
     }
 
     private Group addGroup(long rankMicros, BlockBuilder changes) {
-        var group = new Group(rankMicros, nextSequence++, changes.buildBlock(rankMicros - 1, rankMicros));
-        if (rankMicros > emittedMicros) {
+        return addGroup(changes.buildBlock(rankMicros - 1, rankMicros));
+    }
+
+    private Group addGroup(ChangeBlock changes) {
+        var group = new Group(changes.throughMicros(), nextSequence++, changes);
+        if (group.rankMicros() > emittedMicros) {
             pendingGroups.add(group);
+            pendingBytes += countBytes(group);
         }
         return group;
     }
@@ -99,18 +110,51 @@ final class ChangeSequencer implements ExecutionListener {
         watermarkMicros = newWatermarkMicros;
     }
 
+    private static long countBytes(Group group) {
+        return OVERHEAD_BYTES_PER_GROUP + group.changes().countBytes();
+    }
+
+    /** Returns the heap that the commands above the watermark take. */
+    long countPendingBytes() {
+        return pendingBytes + ranks.countBytes();
+    }
+
+    @Override
+    public byte[] captureState() {
+        emitBlocks();
+        var state = new ByteWriter(Math.toIntExact(pendingBytes + 32));
+        state.writeVarint(STATE_FORMAT_VERSION);
+        state.writeVarint(emittedMicros);
+        pendingGroups.forEach(group -> BlockCodec.writeContent(group.changes(), false, state));
+        return state.toByteArray();
+    }
+
+    @Override
+    public void restoreState(long newWatermarkMicros, byte[] state) {
+        var input = ByteReader.wrap(state);
+        input.expectVarint("the format version of the change feed's state in a snapshot", STATE_FORMAT_VERSION);
+        restartAt(newWatermarkMicros, input.readVarint());
+        while (input.getRemaining() > 0) {
+            unindexedGroups.add(addGroup(BlockCodec.readContent(input)));
+        }
+    }
+
     @Override
     public void onSnapshotRestored(long newWatermarkMicros, long horizonMicros) {
-        // A peer's snapshot is always ahead, so this one was captured from the state that the sequencer has followed.
-        if (newWatermarkMicros == watermarkMicros) {
-            return;
+        if (newWatermarkMicros != watermarkMicros) {
+            // The snapshot has no state, so the ranks through its horizon are unknown.
+            restartAt(newWatermarkMicros, horizonMicros);
         }
+    }
+
+    private void restartAt(long newWatermarkMicros, long unknownThroughMicros) {
         emitBlocks();
         pendingGroups.clear();
+        pendingBytes = 0;
         unindexedGroups.clear();
         ranks = new KeyRanks();
         watermarkMicros = newWatermarkMicros;
-        emittedMicros = Math.max(emittedMicros, horizonMicros);
+        emittedMicros = Math.max(emittedMicros, unknownThroughMicros);
         emitBlock(emittedMicros);
     }
 
@@ -118,6 +162,7 @@ final class ChangeSequencer implements ExecutionListener {
     void emitBlocks() {
         while (!pendingGroups.isEmpty() && pendingGroups.first().rankMicros() <= watermarkMicros) {
             Group group = pendingGroups.removeFirst();
+            pendingBytes -= countBytes(group);
             builder.addBlock(group.changes());
             if (builder.isFull()
                     && (pendingGroups.isEmpty() || pendingGroups.first().rankMicros() > group.rankMicros())) {

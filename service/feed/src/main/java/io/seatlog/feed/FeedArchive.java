@@ -13,7 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** A directory of segments outside any replica, without retention. */
@@ -41,9 +44,9 @@ public final class FeedArchive {
     public static Update updateArchive(
             Path directory, UUID clusterId, Supplier<ChangeSchema> schemas, List<FeedPeer> replicas)
             throws IOException {
-        PeerReports reports = PeerReports.collectReports(replicas);
+        PeerReports reports = collectReports(replicas);
         RangeSet<Long> missingRanges = TreeRangeSet.create();
-        reports.listDurableRanges().forEach(missingRanges::addAll);
+        reports.reportsByPeer().values().forEach(report -> missingRanges.addAll(report.durableRanges()));
         if (missingRanges.isEmpty()) {
             throw new IOException("none of " + replicas + " serves its change feed");
         }
@@ -68,5 +71,15 @@ public final class FeedArchive {
             missingRanges.removeAll(store.getSegmentMap().getCoverage());
             return new Update(store.getSegmentMap().getCoverage(), missingRanges, store.countBytes());
         }
+    }
+
+    private static PeerReports collectReports(List<FeedPeer> replicas) {
+        Map<FeedPeer, FeedPeer.Report> reportsByPeer = new ConcurrentHashMap<>();
+        CompletableFuture.allOf(replicas.stream()
+                        .map(peer -> peer.requestReport(0).thenAccept(report -> reportsByPeer.put(peer, report)))
+                        .toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null)
+                .join();
+        return new PeerReports(reportsByPeer, replicas.size() - reportsByPeer.size());
     }
 }

@@ -10,16 +10,22 @@ public interface FeedPeer {
     /**
      * @param durableRanges what its segments have
      * @param recentFloorMicros it has or may yet provide every later change
+     * @param durableMicros see {@link ChangeFeed#getDurableMicros}
      * @param isRefusing see {@link ChangeFeed#isRefusing}; only by its own backlog
      */
-    record Report(ImmutableRangeSet<Long> durableRanges, long recentFloorMicros, boolean isRefusing) {}
+    record Report(
+            ImmutableRangeSet<Long> durableRanges, long recentFloorMicros, long durableMicros, boolean isRefusing) {}
 
     interface BlockSink {
         void addBlock(ChangeBlock block) throws IOException;
     }
 
-    /** The future fails within seconds if the peer does not answer, or if its results are disputed. */
-    CompletableFuture<Report> requestReport();
+    /**
+     * The future fails within seconds if the peer does not answer.
+     *
+     * @param neededMicros the peer writes its changes through this rank without delay
+     */
+    CompletableFuture<Report> requestReport(long neededMicros);
 
     /** Passes the successful changes in {@code range} to {@code sink}, in adjacent blocks. Blocks the caller. */
     void fetchBlocks(Range<Long> range, BlockSink sink) throws IOException;

@@ -3,8 +3,7 @@ package io.seatlog.feed;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +26,12 @@ final class FeedWriter {
     private final RecentChanges recent;
     private final ChangeSchema schema;
     private final BlockBuilder builder = new BlockBuilder();
-    private final CountDownLatch stopRequest = new CountDownLatch(1);
+    private final StepTimer timer = new StepTimer();
+    private final AtomicLong requestedMicros = new AtomicLong();
     private final Thread thread =
             Thread.ofPlatform().daemon().name("feed-writer").unstarted(this::runSteps);
     private @Nullable SegmentAppender appender;
-    private long writtenMicros;
+    private volatile long writtenMicros;
     private long retentionDueMicros;
     private volatile @Nullable FeedStore store;
     private volatile @Nullable String failure;
@@ -49,7 +49,7 @@ final class FeedWriter {
 
     /** Writes the remaining changes first, unless the disk hangs. */
     void stopThread() {
-        stopRequest.countDown();
+        timer.requestStop();
         if (thread.isAlive()) {
             Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT);
         }
@@ -67,6 +67,14 @@ final class FeedWriter {
         return failure;
     }
 
+    /** Writes through {@code rankMicros} without the usual delay. */
+    void requestWrite(long rankMicros) {
+        requestedMicros.accumulateAndGet(rankMicros, Math::max);
+        if (writtenMicros < Math.min(rankMicros, recent.getHeadMicros()) && failure == null) {
+            timer.wakeThread();
+        }
+    }
+
     void markDiverged() {
         hasDiverged = true;
     }
@@ -74,7 +82,7 @@ final class FeedWriter {
     private void runSteps() {
         do {
             runStep(false);
-        } while (!Uninterruptibles.awaitUninterruptibly(stopRequest, SYNC_INTERVAL_MILLIS, TimeUnit.MILLISECONDS));
+        } while (timer.waitForStep(SYNC_INTERVAL_MILLIS));
         runStep(true);
         try {
             if (appender != null) {
@@ -118,6 +126,7 @@ final class FeedWriter {
         long cursorMicros = Math.max(writtenMicros, recent.getFloorMicros());
         return cursorMicros < headMicros
                 && (isLast
+                        || cursorMicros < requestedMicros.get()
                         || recent.countBytesAfter(cursorMicros) > 0
                         || headMicros - cursorMicros >= IDLE_BLOCK_MICROS);
     }

@@ -66,6 +66,10 @@ final class KeyRanks {
         }
     }
 
+    long countBytes() {
+        return 2L * Long.BYTES * (currentTable.ranksByKey.capacity() + previousTable.ranksByKey.capacity());
+    }
+
     void dropRanksThrough(long watermarkMicros) {
         if (previousTable.maxRankMicros <= watermarkMicros
                 && (currentTable.maxRankMicros > 0 || previousTable.maxRankMicros > 0)) {

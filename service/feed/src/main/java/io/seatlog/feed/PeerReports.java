@@ -8,27 +8,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The answers of the peers to one round of requests.
+ * The latest answers of the peers.
  *
- * @param isComplete whether every peer has answered
+ * @param silentCount how many peers have not answered yet, or have failed to answer the last request
  */
-record PeerReports(Map<FeedPeer, FeedPeer.Report> reportsByPeer, boolean isComplete) {
-    static final PeerReports UNKNOWN = new PeerReports(Map.of(), false);
-
-    /** Asks all of {@code peers} at once, and waits for their answers or failures. */
-    static PeerReports collectReports(List<FeedPeer> peers) {
-        Map<FeedPeer, FeedPeer.Report> reportsByPeer = new ConcurrentHashMap<>();
-        CompletableFuture.allOf(peers.stream()
-                        .map(peer -> peer.requestReport().thenAccept(report -> reportsByPeer.put(peer, report)))
-                        .toArray(CompletableFuture[]::new))
-                .exceptionally(_ -> null)
-                .join();
-        return new PeerReports(Map.copyOf(reportsByPeer), reportsByPeer.size() == peers.size());
-    }
+record PeerReports(Map<FeedPeer, FeedPeer.Report> reportsByPeer, int silentCount) {
+    static final PeerReports UNKNOWN = new PeerReports(Map.of(), Integer.MAX_VALUE);
 
     /** Returns the ranks that at least {@code copyCount} of {@code copies} have. */
     static RangeSet<Long> findCommonRanges(Collection<? extends RangeSet<Long>> copies, int copyCount) {
@@ -47,10 +34,19 @@ record PeerReports(Map<FeedPeer, FeedPeer.Report> reportsByPeer, boolean isCompl
         return copyCount < rangesByCount.size() ? rangesByCount.get(copyCount) : ImmutableRangeSet.of();
     }
 
-    List<ImmutableRangeSet<Long>> listDurableRanges() {
-        return reportsByPeer.values().stream()
+    /**
+     * Returns the ranks for which this replica need not keep its log: those that {@code copyCount} peers have, and those that
+     * no peer offers although one has given up its log for them. That peer has then counted the copies, or has deleted them.
+     */
+    RangeSet<Long> findReplicatedRanges(int copyCount) {
+        RangeSet<Long> ranges = TreeRangeSet.create();
+        reportsByPeer.values().forEach(report -> ranges.add(Range.openClosed(0L, report.durableMicros())));
+        List<ImmutableRangeSet<Long>> copies = reportsByPeer.values().stream()
                 .map(FeedPeer.Report::durableRanges)
                 .toList();
+        copies.forEach(ranges::removeAll);
+        ranges.addAll(findCommonRanges(copies, copyCount));
+        return ranges;
     }
 
     boolean hasRefusingPeer() {
@@ -59,10 +55,12 @@ record PeerReports(Map<FeedPeer, FeedPeer.Report> reportsByPeer, boolean isCompl
 
     /** Returns the ranks that a peer has or will have. A silent peer may have any. */
     RangeSet<Long> findObtainableRanges() {
+        return silentCount > 0 ? TreeRangeSet.create(List.of(Range.greaterThan(0L))) : findOfferedRanges();
+    }
+
+    /** Returns the ranks that an answering peer has or will have. */
+    RangeSet<Long> findOfferedRanges() {
         RangeSet<Long> ranges = TreeRangeSet.create();
-        if (!isComplete) {
-            ranges.add(Range.greaterThan(0L));
-        }
         for (FeedPeer.Report report : reportsByPeer.values()) {
             ranges.addAll(report.durableRanges());
             ranges.add(Range.greaterThan(report.recentFloorMicros()));

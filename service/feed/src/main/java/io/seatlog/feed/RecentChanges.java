@@ -25,6 +25,7 @@ final class RecentChanges {
     private long floorMicros;
     private long headMicros;
     private long writtenMicros;
+    private long pendingBytes;
 
     RecentChanges(long retentionBytes) {
         this.retentionBytes = retentionBytes;
@@ -46,9 +47,21 @@ final class RecentChanges {
             entriesByThrough.put(headMicros, new Entry(block, endByteOffset));
             endByteOffset += OVERHEAD_BYTES_PER_BLOCK + block.countBytes();
         }
+        evictBlocks();
+    }
+
+    /** The commands that the sequencer holds share the retention. */
+    synchronized void setPendingBytes(long newPendingBytes) {
+        pendingBytes = newPendingBytes;
+        evictBlocks();
+    }
+
+    private void evictBlocks() {
         while (!entriesByThrough.isEmpty()
                 && countBytesAfter(floorMicros)
-                        > (entriesByThrough.firstKey() <= writtenMicros ? retentionBytes : getCapacityBytes())) {
+                        > (entriesByThrough.firstKey() <= writtenMicros
+                                ? Math.min(retentionBytes, getCapacityBytes() - pendingBytes)
+                                : getCapacityBytes())) {
             floorMicros = entriesByThrough.pollFirstEntry().getKey();
         }
     }
@@ -84,7 +97,7 @@ final class RecentChanges {
         return next == null ? 0 : endByteOffset - next.getValue().startByteOffset();
     }
 
-    /** Returns the horizon of the last restored snapshot, or 0. The log can regenerate only what follows it. */
+    /** Returns the rank of the last restored snapshot, or 0. The log can regenerate only what follows it. */
     synchronized long getStartMicros() {
         return startMicros;
     }

@@ -1,14 +1,18 @@
 package io.seatlog.feed;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.command.Batch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.Results;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +31,15 @@ final class SequencerThread implements ExecutionListener {
     private record Event(long byteCount, Runnable action) {}
 
     private final ChangeSequencer sequencer;
-    private final Runnable afterStep;
+    private final LongConsumer afterStep;
     private final Queue<Event> events = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final Thread thread;
     private volatile boolean isStopping;
     private volatile @Nullable Throwable failure;
 
-    SequencerThread(ChangeSequencer sequencer, Runnable afterStep) {
+    /** @param afterStep gets {@link ChangeSequencer#countPendingBytes} */
+    SequencerThread(ChangeSequencer sequencer, LongConsumer afterStep) {
         this.sequencer = sequencer;
         this.afterStep = afterStep;
         thread = Thread.ofPlatform()
@@ -70,6 +75,24 @@ final class SequencerThread implements ExecutionListener {
         addEvent(0, () -> sequencer.onSnapshotRestored(watermarkMicros, horizonMicros));
     }
 
+    /** Waits until the thread has sequenced the queued events. */
+    @Override
+    public byte[] captureState() {
+        var state = new CompletableFuture<byte[]>();
+        addEvent(0, () -> state.complete(sequencer.captureState()));
+        LockSupport.unpark(thread);
+        while (!state.isDone()) {
+            checkState(thread.isAlive() || state.isDone(), "the sequencer of the change feed has ended: %s", failure);
+            LockSupport.parkNanos(FULL_QUEUE_WAIT_NANOS);
+        }
+        return state.join();
+    }
+
+    @Override
+    public void restoreState(long watermarkMicros, byte[] state) {
+        addEvent(0, () -> sequencer.restoreState(watermarkMicros, state));
+    }
+
     private void addEvent(int byteCount, Runnable action) {
         var event = new Event(OVERHEAD_BYTES_PER_EVENT + byteCount, action);
         events.add(event);
@@ -92,7 +115,7 @@ final class SequencerThread implements ExecutionListener {
                 queuedBytes.addAndGet(-event.byteCount());
             }
             sequencer.emitBlocks();
-            afterStep.run();
+            afterStep.accept(sequencer.countPendingBytes());
             if (events.isEmpty()) {
                 LockSupport.parkNanos(POLL_INTERVAL_NANOS);
             }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @Tag("slow")
@@ -300,7 +299,6 @@ class ChangeFeedTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = AssertionError.class)
     void refusesCommandsOnceThoseAboveAStalledWatermarkExceedItsHeap() throws Exception {
         try (TestFeed replica = openFeed("a")) {
             // A random key takes at least 8 bytes.
@@ -308,8 +306,75 @@ class ChangeFeedTest {
             for (long id = 0; id * Long.BYTES * keys.length < replica.feed.getMaxRetainedBytes(); id++) {
                 TestCommands.executeCommands(replica.feed, SECOND, List.of(TestCommand.createSuccessful(id, keys)));
             }
-            Thread.sleep(200);
-            assertThat(replica.feed.isRefusing()).isTrue();
+            waitUntil(replica.feed::isSequencerFull);
+
+            replica.feed.onWatermarkAdvanced(SECOND);
+            waitUntil(() -> !replica.feed.isSequencerFull());
+        }
+    }
+
+    @Test
+    void peersSnapshotWaitsUntilEnoughPeersHaveItsHistoryOrItIsCopied() throws Exception {
+        try (TestFeed laggard = openFeed("a");
+                TestFeed source = openFeed("b");
+                TestFeed downPeer = openFeed("c")) {
+            laggard.executeSeconds(1, 10);
+            source.executeSeconds(1, 50);
+            source.isReachable = false;
+            downPeer.isReachable = false;
+            laggard.feed.setPeers(List.of(source, downPeer), 2);
+            assertThat(laggard.feed.requestDurability(50 * SECOND)).isFalse();
+            Thread.sleep(300);
+            assertThat(laggard.feed.requestDurability(50 * SECOND)).isFalse();
+            assertThat(laggard.feed.isDelayingSnapshot()).isTrue();
+
+            source.isReachable = true;
+            waitUntil(() -> laggard.feed.requestDurability(50 * SECOND));
+            source.isReachable = false;
+            laggard.restoreSnapshot(50);
+            assertThat(laggard.readSuccessfulIds(0)).isEqualTo(listExpectedIds(1, 50));
+        }
+    }
+
+    @Test
+    void peersSnapshotDoesNotWaitForWhatTheOnlyAnsweringPeerNeverHad() throws Exception {
+        try (TestFeed laggard = openFeed("a");
+                TestFeed source = openFeed("b");
+                TestFeed downPeer = openFeed("c")) {
+            source.restoreSnapshot(40);
+            source.executeSeconds(41, 50);
+            downPeer.isReachable = false;
+            laggard.feed.setPeers(List.of(source, downPeer), 2);
+
+            waitUntil(() -> laggard.feed.requestDurability(50 * SECOND));
+            laggard.restoreSnapshot(50);
+            assertThat(laggard.readSuccessfulIds(40 * SECOND)).isEqualTo(listExpectedIds(41, 50));
+            // Otherwise the member that is down could never be replaced.
+            assertThat(laggard.feed.getCompleteThroughMicros()).isEqualTo(50 * SECOND);
+        }
+    }
+
+    @Test
+    void feedIsNoCompleteCopyWhileItIsUnopenedUninformedOrCopying() throws Exception {
+        try (TestFeed failing = openFailingFeed("a");
+                TestFeed newcomer = openFeed("b");
+                TestFeed holder = openFeed("c")) {
+            holder.writeSeconds(1, 50);
+            failing.executeSeconds(1, 50);
+            assertThat(failing.feed.getCompleteThroughMicros()).isZero();
+
+            newcomer.restoreSnapshot(40);
+            newcomer.writeSeconds(41, 50);
+            assertThat(newcomer.feed.getCompleteThroughMicros()).isZero();
+
+            holder.refusesBlocks = true;
+            newcomer.feed.setPeers(List.of(holder, failing), 2);
+            Thread.sleep(300);
+            assertThat(newcomer.feed.getCompleteThroughMicros()).isZero();
+
+            holder.refusesBlocks = false;
+            waitUntil(() -> newcomer.feed.getCompleteThroughMicros() >= 50 * SECOND);
+            assertThat(newcomer.readSuccessfulIds(0)).isEqualTo(listExpectedIds(1, 50));
         }
     }
 
@@ -320,7 +385,7 @@ class ChangeFeedTest {
             replica.feed.markDiverged();
         }
         try (TestFeed replica = openFeed("a")) {
-            assertThat(replica.feed.createReport().durableRanges().isEmpty()).isTrue();
+            assertThat(replica.feed.createReport(0).durableRanges().isEmpty()).isTrue();
         }
     }
 

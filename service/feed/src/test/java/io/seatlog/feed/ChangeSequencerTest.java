@@ -152,8 +152,42 @@ class ChangeSequencerTest {
         }
     }
 
+    @Property(seed = "1", tries = 100)
+    void stateInASnapshotContinuesTheFeedAtItsWatermark(@ForAll long seed) {
+        var random = new Random(seed);
+        long[] timestampsMicros = LongStream.range(0, 60)
+                .map(id -> (1 + id + random.nextInt(20)) * SECOND)
+                .toArray();
+        int cutIndex = random.nextInt(timestampsMicros.length);
+        long watermarkMicros = Arrays.stream(timestampsMicros, cutIndex, timestampsMicros.length)
+                        .min()
+                        .orElseThrow()
+                - 1;
+        var source = new TestReplica();
+        var laggard = new TestReplica();
+        laggard.executeCommand(100 * SECOND, -1, 0);
+        for (int id = 0; id < timestampsMicros.length; id++) {
+            if (id == cutIndex) {
+                source.sequencer.onWatermarkAdvanced(watermarkMicros);
+                laggard.sequencer.restoreState(watermarkMicros, source.sequencer.captureState());
+                laggard.sequencer.onSnapshotRestored(watermarkMicros, 90 * SECOND);
+            }
+            long key = random.nextInt(8);
+            source.executeCommand(timestampsMicros[id], id, key);
+            if (id >= cutIndex) {
+                laggard.executeCommand(timestampsMicros[id], id, key);
+            }
+        }
+        source.advanceWatermark(200 * SECOND);
+        laggard.advanceWatermark(200 * SECOND);
+
+        for (long cursorMicros = watermarkMicros; cursorMicros < 90 * SECOND; cursorMicros += SECOND) {
+            assertThat(laggard.readIds(cursorMicros)).isEqualTo(source.readIds(cursorMicros));
+        }
+    }
+
     @Example
-    void peersSnapshotLeavesAGapThroughItsHorizon() {
+    void snapshotWithoutAStateLeavesAGapThroughItsHorizon() {
         var replica = new TestReplica();
         replica.executeCommand(5 * SECOND, 1, 1);
 

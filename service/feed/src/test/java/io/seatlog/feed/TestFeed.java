@@ -27,6 +27,7 @@ final class TestFeed implements FeedPeer, AutoCloseable {
 
     final ChangeFeed feed;
     volatile boolean isReachable = true;
+    volatile boolean refusesBlocks;
 
     TestFeed(Path directory) {
         this(directory, Long.MAX_VALUE, Duration.ofDays(1));
@@ -97,14 +98,17 @@ final class TestFeed implements FeedPeer, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Report> requestReport() {
+    public CompletableFuture<Report> requestReport(long neededMicros) {
         return isReachable
-                ? CompletableFuture.completedFuture(feed.createReport())
+                ? CompletableFuture.completedFuture(feed.createReport(neededMicros))
                 : CompletableFuture.failedFuture(new IOException("unreachable"));
     }
 
     @Override
     public void fetchBlocks(Range<Long> range, BlockSink sink) throws IOException {
+        if (refusesBlocks) {
+            throw new IOException("refused");
+        }
         for (long cursorMicros = range.lowerEndpoint(); cursorMicros < range.upperEndpoint(); ) {
             try {
                 ChangeBlock block = feed.getSegmentMap().readBlock(cursorMicros).selectRange(0, range.upperEndpoint());

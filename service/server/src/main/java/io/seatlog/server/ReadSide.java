@@ -70,7 +70,6 @@ final class ReadSide implements AutoCloseable {
 
     private volatile LongSupplier readClusterMicros = () -> System.currentTimeMillis() * 1000;
 
-    private volatile boolean isCopyingFeed = true;
     private volatile int replicaCount;
 
     /** The epoch for which the feed is connected. Only the sampler uses it. */
@@ -152,7 +151,7 @@ final class ReadSide implements AutoCloseable {
 
     /** Whether the feed lacks changes that a peer has. Does not block. */
     boolean isCopyingFeed() {
-        return isCopyingFeed;
+        return feed.getCompleteThroughMicros() == 0;
     }
 
     /** Returns the number of members. */
@@ -164,7 +163,6 @@ final class ReadSide implements AutoCloseable {
             feedPeers.connectPeers(
                     List.copyOf(Maps.filterKeys(replicas, id -> id != memberId).values()), epoch.maxFailures());
         }
-        isCopyingFeed = feed.hasObtainableGap();
         replicaCount = epoch.members().size();
         return replicaCount;
     }

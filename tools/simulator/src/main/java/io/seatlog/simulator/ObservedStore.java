@@ -62,7 +62,7 @@ final class ObservedStore implements DurableStore {
     @Override
     public @Nullable CheckpointEvent runCheckpointTask(CheckpointTask task, WritePace pace) {
         var unthrottled = new WritePace(pace.isUrgent(), () -> {});
-        if (!(task instanceof CheckpointTask.Save(Checkpoint checkpoint, boolean isForced))) {
+        if (!(task instanceof CheckpointTask.Save(Checkpoint checkpoint, CheckpointTask.Save.Condition condition))) {
             CheckpointEvent event = store.runCheckpointTask(task, unthrottled);
             if (task instanceof CheckpointTask.PlanDownload plan
                     && event instanceof CheckpointEvent.DownloadPlanned planned
@@ -81,7 +81,7 @@ final class ObservedStore implements DurableStore {
 
         var rewritten = new CheckpointTask.Save(
                 new Checkpoint(rewriteSnapshot(checkpoint.header()), records, checkpoint.parts(), checkpoint.results()),
-                isForced);
+                condition);
         return store.runCheckpointTask(rewritten, unthrottled) instanceof CheckpointEvent.Saved saved
                 ? new CheckpointEvent.Saved(
                         checkpoint,

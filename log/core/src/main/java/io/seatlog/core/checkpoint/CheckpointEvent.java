@@ -24,7 +24,7 @@ public sealed interface CheckpointEvent {
     /** @param snapshot see {@link Checkpoint#loadSnapshot} */
     record Saved(Checkpoint checkpoint, Snapshot snapshot) implements CheckpointEvent {}
 
-    /** A chunk of the checkpoint is absent or damaged, or the log no longer has its request IDs, so the previous one remains. */
+    /** A chunk of the checkpoint is absent or damaged, the log no longer has its request IDs, or the save has timed out. */
     record NotSaved(Checkpoint checkpoint) implements CheckpointEvent {}
 
     /** @param pack null if a chunk is damaged */

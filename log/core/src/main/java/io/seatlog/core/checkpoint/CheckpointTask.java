@@ -25,12 +25,18 @@ public sealed interface CheckpointTask {
      */
     record Append(CapturedPart part, @Nullable Checkpoint base) implements CheckpointTask {}
 
-    /**
-     * Makes a sealed or downloaded checkpoint the one from which the replica restarts.
-     *
-     * @param isForced whether it is a peer's or the final one, which must not be postponed
-     */
-    record Save(Checkpoint checkpoint, boolean isForced) implements CheckpointTask {}
+    /** Makes a sealed or downloaded checkpoint the one from which the replica restarts. */
+    record Save(Checkpoint checkpoint, Condition condition) implements CheckpointTask {
+        /** What the save does until {@link io.seatlog.command.ExecutionListener#requestDurability} allows it. */
+        public enum Condition {
+            /** An own checkpoint waits. */
+            WAIT,
+            /** A peer's checkpoint pauses execution, so it becomes {@link CheckpointEvent.NotSaved} after a timeout. */
+            WAIT_WITH_TIMEOUT,
+            /** Neither it nor an earlier save waits. */
+            NONE
+        }
+    }
 
     /** Replaces the checkpoints whose chunks are kept beside the saved one, the last sealed one and the download. */
     record Pin(List<Checkpoint> checkpoints) implements CheckpointTask {}

@@ -250,6 +250,7 @@ public final class Executor {
                 accumulator.copyPartialSums(),
                 accumulator.getRetainedSums(),
                 getEpochState(),
+                listener.captureState(),
                 parts);
     }
 
@@ -426,6 +427,9 @@ public final class Executor {
         executedCommands.clear();
         executedCommands.putAll(snapshot.executedCommands());
         resetGraph(snapshot.epochState().closingSeal());
+        if (snapshot.listenerState().length > 0) {
+            listener.restoreState(watermark, snapshot.listenerState());
+        }
         listener.onSnapshotRestored(watermark, snapshot.getHorizon());
         reportClosingSeal();
     }

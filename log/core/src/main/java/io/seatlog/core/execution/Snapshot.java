@@ -20,6 +20,7 @@ import java.util.TreeMap;
  * @param watermark every instance up to this timestamp has executed
  * @param executedCommands the indexes of the executed commands of instances above the watermark
  * @param partialSums by checkpoint above {@code resultSums}, the sum of the executed commands since the previous one
+ * @param listenerState see {@link io.seatlog.command.ExecutionListener#captureState}
  * @param applierParts the state machine and the deduplication table
  */
 public record Snapshot(
@@ -29,9 +30,16 @@ public record Snapshot(
         NavigableMap<Long, Long> partialSums,
         RetainedSums retainedSums,
         EpochState epochState,
+        byte[] listenerState,
         List<byte[]> applierParts) {
-    /** Version 1 has no sums, version 2 no lineage, version 3 no retained sums, and version 4 no epoch. */
+    /** Version 1 has no sums, version 2 no lineage, version 3 no retained sums, and version 4 neither epoch nor listener. */
     private static final int FORMAT_VERSION = 5;
+
+    private static final byte[] NO_STATE = {};
+
+    public Snapshot {
+        listenerState = listenerState.length == 0 ? NO_STATE : listenerState;
+    }
 
     public Snapshot(
             long watermark,
@@ -39,7 +47,15 @@ public record Snapshot(
             ResultSums resultSums,
             NavigableMap<Long, Long> partialSums,
             List<byte[]> applierParts) {
-        this(watermark, executedCommands, resultSums, partialSums, RetainedSums.EMPTY, EpochState.FIRST, applierParts);
+        this(
+                watermark,
+                executedCommands,
+                resultSums,
+                partialSums,
+                RetainedSums.EMPTY,
+                EpochState.FIRST,
+                NO_STATE,
+                applierParts);
     }
 
     /** Creates a snapshot of a state whose results are unknown. Its sums start after the last command that it reflects. */
@@ -56,11 +72,19 @@ public record Snapshot(
     public Snapshot recordTransfer(int source) {
         ResultSums copiedSums = resultSums.withLineage(resultSums.lineage().appendTransfer(source, watermark));
         return new Snapshot(
-                watermark, executedCommands, copiedSums, partialSums, retainedSums, epochState, applierParts);
+                watermark,
+                executedCommands,
+                copiedSums,
+                partialSums,
+                retainedSums,
+                epochState,
+                listenerState,
+                applierParts);
     }
 
     public Snapshot withParts(List<byte[]> parts) {
-        return new Snapshot(watermark, executedCommands, resultSums, partialSums, retainedSums, epochState, parts);
+        return new Snapshot(
+                watermark, executedCommands, resultSums, partialSums, retainedSums, epochState, listenerState, parts);
     }
 
     /** Returns the sums to compare with {@code replicaSums}: the recent ones, or else those retained for {@code replica}. */
@@ -103,6 +127,8 @@ public record Snapshot(
         });
         retainedSums.encodeRanges(header);
         epochState.encodeSeals(header);
+        header.writeVarint(listenerState.length);
+        header.writeBytes(listenerState, 0, listenerState.length);
         byte[] headerBytes = header.toByteArray();
         // The parts may be read from disk on demand.
         return new AbstractList<>() {
@@ -145,7 +171,15 @@ public record Snapshot(
         }
         RetainedSums retainedSums = version <= 3 ? RetainedSums.EMPTY : RetainedSums.decodeRanges(header);
         EpochState epochState = version <= 4 ? EpochState.FIRST : EpochState.decodeSeals(header);
+        byte[] listenerState = version <= 4 ? NO_STATE : header.readBytes(header.readCount());
         return new Snapshot(
-                watermark, executedCommands, resultSums, partialSums, retainedSums, epochState, applierParts);
+                watermark,
+                executedCommands,
+                resultSums,
+                partialSums,
+                retainedSums,
+                epochState,
+                listenerState,
+                applierParts);
     }
 }

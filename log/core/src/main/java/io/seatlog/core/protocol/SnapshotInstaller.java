@@ -184,7 +184,7 @@ final class SnapshotInstaller {
 
     /** The next transfer fetches what a peer's checkpoint lacks. */
     private void onNotSaved(Checkpoint checkpoint) {
-        compaction.onNotSaved();
+        compaction.onNotSaved(checkpoint);
         if (checkpoint == installingCheckpoint) {
             finishInstallation();
         } else {
@@ -205,7 +205,7 @@ final class SnapshotInstaller {
         } else if (event instanceof CheckpointEvent.Sealed(long captureId, Checkpoint checkpoint)
                 && captureId == CapturePlan.FINAL.captureId()
                 && checkpoint.getWatermark() >= requiredWatermark) {
-            outbox.addCheckpointTask(new CheckpointTask.Save(checkpoint, true));
+            outbox.addCheckpointTask(new CheckpointTask.Save(checkpoint, CheckpointTask.Save.Condition.NONE));
         }
     }
 }

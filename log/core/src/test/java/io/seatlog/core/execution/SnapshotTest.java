@@ -33,8 +33,8 @@ class SnapshotTest {
     private static final String RETAINED_HEADER_HEX = "04" + LINEAGE_HEADER_HEX.substring(2) + "02" + "90a10f00"
             + "0001" + "00000100" + "0000000000000000" + "00";
 
-    /** Version 5 adds the opening and the closing seal, here neither. */
-    private static final String EPOCH_HEADER_HEX = "05" + RETAINED_HEADER_HEX.substring(2) + "0000";
+    /** Version 5 adds the opening and the closing seal, here neither, and the listener's state. */
+    private static final String EPOCH_HEADER_HEX = "05" + RETAINED_HEADER_HEX.substring(2) + "000000";
 
     private static final byte[] APPLIER_PART = {7, 8};
 
@@ -53,6 +53,7 @@ class SnapshotTest {
                         snapshot.partialSums(),
                         retainedSums,
                         EpochState.FIRST,
+                        new byte[0],
                         List.of(APPLIER_PART))
                 .recordTransfer(4);
 
@@ -67,7 +68,7 @@ class SnapshotTest {
     }
 
     @Test
-    void carriesBothSeals() {
+    void carriesBothSealsAndTheListenersState() {
         Epoch second = Epoch.createFirst(3, 1, 1)
                 .createSuccessor()
                 .withMembers(
@@ -87,9 +88,12 @@ class SnapshotTest {
                 new TreeMap<>(),
                 RetainedSums.EMPTY,
                 new EpochState(new Seal(second, Map.of(1, 0L, 2, 4L)), new Seal(third, Map.of(7, 1L))),
+                new byte[] {5, 6},
                 List.of(APPLIER_PART));
 
-        assertThat(Snapshot.decodeParts(snapshot.encodeParts())).isEqualTo(snapshot);
+        assertThat(Snapshot.decodeParts(snapshot.encodeParts()))
+                .usingRecursiveComparison()
+                .isEqualTo(snapshot);
     }
 
     @Test

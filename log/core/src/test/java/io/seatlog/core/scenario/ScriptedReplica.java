@@ -222,7 +222,7 @@ final class ScriptedReplica {
     }
 
     void saveWithoutCore(Checkpoint checkpoint) {
-        checkpoints.runTask(new CheckpointTask.Save(checkpoint, true), WritePace.URGENT);
+        checkpoints.runTask(new CheckpointTask.Save(checkpoint, CheckpointTask.Save.Condition.NONE), WritePace.URGENT);
     }
 
     /** Makes the results of a stopped process's saved checkpoint unknown. */

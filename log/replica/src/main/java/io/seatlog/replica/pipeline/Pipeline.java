@@ -78,7 +78,8 @@ public final class Pipeline implements CommandLog {
                 snapshotPacer,
                 backupCapture,
                 () -> isStopping ? SnapshotPriority.URGENT : protocol.getSnapshotPriority(),
-                snapshot -> snapshot.getHorizon() <= listener.getDurableMicros(),
+                listener::requestDurability,
+                environment::readMonotonicMicros,
                 this::onCheckpointEvent));
     }
 

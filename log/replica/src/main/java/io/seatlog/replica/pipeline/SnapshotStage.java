@@ -4,43 +4,54 @@ import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
-import io.seatlog.core.execution.Snapshot;
+import io.seatlog.core.checkpoint.CheckpointTask.Save.Condition;
 import io.seatlog.core.protocol.runtime.SnapshotPriority;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes and reads the chunks of checkpoints. Writes yield the disk to the log unless a replica waits for them. */
 final class SnapshotStage implements Stage<CheckpointTask> {
-    private static final long DURABILITY_POLL_MICROS = 50_000;
+    static final long PEER_CHECKPOINT_TIMEOUT_MICROS = 5_000_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotStage.class);
+    private static final long DURABILITY_POLL_MICROS = 20_000;
+
+    private record WaitingSave(CheckpointTask.Save save, long queuedMicros) {}
 
     private final DurableStore store;
     private final SnapshotPacer snapshotPacer;
     private final BackupCapture backups;
     private final Supplier<SnapshotPriority> priority;
-    private final Predicate<Snapshot> canReplacePredecessor;
+    private final LongPredicate requestDurability;
+    private final LongSupplier readMonotonicMicros;
     private final Consumer<CheckpointEvent> onEvent;
-    private final Queue<CheckpointTask.Save> waitingSaves = new ArrayDeque<>();
+    private final Queue<WaitingSave> waitingSaves = new ArrayDeque<>();
     private List<Checkpoint> protocolPins = List.of();
     private Runnable throttle;
 
-    /** @param canReplacePredecessor receives the header of an own checkpoint; a forced save after it overrides the answer */
+    /** @param requestDurability see {@link io.seatlog.command.ExecutionListener#requestDurability} */
     SnapshotStage(
             DurableStore store,
             SnapshotPacer snapshotPacer,
             BackupCapture backups,
             Supplier<SnapshotPriority> priority,
-            Predicate<Snapshot> canReplacePredecessor,
+            LongPredicate requestDurability,
+            LongSupplier readMonotonicMicros,
             Consumer<CheckpointEvent> onEvent) {
         this.store = store;
         this.snapshotPacer = snapshotPacer;
         this.backups = backups;
         this.priority = priority;
-        this.canReplacePredecessor = canReplacePredecessor;
+        this.requestDurability = requestDurability;
+        this.readMonotonicMicros = readMonotonicMicros;
         this.onEvent = onEvent;
         throttle = createThrottle();
     }
@@ -59,7 +70,7 @@ final class SnapshotStage implements Stage<CheckpointTask> {
     public long step(List<CheckpointTask> tasks) {
         for (CheckpointTask task : tasks) {
             if (task instanceof CheckpointTask.Save save) {
-                waitingSaves.add(save);
+                waitingSaves.add(new WaitingSave(save, readMonotonicMicros.getAsLong()));
             } else if (task instanceof CheckpointTask.Pin(List<Checkpoint> checkpoints)) {
                 protocolPins = checkpoints;
                 updatePins();
@@ -68,13 +79,24 @@ final class SnapshotStage implements Stage<CheckpointTask> {
             }
         }
         while (!waitingSaves.isEmpty()
-                && (waitingSaves.stream().anyMatch(CheckpointTask.Save::isForced)
-                        || canReplacePredecessor.test(
-                                waitingSaves.element().checkpoint().header()))) {
-            runTask(waitingSaves.remove());
+                && (waitingSaves.stream().anyMatch(waiting -> waiting.save.condition() == Condition.NONE)
+                        || requestDurability.test(
+                                waitingSaves.element().save.checkpoint().getWatermark()))) {
+            runTask(waitingSaves.remove().save);
             throttle = createThrottle();
         }
+        List.copyOf(waitingSaves).forEach(this::abandonIfOverdue);
         return waitingSaves.isEmpty() ? NO_TIMEOUT : DURABILITY_POLL_MICROS;
+    }
+
+    /** If the peers that have the history are lost, this replica's log is needed to compute it again. */
+    private void abandonIfOverdue(WaitingSave waiting) {
+        if (waiting.save.condition() == Condition.WAIT_WITH_TIMEOUT
+                && readMonotonicMicros.getAsLong() - waiting.queuedMicros >= PEER_CHECKPOINT_TIMEOUT_MICROS) {
+            LOGGER.warn("A peer's checkpoint is not installed yet, since too few replicas have its history");
+            waitingSaves.remove(waiting);
+            onEvent.accept(new CheckpointEvent.NotSaved(waiting.save.checkpoint()));
+        }
     }
 
     private void runTask(CheckpointTask task) {

@@ -8,6 +8,7 @@ import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.CheckpointTask.Save.Condition;
 import io.seatlog.core.checkpoint.RecordLog;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.model.LogPosition;
@@ -23,17 +24,19 @@ class SnapshotStageTest implements DurableStore {
     private final List<CheckpointTask> finishedTasks = new ArrayList<>();
     private final List<CheckpointEvent> reportedEvents = new ArrayList<>();
     private long durableMicros = 99;
+    private long nowMicros;
     private final SnapshotStage stage = new SnapshotStage(
             this,
             new SnapshotPacer(Ticker.systemTicker()),
             new BackupCapture(() -> new LogStatus(LogStatus.State.SERVING, List.of(), Map.of()), () -> {}),
             () -> SnapshotPriority.BACKGROUND,
-            snapshot -> snapshot.getHorizon() <= durableMicros,
+            watermark -> watermark <= durableMicros,
+            () -> nowMicros,
             reportedEvents::add);
 
     @Test
     void snapshotWaitsUntilItMayReplaceItsPredecessor() {
-        CheckpointTask save = createSave(100, false);
+        CheckpointTask save = createSave(100, Condition.WAIT);
 
         assertThat(stage.step(List.of(save))).isLessThan(Stage.NO_TIMEOUT);
         assertThat(finishedTasks).isEmpty();
@@ -47,9 +50,9 @@ class SnapshotStageTest implements DurableStore {
 
     @Test
     void waitingSaveDelaysNeitherOtherTasksNorAForcedSave() {
-        CheckpointTask ownSave = createSave(100, false);
+        CheckpointTask ownSave = createSave(100, Condition.WAIT);
         var read = new CheckpointTask.ReadPack(1, 1, 1, List.of());
-        CheckpointTask forcedSave = createSave(200, true);
+        CheckpointTask forcedSave = createSave(200, Condition.NONE);
 
         stage.step(List.of(ownSave, read));
         assertThat(finishedTasks).containsExactly(read);
@@ -58,9 +61,25 @@ class SnapshotStageTest implements DurableStore {
         assertThat(finishedTasks).containsExactly(read, ownSave, forcedSave);
     }
 
-    private static CheckpointTask createSave(long watermark, boolean isForced) {
+    @Test
+    void onlyAPeersCheckpointIsAbandonedAfterTheTimeout() {
+        CheckpointTask.Save ownSave = createSave(100, Condition.WAIT);
+        CheckpointTask.Save peerSave = createSave(200, Condition.WAIT_WITH_TIMEOUT);
+        stage.step(List.of(ownSave, peerSave));
+        assertThat(finishedTasks).isEmpty();
+
+        nowMicros = SnapshotStage.PEER_CHECKPOINT_TIMEOUT_MICROS;
+        stage.step(List.of());
+        assertThat(reportedEvents).containsExactly(new CheckpointEvent.NotSaved(peerSave.checkpoint()));
+
+        durableMicros = 200;
+        stage.step(List.of());
+        assertThat(finishedTasks).containsExactly(ownSave);
+    }
+
+    private static CheckpointTask.Save createSave(long watermark, Condition condition) {
         var header = new Snapshot(watermark, new TreeMap<>(), List.of());
-        return new CheckpointTask.Save(new Checkpoint(header, RecordLog.EMPTY, List.of()), isForced);
+        return new CheckpointTask.Save(new Checkpoint(header, RecordLog.EMPTY, List.of()), condition);
     }
 
     @Override

@@ -12,13 +12,13 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Refuses new commands while the feed {@linkplain ChangeFeed#isRefusing could lose history}. Retries pass, so that the
+ * Refuses new commands while the feed {@linkplain ChangeFeed#isRefusing could lose history} or is full. Retries pass, so that the
  * outcomes of earlier attempts become known.
  */
 public record FeedGate(CommandLog log, ChangeFeed feed) implements CommandLog {
     @Override
     public void submit(Batch commands, Consumer<Results> listener) {
-        if (feed.isRefusing()) {
+        if (feed.isRefusing() || feed.isSequencerFull()) {
             log.recordRefusals(commands.commandCount());
             listener.accept(Results.createUniform(IntStream.range(0, commands.commandCount()), Outcome.OVERLOADED));
         } else {
@@ -56,7 +56,9 @@ public record FeedGate(CommandLog log, ChangeFeed feed) implements CommandLog {
         LogStatus status = log.getStatus();
         String writeFailure = feed.getWriteFailure();
         boolean isRefusing = feed.isRefusing();
-        if (writeFailure == null && !isRefusing) {
+        boolean isOverloaded = isRefusing || feed.isSequencerFull();
+        boolean isDelayingSnapshot = feed.isDelayingSnapshot();
+        if (writeFailure == null && !isOverloaded && !isDelayingSnapshot) {
             return status;
         }
         List<String> notices = new ArrayList<>(status.notices());
@@ -66,8 +68,12 @@ public record FeedGate(CommandLog log, ChangeFeed feed) implements CommandLog {
         if (isRefusing) {
             notices.add("Refuses commands: too few replicas can write the change feed; see docs/feed.md#disks.");
         }
+        if (isDelayingSnapshot) {
+            notices.add(
+                    "Needs the change feed from its peers' gRPC ports to install a snapshot; see docs/feed.md#disks.");
+        }
         return new LogStatus(
-                isRefusing && status.state().isServing() ? LogStatus.State.OVERLOADED : status.state(),
+                isOverloaded && status.state().isServing() ? LogStatus.State.OVERLOADED : status.state(),
                 status.suspectedReplicas(),
                 status.metrics(),
                 notices);

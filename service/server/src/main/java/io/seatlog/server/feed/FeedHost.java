@@ -7,6 +7,11 @@ public interface FeedHost {
     /** @throws StatusException with the code UNAVAILABLE if the process must not serve any change */
     void checkAvailable() throws StatusException;
 
+    /** Whether it is unavailable because of its results. */
+    default boolean hasDisputedResults() {
+        return false;
+    }
+
     /** Whether the process keeps up with the cluster, as far as it knows. */
     boolean isServing();
 

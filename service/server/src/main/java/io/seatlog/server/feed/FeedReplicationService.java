@@ -47,13 +47,17 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
     @Override
     public void getFeedReport(GetFeedReportRequest request, StreamObserver<FeedReport> responses) {
         try {
-            checkRequest(request.getClusterId());
-            FeedPeer.Report report = queries.feed.createReport();
-            var response = FeedReport.newBuilder()
-                    .setRecentFloorMicros(report.recentFloorMicros())
-                    .setIsRefusing(report.isRefusing());
-            for (Range<Long> range : report.durableRanges().asRanges()) {
-                response.addDurableBoundsMicros(range.lowerEndpoint()).addDurableBoundsMicros(range.upperEndpoint());
+            checkClusterId(request.getClusterId());
+            FeedPeer.Report report = queries.feed.createReport(request.getNeededMicros());
+            var response = FeedReport.newBuilder().setDurableMicros(report.durableMicros());
+            // A replica with disputed results offers no changes, but a peer must be able to install its snapshot.
+            if (!queries.host.hasDisputedResults()) {
+                queries.checkAvailable();
+                response.setRecentFloorMicros(report.recentFloorMicros()).setIsRefusing(report.isRefusing());
+                for (Range<Long> range : report.durableRanges().asRanges()) {
+                    response.addDurableBoundsMicros(range.lowerEndpoint())
+                            .addDurableBoundsMicros(range.upperEndpoint());
+                }
             }
             responses.onNext(response.build());
             responses.onCompleted();
@@ -65,21 +69,21 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
     @Override
     public void readFeedBlocks(ReadFeedBlocksRequest request, StreamObserver<FeedBlock> responses) {
         try {
-            checkRequest(request.getClusterId());
+            checkClusterId(request.getClusterId());
+            queries.checkAvailable();
             streams.startStream(responses, new BlockSource(request));
         } catch (StatusException exception) {
             responses.onError(exception);
         }
     }
 
-    private void checkRequest(String requestedClusterId) throws StatusException {
+    private void checkClusterId(String requestedClusterId) throws StatusException {
         if (!requestedClusterId.equals(clusterId.toString())) {
             throw Status.FAILED_PRECONDITION
                     .withDescription("cluster_id is " + InvalidInputException.quoteText(requestedClusterId)
                             + "; expected " + clusterId)
                     .asException();
         }
-        queries.checkAvailable();
     }
 
     private final class BlockSource implements FeedStreams.Source<FeedBlock> {

@@ -92,7 +92,7 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Report> requestReport() {
+    public CompletableFuture<Report> requestReport(long neededMicros) {
         ManagedChannel usedChannel;
         try {
             usedChannel = getChannel();
@@ -105,6 +105,7 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
                 .getFeedReport(
                         GetFeedReportRequest.newBuilder()
                                 .setClusterId(config.clusterId().toString())
+                                .setNeededMicros(neededMicros)
                                 .build(),
                         new StreamObserver<>() {
                             @Override
@@ -130,7 +131,8 @@ public final class GrpcFeedPeer implements FeedPeer, AutoCloseable {
             ranges.add(
                     Range.openClosed(report.getDurableBoundsMicros(index), report.getDurableBoundsMicros(index + 1)));
         }
-        return new Report(ranges.build(), report.getRecentFloorMicros(), report.getIsRefusing());
+        return new Report(
+                ranges.build(), report.getRecentFloorMicros(), report.getDurableMicros(), report.getIsRefusing());
     }
 
     @Override

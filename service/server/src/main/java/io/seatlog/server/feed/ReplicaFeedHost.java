@@ -29,6 +29,12 @@ public record ReplicaFeedHost(
     }
 
     @Override
+    public boolean hasDisputedResults() {
+        LogStatus current = status.get();
+        return current != null && current.hasDisputedResults();
+    }
+
+    @Override
     public boolean isServing() {
         LogStatus current = status.get();
         return current != null && current.state().isServing();

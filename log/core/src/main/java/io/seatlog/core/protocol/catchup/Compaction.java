@@ -2,6 +2,7 @@ package io.seatlog.core.protocol.catchup;
 
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.CheckpointTask.Save.Condition;
 import io.seatlog.core.message.Message.SnapshotSaved;
 import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Proposal;
@@ -114,7 +115,8 @@ public final class Compaction {
         }
         savingCheckpoints.add(checkpoint);
         pinCheckpoints();
-        outbox.addCheckpointTask(new CheckpointTask.Save(checkpoint, isFromPeer));
+        outbox.addCheckpointTask(
+                new CheckpointTask.Save(checkpoint, isFromPeer ? Condition.WAIT_WITH_TIMEOUT : Condition.WAIT));
         return true;
     }
 
@@ -125,8 +127,8 @@ public final class Compaction {
         outbox.truncateLog(saved.computeTruncationLimit());
     }
 
-    public void onNotSaved() {
-        savingCheckpoints.removeFirst();
+    public void onNotSaved(Checkpoint checkpoint) {
+        savingCheckpoints.remove(checkpoint);
     }
 
     /** The chunk may belong to the saved checkpoint, which the next start could then not read. */

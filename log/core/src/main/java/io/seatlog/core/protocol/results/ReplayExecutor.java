@@ -93,6 +93,10 @@ public final class ReplayExecutor {
         }
     }
 
+    public long getWatermark() {
+        return feed.getProgress().watermark();
+    }
+
     /** Returns a checkpoint to save, or null if the log decides nothing new. The state machine is then unchanged. */
     public @Nullable Checkpoint sealCheckpoint() {
         if (hasExecuted) {
