@@ -2,16 +2,24 @@ package io.seatlog.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.seatlog.api.ReplicaStatus;
 import io.seatlog.cli.imports.ImportPlan;
 import io.seatlog.cli.imports.ImportStalledException;
 import io.seatlog.cli.imports.Importer;
 import io.seatlog.cli.imports.RateRange;
+import io.seatlog.cli.imports.SalesDetector;
 import io.seatlog.client.CatalogClient;
 import io.seatlog.client.ClientOptions;
+import io.seatlog.cluster.AdminConnection;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -73,11 +81,16 @@ final class ImportCommand extends ClientCommand {
         }
         ClientOptions options = connection.loadClientOptions();
         ImportPlan plan = checkFiles();
-        try (var client = new CatalogClient(options)) {
+        try (var client = new CatalogClient(options);
+                var admin = new AdminConnection(connection.loadReplicas().getFirst(), connection.loadCredentials());
+                ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor()) {
+            var sales = new SalesDetector(() -> fetchExecutedCount(admin));
+            var _ = sampler.scheduleWithFixedDelay(sales::takeSample, 0, 1, TimeUnit.SECONDS);
             var importer = new Importer(
                     plan,
                     client,
                     new RateRange((double) minRate, (double) maxRate),
+                    sales,
                     connection.getTimeout(),
                     output::printError);
             try {
@@ -91,6 +104,12 @@ final class ImportCommand extends ClientCommand {
             }
             return importer.events.failed + importer.carts.failed == 0 ? ExitCode.OK : ExitCode.EXECUTED_WITH_FAILURE;
         }
+    }
+
+    private static OptionalLong fetchExecutedCount(AdminConnection admin) {
+        return admin.fetchStatus(Duration.ofSeconds(1)).filter(ReplicaStatus::getReady).stream()
+                .mapToLong(status -> status.getMetricsOrDefault("executed_commands_total", 0))
+                .findAny();
     }
 
     private ImportPlan checkFiles() throws IOException {

@@ -12,6 +12,10 @@ import java.util.concurrent.TimeUnit;
 final class ImportPacer {
     private static final double INITIAL_RATE = 20_000;
     private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** Without sales, only a refusal does harm. Checkpoints and compilation alone cause delays above 20 ms. */
+    private static final long MAX_IDLE_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** The lowest of this many latencies shows a standing queue, and hardly any jitter. */
@@ -32,6 +36,7 @@ final class ImportPacer {
     private final Deque<Long> roundLatencies = new ArrayDeque<>();
     private double rate;
     private double growth = MAX_GROWTH;
+    private long maxQueueDelayNanos = MAX_QUEUE_DELAY_NANOS;
     private long baseLatencyNanos = TimeUnit.SECONDS.toNanos(1);
     private long inFlightCartCount;
     private long nextSendNanos;
@@ -49,6 +54,10 @@ final class ImportPacer {
         roundStartNanos = nowNanos;
     }
 
+    void setClusterIdle(boolean isIdle) {
+        maxQueueDelayNanos = isIdle ? MAX_IDLE_QUEUE_DELAY_NANOS : MAX_QUEUE_DELAY_NANOS;
+    }
+
     double getRate() {
         return rate;
     }
@@ -59,7 +68,7 @@ final class ImportPacer {
 
     /** A sudden queue stops the import within a round trip, long before the round ends. */
     boolean isWindowFull() {
-        return inFlightCartCount > rate * (double) (baseLatencyNanos + 2 * MAX_QUEUE_DELAY_NANOS) / 1e9;
+        return inFlightCartCount > rate * (double) (baseLatencyNanos + 2 * maxQueueDelayNanos) / 1e9;
     }
 
     /** Returns the time until the next command may be sent, which is not positive if it is due. */
@@ -101,7 +110,7 @@ final class ImportPacer {
             baseLatencyNanos = Collections.min(roundLatencies);
         }
         double sentRate = 1e9 * (double) roundCartCount / (double) (nowNanos - roundStartNanos);
-        boolean hasQueue = minLatencyNanos - baseLatencyNanos > MAX_QUEUE_DELAY_NANOS;
+        boolean hasQueue = minLatencyNanos - baseLatencyNanos > maxQueueDelayNanos;
         // One slow round may be a pause of a replica, and the window bounds the queue meanwhile.
         if (hasFailure || (hasQueue && hadQueue)) {
             rate = REDUCTION * Math.min(rate, sentRate);

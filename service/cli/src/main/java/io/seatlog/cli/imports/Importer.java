@@ -68,12 +68,13 @@ public final class Importer {
             ImportPlan plan,
             CatalogClient client,
             RateRange rates,
+            SalesDetector sales,
             Duration stallTimeout,
             Consumer<String> printNotice) {
         this.plan = plan;
         this.client = client;
         this.printNotice = printNotice;
-        sender = new PacedSender(client::submit, rates, stallTimeout, this::printProgressIfDue);
+        sender = new PacedSender(client::submit, rates, sales, stallTimeout, this::printProgressIfDue);
     }
 
     /** @throws ImportStalledException if the cluster stops executing */

@@ -31,6 +31,7 @@ final class PacedSender {
 
     private final Function<CatalogRequest, CompletableFuture<CatalogOutcome>> submit;
     private final ImportPacer pacer;
+    private final SalesDetector sales;
     private final Duration stallTimeout;
     private final Runnable onTick;
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
@@ -42,9 +43,11 @@ final class PacedSender {
     PacedSender(
             Function<CatalogRequest, CompletableFuture<CatalogOutcome>> submit,
             RateRange rates,
+            SalesDetector sales,
             Duration stallTimeout,
             Runnable onTick) {
         this.submit = submit;
+        this.sales = sales;
         this.stallTimeout = stallTimeout;
         this.onTick = onTick;
         pacer = new ImportPacer(rates, System.nanoTime());
@@ -62,6 +65,7 @@ final class PacedSender {
 
     private void runUntil(BooleanSupplier isDone) {
         while (!isDone.getAsBoolean()) {
+            pacer.setClusterIdle(sales.isIdle());
             long nowNanos = System.nanoTime();
             long delayNanos = unsentTasks.isEmpty() || pacer.isWindowFull()
                     ? MAX_WAIT_NANOS
@@ -87,12 +91,14 @@ final class PacedSender {
 
     private void sendTask(Task task, long nowNanos) {
         pacer.recordSend(task.cartCount, nowNanos);
+        sales.recordSend();
         CompletableFuture<CatalogOutcome> outcome = submit.apply(task.request);
         var _ = outcome.whenComplete((_, _) -> answers.add(new Answer(task, outcome, nowNanos, System.nanoTime())));
     }
 
     private void handleAnswer(Answer answer) {
         Task task = answer.task;
+        sales.recordAnswer();
         CatalogOutcome outcome = answer.outcome.join();
         if (outcome instanceof CatalogOutcome.Executed executed && executed.getStatus() != Status.REQUEST_EXPIRED) {
             pacer.recordAnswer(task.cartCount, true, answer.sentNanos, answer.answeredNanos);

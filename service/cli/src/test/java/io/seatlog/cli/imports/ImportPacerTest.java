@@ -58,6 +58,16 @@ class ImportPacerTest {
     }
 
     @Test
+    void fillsAnIdleCluster() {
+        pacer.setClusterIdle(true);
+        meanJitterNanos = TimeUnit.MILLISECONDS.toNanos(80);
+        runSeconds(20, 300_000);
+
+        assertThat(runSeconds(60, 300_000)).isGreaterThan(260_000);
+        assertThat(maxQueueNanos).isLessThan(TimeUnit.MILLISECONDS.toNanos(800));
+    }
+
+    @Test
     void refusalsReduceTheRateToItsMinimum() {
         runSeconds(10, 300_000);
         isRefusing = true;
