@@ -11,3 +11,10 @@
 **Cost.** A link that slows down late in a transfer is hedged later.
 
 **Test.** `SeatClientTest.hedgesASeatMapOnlyIfItsTransferWouldEndTooLate`. The tester's script succeeds in 3 of 3 calls.
+
+## Progress arrives in frames
+
+`SeatClientTest` failed once on busy cores: a map that needed 6 s of its 9 s was hedged. With nine busy loops on its core, it failed in five of six runs.
+The first guess was that the test's proxy had slowed down by the 60% that the rule allows. A log of the progress showed 10%. gRPC reports bytes only per complete HTTP/2 frame,
+which was 30% of that map, and the rule compared the elapsed time with the last complete frame. The client now hedges when the *next* frame is behind schedule.
+A map of 260,000 seats shows the old error on idle cores too.

@@ -129,6 +129,8 @@ final class SeatReader {
             private final long startNanos = System.nanoTime();
             private long lastByteNanos = startNanos;
             private double receivedFraction;
+            /** What the next frame will complete. Its bytes are invisible until all of them have arrived. */
+            private double nextFraction;
             /** An attempt can be hedged and then fail, but has only one successor. */
             private boolean mayHaveSuccessor = attemptCount < options.maxAttempts();
 
@@ -153,6 +155,7 @@ final class SeatReader {
 
             private void recordProgress(double fraction) {
                 lastByteNanos = System.nanoTime();
+                nextFraction = fraction + (fraction - receivedFraction);
                 receivedFraction = fraction;
             }
 
@@ -161,7 +164,7 @@ final class SeatReader {
              * too slow for the deadline. A needless hedge would take bandwidth from it on a shared link.
              */
             private void hedgeIfOverdue(long transferEndNanos) {
-                long behindScheduleAtNanos = startNanos + (long) (receivedFraction * (deadlineNanos - startNanos));
+                long behindScheduleAtNanos = startNanos + (long) (nextFraction * (deadlineNanos - startNanos));
                 long delayNanos = Math.min(
                         lastByteNanos + options.attemptTimeout().toNanos() - System.nanoTime(),
                         Math.max(transferEndNanos - System.nanoTime(), behindScheduleAtNanos - System.nanoTime()));

@@ -198,9 +198,9 @@ class SeatClientTest {
         }
     }
 
-    /** The first replica needs 5.5 s, which is over half of the timeout, or 25 s. */
+    /** The first replica needs 5.5 or 6.5 s, which is over half of the timeout, or 25 s. */
     @ParameterizedTest
-    @CsvSource({"220000, 0", "1000000, 1"})
+    @CsvSource({"220000, 0", "260000, 0", "1000000, 1"})
     void hedgesASeatMapOnlyIfItsTransferWouldEndTooLate(int seatCount, int expectedHedgeCount) throws Exception {
         try (var proxy = new ThrottledProxy(fixture.first.getEndpoint().port(), 10_000)) {
             var distant = new Endpoint("127.0.0.1", fixture.second.getEndpoint().port(), Duration.ofSeconds(1));
