@@ -8,14 +8,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
-/** Restores the shards of {@link RecordChunks} on several threads, while the calling thread reads the next chunks. */
+/** Restores the shards of {@link RecordChunks} on the common pool, while the calling thread reads the next chunks. */
 final class RecordRestorer {
-    private static final int MAX_THREAD_COUNT = 12;
 
     /** A prime, so that shards with any stride spread over all lanes. Many lanes per thread balance uneven shards. */
     private static final int LANE_COUNT = 127;
@@ -25,15 +21,12 @@ final class RecordRestorer {
     /** With the next batch, this bounds the chunks on the heap to about 60 MiB. */
     private static final int MAX_PENDING_BATCH_COUNT = 4;
 
-    private final Executor threads;
-
     /** The last task of each lane, which starts after the lane's previous one. */
     private final CompletableFuture<?>[] laneTasks = new CompletableFuture<?>[LANE_COUNT];
 
     private final Queue<CompletableFuture<?>> pendingBatches = new ArrayDeque<>();
 
-    private RecordRestorer(Executor threads) {
-        this.threads = threads;
+    private RecordRestorer() {
         Arrays.fill(laneTasks, CompletableFuture.completedFuture(true));
     }
 
@@ -43,14 +36,13 @@ final class RecordRestorer {
             chunks.forEach(chunk -> RecordChunks.readBlocks(chunk, tables, Block::restoreRecords));
             return;
         }
-        try (ExecutorService threads = Executors.newFixedThreadPool(
-                Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()),
-                Thread.ofPlatform().daemon().name("seatlog-restore-", 0).factory())) {
-            var restorer = new RecordRestorer(threads);
+        var restorer = new RecordRestorer();
+        try {
             for (int start = 0; start < chunks.size(); start += CHUNKS_PER_BATCH) {
                 restorer.submitBatch(chunks.subList(start, Math.min(chunks.size(), start + CHUNKS_PER_BATCH)), tables);
                 restorer.awaitBatches(MAX_PENDING_BATCH_COUNT);
             }
+        } finally {
             restorer.awaitBatches(0);
         }
     }
@@ -67,7 +59,7 @@ final class RecordRestorer {
         for (int lane = 0; lane < LANE_COUNT; lane++) {
             List<Block> blocks = lanes.get(lane);
             if (!blocks.isEmpty()) {
-                laneTasks[lane] = laneTasks[lane].thenRunAsync(() -> blocks.forEach(Block::restoreRecords), threads);
+                laneTasks[lane] = laneTasks[lane].thenRunAsync(() -> blocks.forEach(Block::restoreRecords));
             }
         }
         pendingBatches.add(CompletableFuture.allOf(laneTasks.clone()));
@@ -75,6 +67,9 @@ final class RecordRestorer {
 
     private void awaitBatches(int maxPendingCount) {
         try {
+            if (maxPendingCount == 0) {
+                CompletableFuture.allOf(laneTasks).join();
+            }
             while (pendingBatches.size() > maxPendingCount) {
                 pendingBatches.remove().join();
             }

@@ -1,6 +1,8 @@
 package io.seatlog.replica;
 
 import io.seatlog.core.checkpoint.CheckpointEvent;
+import io.seatlog.core.checkpoint.CheckpointStore;
+import io.seatlog.core.checkpoint.TableRestorer;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Replays a log into the core of its last epoch, and checks that the records and the snapshot form one history. */
 final class LogReplay {
     private final EnvelopeDecoder decoder;
+    private final @Nullable TableRestorer table;
     private final long truncatedThrough;
     private final long seed;
     private ReplicaCore core;
@@ -29,15 +32,26 @@ final class LogReplay {
 
     /**
      * @param config that of the first epoch
-     * @param maxStoreBytes the core gets no further instance once those above the watermark of {@code saved} exceed this
+     * @param maxStoreBytes the core gets no further instance once those above the checkpoint's watermark exceed this
      */
-    LogReplay(CoreConfig config, CheckpointEvent.@Nullable Saved saved, long maxStoreBytes, long seed) {
+    LogReplay(CoreConfig config, CheckpointStore checkpoints, long maxStoreBytes, long seed) {
+        table = checkpoints.openSavedCheckpoint();
+        CheckpointEvent.Saved saved = getSaved();
         this.seed = seed;
         truncatedThrough = (saved == null ? 0 : saved.checkpoint().getWatermark()) - Proposal.STALENESS_BOUND_MICROS;
         availableBytes = maxStoreBytes;
         core = new ReplicaCore(
                 saved == null ? config : config.enterEpoch(saved.snapshot().epochState()), saved, seed);
         decoder = new EnvelopeDecoder(config.getReplicaCount());
+    }
+
+    /** Returns the checkpoint that the log continues, whose parts can be read after {@link #checkComplete}. */
+    CheckpointEvent.@Nullable Saved getSaved() {
+        return table == null ? null : table.getSaved();
+    }
+
+    long getRestoredTableBytes() {
+        return table == null ? 0 : table.getRestoredBytes();
     }
 
     ReplicaCore getCore() {
@@ -71,6 +85,9 @@ final class LogReplay {
                     "the log has %s after %s, expected consecutive positions".formatted(position, end));
         }
         end = position;
+        if (table != null) {
+            table.addProposals(record);
+        }
         lastEpochNumber = record.epoch().number();
         if (lastEpochNumber < core.getConfig().getEpoch().number()) {
             return;
@@ -112,11 +129,11 @@ final class LogReplay {
     }
 
     /** An unexplained failure is not damage: a bug in the replay would move the files of every replica aside. */
-    void checkComplete(boolean hasSnapshot) {
+    void checkComplete() {
         if (!core.isLogComplete()) {
             throw new CorruptedStorageException("the log is truncated beyond the snapshot, which is missing or old");
         }
-        if (hasSnapshot && end.position() == 0) {
+        if (table != null && end.position() == 0) {
             throw new CorruptedStorageException("there is a snapshot, but the log is missing or empty");
         }
         if (end.position() != 0
@@ -124,6 +141,10 @@ final class LogReplay {
             throw new CorruptedStorageException("the log ends in epoch %d, expected epoch %d"
                     .formatted(lastEpochNumber, core.getConfig().getEpoch().number()));
         }
+        if (table != null && !table.finishTable()) {
+            throw new CorruptedStorageException("the log lacks instances whose request IDs the snapshot needs");
+        }
+
         if (failure != null) {
             throw failure;
         }

@@ -1,14 +1,15 @@
 package io.seatlog.replica;
 
+import com.google.common.base.Stopwatch;
 import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.StateMachine;
 import io.seatlog.command.chunk.Chunk;
+import io.seatlog.command.chunk.ChunkStore.Roots;
 import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.checkpoint.CheckpointTask;
-import io.seatlog.core.checkpoint.TableRestorer;
 import io.seatlog.core.execution.Snapshot;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.EnvelopeEncoder;
@@ -143,7 +144,11 @@ public record ReplicaStorage(
             StateMachine stateMachine,
             ExecutionListener replayListener) {
         long maxStoreBytes = config.heap().maxStoreBytes();
+        var stopwatch = Stopwatch.createStarted();
         Replayed replayed = openFiles(disk, marker, config, segmentBytes, seed, maxStoreBytes);
+        if (stopwatch.elapsed().toSeconds() > 0) {
+            LOGGER.info("Read the checkpoint and the log in {}", stopwatch);
+        }
         if (!replayed.needsExecution) {
             return replayed.storage;
         }
@@ -151,18 +156,20 @@ public record ReplicaStorage(
                 "The log spans two epochs, or needs more than its {} MiB of the heap; executing it before the start",
                 maxStoreBytes >> 20);
         replayed.storage.log.close();
-        var executor =
-                new ReplayExecutor(config, stateMachine, replayListener, replayed.storage.checkpoints, replayed.saved);
+        // Any later use of replayed would keep its core's instances and its restored table on the heap.
+        CheckpointStore checkpoints = replayed.storage.checkpoints;
+        long executableMicros = replayed.executableMicros;
+        var executor = new ReplayExecutor(config, stateMachine, replayListener, checkpoints, replayed.saved);
         var decoder = new EnvelopeDecoder(config.getReplicaCount());
         var pacer = new ReplayPacer(replayListener);
         WriteAheadLog.read(disk, config.identity(), record -> {
-            executor.replayRecord(decoder.decode(record), replayed.executableMicros);
+            executor.replayRecord(decoder.decode(record), executableMicros);
             pacer.onRecordReplayed(record.length, executor.getWatermark());
         });
         Checkpoint checkpoint = executor.sealCheckpoint();
         if (checkpoint != null) {
             pacer.waitUntilDurable(checkpoint.getWatermark());
-            replayed.storage.runCheckpointTask(
+            checkpoints.runTask(
                     new CheckpointTask.Save(checkpoint, CheckpointTask.Save.Condition.NONE), WritePace.URGENT);
         }
         return null;
@@ -210,16 +217,32 @@ public record ReplicaStorage(
             long maxStoreBytes) {
         DiskInitializer.checkNotInterrupted(disk);
         var snapshotStore = new SnapshotStore(disk, config.identity());
-        var checkpoints = new CheckpointStore(snapshotStore, snapshotStore.readRoots(), config.self());
-        CheckpointEvent.Saved saved = readSavedCheckpoint(checkpoints, disk, config);
+        return snapshotStore.readRoots(
+                roots -> replayLog(disk, marker, config, snapshotStore, roots, seed, requiredPositions, maxStoreBytes));
+    }
+
+    private static Replayed replayLog(
+            Disk disk,
+            PositionMarker marker,
+            CoreConfig config,
+            SnapshotStore snapshotStore,
+            Roots roots,
+            long seed,
+            List<LogPosition> requiredPositions,
+            long maxStoreBytes) {
+        var checkpoints = new CheckpointStore(snapshotStore, roots, config.self());
+        var replay = new LogReplay(config, checkpoints, maxStoreBytes, seed);
+        CheckpointEvent.Saved saved = replay.getSaved();
         if (saved != null) {
             config.heap()
                     .storedLimits()
                     .checkSnapshot(Chunk.sumBytes(saved.checkpoint().parts()));
         }
-        var replay = new LogReplay(config, saved, maxStoreBytes, seed);
-        var log = WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
-        replay.checkComplete(saved != null);
+        var log = WriteAheadLog.read(disk, config.identity(), record -> {
+            replay.replayRecord(record);
+            config.heap().storedLimits().checkTable(replay.getRestoredTableBytes());
+        });
+        replay.checkComplete();
         ReplicaCore core = replay.getCore();
         PositionMarker.Value value = marker.readValue();
         // A log without the marked segment continues another history, so reaching the position proves nothing.
@@ -237,18 +260,6 @@ public record ReplicaStorage(
                 saved,
                 replay.hasOverflowed() || replay.needsEarlierEpoch(),
                 replay.getExecutableMicros());
-    }
-
-    /** @param config that of the first epoch */
-    static CheckpointEvent.@Nullable Saved readSavedCheckpoint(
-            CheckpointStore checkpoints, Disk disk, CoreConfig config) {
-        var decoder = new EnvelopeDecoder(config.getReplicaCount());
-        try {
-            return checkpoints.readSavedCheckpoint(onRecord ->
-                    WriteAheadLog.read(disk, config.identity(), record -> onRecord.accept(decoder.decode(record))));
-        } catch (TableRestorer.MissingProposalException exception) {
-            throw new CorruptedStorageException(disk + ": " + exception.getMessage());
-        }
     }
 
     private void startWriting(int segmentBytes) {

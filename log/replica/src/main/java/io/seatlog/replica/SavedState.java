@@ -101,15 +101,18 @@ public final class SavedState {
                 ? List.of()
                 : recordsByEpoch.lastEntry().getValue();
         CoreConfig config = findOwner(disk, options, records);
-        CheckpointEvent.Saved saved = ReplicaStorage.readSavedCheckpoint(
-                openCheckpoints(new SnapshotStore(disk, config.identity())), disk, config);
+        var replay = new LogReplay(
+                config,
+                openCheckpoints(new SnapshotStore(disk, config.identity())),
+                config.heap().maxStoreBytes(),
+                0);
+        WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
+        replay.checkComplete();
+        CheckpointEvent.Saved saved = replay.getSaved();
         // The directory is closed before the execution.
         Snapshot snapshot = saved == null
                 ? null
                 : saved.snapshot().withParts(List.copyOf(saved.snapshot().applierParts()));
-        var replay = new LogReplay(config, saved, config.heap().maxStoreBytes(), 0);
-        WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
-        replay.checkComplete(snapshot != null);
         Epoch epoch = replay.getCore().getConfig().getEpoch();
         checkArgument(
                 epoch.number()

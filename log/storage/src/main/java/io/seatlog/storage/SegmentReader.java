@@ -5,10 +5,21 @@ import static io.seatlog.storage.Sectors.PAYLOAD_INDEX;
 import static io.seatlog.storage.Sectors.SECTOR_BYTES;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 
 /** Verifies and replays one segment, and tells a torn tail from damage. */
 final class SegmentReader {
+    /** A smaller log is read on the calling thread. */
+    private static final long MIN_READ_AHEAD_BYTES = 64 << 20;
+
+    /** A segment in progress takes twice its size, usually 64 MiB. */
+    private static final long HEAP_BYTES_PER_READ_AHEAD = 1L << 30;
+
+    private static final int MAX_READ_AHEAD_COUNT = 8;
+
     private final Disk disk;
     private final Segment segment;
     private final Sectors sectors = new Sectors();
@@ -18,8 +29,29 @@ final class SegmentReader {
         this.segment = segment;
     }
 
+    /** Passes on the records of all segments in order, on the calling thread. Other threads may read and verify the next ones. */
+    static void replaySegments(Disk disk, List<Segment> segments, Consumer<byte[]> consumer) {
+        int readAheadCount =
+                (int) Math.min(MAX_READ_AHEAD_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_READ_AHEAD);
+        long byteCount = segments.stream()
+                .mapToLong(segment -> segment.endOffset - segment.startOffset)
+                .sum();
+        if (byteCount < MIN_READ_AHEAD_BYTES || readAheadCount == 0) {
+            segments.forEach(
+                    segment -> new SegmentReader(disk, segment).replay(segment.equals(segments.getLast()), consumer));
+            return;
+        }
+        segments.stream()
+                .gather(Gatherers.mapConcurrent(readAheadCount, segment -> {
+                    List<byte[]> records = new ArrayList<>();
+                    new SegmentReader(disk, segment).replay(segment.equals(segments.getLast()), records::add);
+                    return records;
+                }))
+                .forEachOrdered(records -> records.forEach(consumer));
+    }
+
     /** Replays every complete group, and sets the segment's {@code endOffset} and {@code retainUntil}. */
-    void replay(boolean isLast, Consumer<byte[]> consumer) {
+    private void replay(boolean isLast, Consumer<byte[]> consumer) {
         long fileBytes = disk.getSize(segment.getFileName());
         if (fileBytes < segment.capacityBytes) {
             throw describeDamage("is truncated to %d of %d bytes".formatted(fileBytes, segment.capacityBytes));

@@ -12,17 +12,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,8 @@ public final class SnapshotStore implements ChunkStore {
     private static final long MAX_SHRINK_BYTES_PER_COMMIT = 256 << 20;
     private static final int BATCH_BYTES = 16 << 20;
     private static final int SAVE_BATCH_PART_COUNT = 256;
+    private static final long MIN_BACKGROUND_BYTES = 32 << 20;
+    private static final int VERIFICATION_BATCH_CHUNK_COUNT = 8;
 
     private final Disk disk;
     private final Manifest manifest;
@@ -79,7 +82,38 @@ public final class SnapshotStore implements ChunkStore {
      * @throws IllegalStateException if a file has another owner
      */
     public Roots readRoots() {
-        return openRoots((_, _) -> {});
+        return readRoots(roots -> roots);
+    }
+
+    /**
+     * Like {@link #readRoots()}, and returns the result of {@code reader}. A large snapshot is verified while that runs, and its
+     * damage takes precedence over an exception of {@code reader}.
+     */
+    public <T> T readRoots(Function<Roots, T> reader) {
+        Roots roots = openRoots();
+        List<Chunk> snapshot = Objects.requireNonNullElse(roots.snapshot(), List.of());
+        if (Chunk.sumBytes(snapshot) < MIN_BACKGROUND_BYTES) {
+            readIntactChunks(snapshot, (_, _) -> {});
+            checkIntact(snapshot);
+            return reader.apply(roots);
+        }
+        var verification = CompletableFuture.runAsync(
+                () -> Lists.partition(snapshot, VERIFICATION_BATCH_CHUNK_COUNT).parallelStream()
+                        .forEach(batch -> readIntactChunks(batch, (_, _) -> {})));
+        try {
+            return reader.apply(roots);
+        } finally {
+            verification.join();
+            checkIntact(snapshot);
+        }
+    }
+
+    private void checkIntact(List<Chunk> snapshot) {
+        for (int partIndex = 0; partIndex < snapshot.size(); partIndex++) {
+            if (!hasChunk(snapshot.get(partIndex))) {
+                throw describeWrongChecksum(partIndex);
+            }
+        }
     }
 
     /**
@@ -103,13 +137,14 @@ public final class SnapshotStore implements ChunkStore {
 
     /** Like {@link #readRoots}, but returns the contents of the snapshot's chunks, or null if there is no snapshot. */
     public @Nullable List<byte[]> read() {
-        Map<Chunk, byte[]> contents = new HashMap<>();
-        List<Chunk> snapshot = openRoots(contents::put).snapshot();
-        return snapshot == null
-                ? null
-                : snapshot.stream()
-                        .map(chunk -> Objects.requireNonNull(contents.get(chunk)))
-                        .toList();
+        List<Chunk> snapshot = openRoots().snapshot();
+        if (snapshot == null) {
+            return null;
+        }
+        List<byte[]> contents = new ArrayList<>();
+        readIntactChunks(snapshot, (_, content) -> contents.add(content));
+        checkIntact(snapshot);
+        return contents;
     }
 
     /** {@link #read}, then {@link #startWriting}. */
@@ -225,7 +260,8 @@ public final class SnapshotStore implements ChunkStore {
         });
     }
 
-    private Roots openRoots(BiConsumer<Chunk, byte[]> onContent) {
+    /** Does not verify the snapshot's chunks. */
+    private Roots openRoots() {
         ByteBuffer content = manifest.readContent();
         Roots roots;
         if (manifest.getVersion() >= ChunkIndex.FIRST_FORMAT_VERSION || !content.hasRemaining()) {
@@ -234,22 +270,15 @@ public final class SnapshotStore implements ChunkStore {
             checkDataFile(index.locations().values());
             locations.putAll(index.locations());
             readIntactChunks(roots.download(), (_, _) -> {});
-            List<Chunk> snapshot = Objects.requireNonNullElse(roots.snapshot(), List.of());
-            readIntactChunks(snapshot, onContent);
-            for (int partIndex = 0; partIndex < snapshot.size(); partIndex++) {
-                if (!hasChunk(snapshot.get(partIndex))) {
-                    throw describeWrongChecksum(partIndex);
-                }
-            }
         } else {
-            roots = new Roots(identifyParts(StoredPart.decodeAll(content), onContent), List.of());
+            roots = new Roots(identifyParts(StoredPart.decodeAll(content)), List.of());
         }
         openedRoots = roots;
         return roots;
     }
 
     /** Migrates from format 1 or 2, whose parts have no names. They stay in their blocks. */
-    private List<Chunk> identifyParts(List<StoredPart> parts, BiConsumer<Chunk, byte[]> onContent) {
+    private List<Chunk> identifyParts(List<StoredPart> parts) {
         checkDataFile(parts);
         List<Chunk> chunks = new ArrayList<>();
         readInBatches(parts, (partIndex, content) -> {
@@ -258,7 +287,6 @@ public final class SnapshotStore implements ChunkStore {
             }
             chunks.add(Chunk.identifyContent(content));
             locations.put(chunks.getLast(), parts.get(partIndex));
-            onContent.accept(chunks.getLast(), content);
         });
         return chunks;
     }

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -159,9 +160,9 @@ public final class WriteAheadLog implements AutoCloseable {
             if (!names.contains(segment.getFileName())) {
                 throw new CorruptedStorageException(disk + ": " + segment.getFileName() + " is missing");
             }
-            new SegmentReader(disk, segment).replay(!entries.hasRemaining(), replay);
             segments.add(segment);
         }
+        SegmentReader.replaySegments(disk, List.copyOf(segments), replay);
     }
 
     private void writeGroup() {

@@ -111,6 +111,11 @@ class ArchitectureTest {
             "java\\.util\\.concurrent\\.CompletableFuture\\.\\w*(Async|Timeout)\\(.*",
             "java\\.io\\.(File\\w*|RandomAccessFile|Console)\\..*"));
 
+    /** These restore a large state on the common pool, and their results do not depend on its schedule. */
+    private static final Set<String> PARALLEL_CLASSES = Set.of("RecordRestorer", "TableRestorer", "IndexRebuilder");
+
+    private static final Pattern COMMON_POOL_MEMBER = Pattern.compile("java\\..*\\.(parallel\\w*|\\w*Async)\\(.*");
+
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages(ROOT_PACKAGE);
@@ -187,7 +192,10 @@ class ArchitectureTest {
     }
 
     private static boolean isNondeterministic(JavaAccess<?> access) {
-        return NONDETERMINISTIC_MEMBER.matcher(access.getTarget().getFullName()).matches();
+        String target = access.getTarget().getFullName();
+        return NONDETERMINISTIC_MEMBER.matcher(target).matches()
+                && !(PARALLEL_CLASSES.contains(access.getOriginOwner().getSimpleName())
+                        && COMMON_POOL_MEMBER.matcher(target).matches());
     }
 
     private static String getModuleName(JavaClass javaClass) {

@@ -52,16 +52,10 @@ public final class CheckpointStore {
         return checkpoint == null ? null : checkpoint.loadSnapshot(chunks);
     }
 
-    /**
-     * Like {@link #readSavedManifest}, with its snapshot.
-     *
-     * @throws TableRestorer.MissingProposalException if {@code log} does not belong to the checkpoint
-     */
-    public CheckpointEvent.@Nullable Saved readSavedCheckpoint(TableRestorer.LogReader log) {
+    /** Like {@link #readSavedManifest}, for a restore that goes on to read the log. */
+    public @Nullable TableRestorer openSavedCheckpoint() {
         Checkpoint checkpoint = readSavedManifest();
-        return checkpoint == null
-                ? null
-                : new CheckpointEvent.Saved(checkpoint, TableRestorer.loadSnapshot(checkpoint, chunks, log));
+        return checkpoint == null ? null : new TableRestorer(checkpoint, chunks);
     }
 
     /**

@@ -1,6 +1,9 @@
 package io.seatlog.core.checkpoint;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.seatlog.applier.TableBuilder;
+import io.seatlog.command.Batch;
 import io.seatlog.command.chunk.ChunkContents;
 import io.seatlog.command.chunk.ChunkReader;
 import io.seatlog.core.execution.ResultRecorder;
@@ -11,50 +14,87 @@ import io.seatlog.core.message.Message;
 import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.Proposal;
 import java.util.AbstractList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 
-/** Completes the deduplication table of a checkpoint from its {@link ResultLog} and the proposals in the log. */
+/** Completes the deduplication table of a checkpoint from its {@link ResultLog} and the proposals, while the log is replayed. */
 public final class TableRestorer {
-    /** Passes every record of a replica's log to {@code onRecord}. */
-    public interface LogReader {
-        void readRecords(Consumer<Envelope> onRecord);
-    }
+    /** Each task leaves the last chunk of a few buckets partly unused. */
+    private static final int TASK_BYTES = 8 << 20;
 
-    /** The log does not reach back as far as its checkpoint requires. */
-    public static final class MissingProposalException extends RuntimeException {
-        private MissingProposalException(int instanceCount) {
-            super("the log lacks " + instanceCount + " instances whose request IDs the snapshot needs");
-        }
-    }
+    private static final int MAX_RUNNING_TASK_COUNT = 6;
 
     private record Key(long epochNumber, InstanceId id) {}
 
-    private final Map<Key, List<RecordedBatch>> pendingBatches = new HashMap<>();
-    private final TableBuilder table;
+    private record Match(Batch commands, List<RecordedBatch> results) {}
 
-    private TableRestorer(List<byte[]> parts) {
-        table = new TableBuilder(parts);
+    private final CheckpointEvent.Saved saved;
+    private final List<byte[]> storedParts;
+    private final List<byte[]> restoredParts = new ArrayList<>();
+    private final Map<Key, List<RecordedBatch>> pendingBatches = new HashMap<>();
+    private final Queue<CompletableFuture<List<byte[]>>> tasks = new ArrayDeque<>();
+    private List<Match> matches = new ArrayList<>();
+    private long matchedBytes;
+    private long restoredBytes;
+    private boolean isComplete;
+
+    TableRestorer(Checkpoint checkpoint, ChunkReader reader) {
+        Snapshot snapshot = checkpoint.loadSnapshot(reader);
+        storedParts = snapshot.applierParts();
+        saved = new CheckpointEvent.Saved(
+                checkpoint, checkpoint.isSelfContained() ? snapshot : snapshot.withParts(new CompletedParts()));
+        List.copyOf(new ChunkContents(checkpoint.results().listChunks(), reader)).parallelStream()
+                .map(content -> ResultRecorder.readBatches(ResultLog.decompressBlock(content)))
+                .toList()
+                .forEach(batches -> batches.forEach(this::addBatch));
     }
 
-    /** Reads the log only if the table is incomplete. The other parts are read on demand. */
-    static Snapshot loadSnapshot(Checkpoint checkpoint, ChunkReader reader, LogReader log) {
-        Snapshot snapshot = checkpoint.loadSnapshot(reader);
-        if (checkpoint.isSelfContained()) {
-            return snapshot;
+    /** The parts of its snapshot can be read after {@link #finishTable}. */
+    public CheckpointEvent.Saved getSaved() {
+        return saved;
+    }
+
+    /** Returns the size of most entries that have been restored so far. */
+    public long getRestoredBytes() {
+        return restoredBytes;
+    }
+
+    /** Takes each record of the log. */
+    public void addProposals(Envelope record) {
+        for (Message message : record.messages()) {
+            if (message instanceof Message.Payload(Proposal proposal)) {
+                List<RecordedBatch> results =
+                        pendingBatches.remove(new Key(record.epoch().number(), proposal.id()));
+                if (results != null) {
+                    matches.add(new Match(proposal.batch(), results));
+                    matchedBytes += proposal.batch().getByteCount();
+                }
+            }
         }
-        var restorer = new TableRestorer(snapshot.applierParts());
-        for (byte[] content : new ChunkContents(checkpoint.results().listChunks(), reader)) {
-            ResultRecorder.readBatches(ResultLog.decompressBlock(content), restorer::addBatch);
+        if (matchedBytes >= TASK_BYTES) {
+            awaitTasks(MAX_RUNNING_TASK_COUNT - 1);
+            var table = new TableBuilder(storedParts);
+            List<Match> taskMatches = matches;
+            tasks.add(CompletableFuture.supplyAsync(() -> buildChunks(table, taskMatches)));
+            matches = new ArrayList<>();
+            matchedBytes = 0;
         }
-        log.readRecords(restorer::addProposals);
-        if (!restorer.pendingBatches.isEmpty()) {
-            throw new MissingProposalException(restorer.pendingBatches.size());
+    }
+
+    /** Returns false if the log lacks a proposal that the checkpoint needs. */
+    public boolean finishTable() {
+        awaitTasks(0);
+        if (!matches.isEmpty()) {
+            restoredParts.addAll(buildChunks(new TableBuilder(storedParts), matches));
+            matches.clear();
         }
-        return snapshot.withParts(concatenateParts(snapshot.applierParts(), restorer.table.buildChunks()));
+        isComplete = pendingBatches.isEmpty();
+        return isComplete;
     }
 
     private void addBatch(RecordedBatch batch) {
@@ -63,32 +103,33 @@ public final class TableRestorer {
                 .add(batch);
     }
 
-    private void addProposals(Envelope record) {
-        for (Message message : record.messages()) {
-            if (message instanceof Message.Payload(Proposal proposal)) {
-                List<RecordedBatch> batches =
-                        pendingBatches.remove(new Key(record.epoch().number(), proposal.id()));
-                if (batches != null) {
-                    table.loadBatch(proposal.batch());
-                    batches.forEach(batch -> batch.addEntries(table));
-                }
+    private void awaitTasks(int maxRunningCount) {
+        while (tasks.size() > maxRunningCount) {
+            for (byte[] chunk : tasks.remove().join()) {
+                restoredParts.add(chunk);
+                restoredBytes += chunk.length;
             }
         }
     }
 
-    private static List<byte[]> concatenateParts(List<byte[]> storedParts, List<byte[]> restoredParts) {
-        return new AbstractList<>() {
-            @Override
-            public byte[] get(int index) {
-                return index < storedParts.size()
-                        ? storedParts.get(index)
-                        : restoredParts.get(index - storedParts.size());
-            }
+    private static List<byte[]> buildChunks(TableBuilder table, List<Match> matches) {
+        for (Match match : matches) {
+            table.loadBatch(match.commands);
+            match.results.forEach(results -> results.addEntries(table));
+        }
+        return table.buildChunks();
+    }
 
-            @Override
-            public int size() {
-                return storedParts.size() + restoredParts.size();
-            }
-        };
+    private final class CompletedParts extends AbstractList<byte[]> {
+        @Override
+        public byte[] get(int index) {
+            return index < storedParts.size() ? storedParts.get(index) : restoredParts.get(index - storedParts.size());
+        }
+
+        @Override
+        public int size() {
+            checkState(isComplete, "the deduplication table is incomplete");
+            return storedParts.size() + restoredParts.size();
+        }
     }
 }

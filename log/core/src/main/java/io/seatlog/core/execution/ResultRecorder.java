@@ -11,7 +11,6 @@ import io.seatlog.core.model.InstanceId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 
 /**
  * Encodes the first results since the last capture. See journal/request-ids-once.md.
@@ -114,15 +113,17 @@ public final class ResultRecorder {
     }
 
     /** @throws io.seatlog.command.CorruptedStateException if the block is damaged */
-    public static void readBatches(byte[] content, Consumer<RecordedBatch> onBatch) {
+    public static List<RecordedBatch> readBatches(byte[] content) {
+        List<RecordedBatch> batches = new ArrayList<>();
         byte[] block = CheckValues.removeCheck(content, DESCRIPTION);
         var input = ByteReader.wrap(block);
         while (input.getRemaining() > 0) {
             long epochNumber = input.readVarint();
             var id = new InstanceId((int) input.readVarint(), input.readVarint());
             int start = input.skipBytes(input.readCount());
-            onBatch.accept(new RecordedBatch(epochNumber, id, block, start, input.getPosition()));
+            batches.add(new RecordedBatch(epochNumber, id, block, start, input.getPosition()));
         }
+        return batches;
     }
 
     /** @throws io.seatlog.command.CorruptedStateException if the block is damaged */

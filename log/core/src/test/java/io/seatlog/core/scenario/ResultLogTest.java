@@ -7,7 +7,6 @@ import io.seatlog.command.Metric;
 import io.seatlog.command.Outcome;
 import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointTask;
-import io.seatlog.core.checkpoint.TableRestorer;
 import io.seatlog.core.message.Message.Payload;
 import io.seatlog.core.testing.Request;
 import io.seatlog.core.testing.Settings;
@@ -97,7 +96,7 @@ class ResultLogTest extends Scenario {
                 .log
                 .removeIf(record -> record.envelope().messages().stream().anyMatch(Payload.class::isInstance));
 
-        assertThatThrownBy(getReplica(R1)::startProcess).isInstanceOf(TableRestorer.MissingProposalException.class);
+        assertThatThrownBy(getReplica(R1)::startProcess).hasMessageContaining("the log has the checkpoint's proposals");
     }
 
     /** As happens when a replica saves a peer's checkpoint, and has meanwhile caught up without it. */

@@ -11,6 +11,7 @@ import io.seatlog.core.checkpoint.Checkpoint;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointStore;
 import io.seatlog.core.checkpoint.CheckpointTask;
+import io.seatlog.core.checkpoint.TableRestorer;
 import io.seatlog.core.execution.Executor;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.execution.Snapshot;
@@ -109,8 +110,7 @@ final class ScriptedReplica {
         stateMachine = createStateMachine.get();
         chunks = chunks.copyCommitted();
         checkpoints = new CheckpointStore(chunks, chunks.getRoots(), config.self());
-        core = new ReplicaCore(
-                config, checkpoints.readSavedCheckpoint(this::readLog), 100L * ++startCount + config.self());
+        core = new ReplicaCore(config, readSavedCheckpoint(checkpoints), 100L * ++startCount + config.self());
         var listener = new ExecutionListener() {};
         executor = new Executor(config, stateMachine, listener, core::onExecutorOutput);
         log.forEach(record -> core.replayRecord(record.envelope()));
@@ -208,11 +208,19 @@ final class ScriptedReplica {
 
     CheckpointEvent.@Nullable Saved readSavedCheckpoint() {
         MemoryChunkStore committed = chunks.copyCommitted();
-        return new CheckpointStore(committed, committed.getRoots(), 0).readSavedCheckpoint(this::readLog);
+        return readSavedCheckpoint(new CheckpointStore(committed, committed.getRoots(), 0));
     }
 
-    private void readLog(Consumer<Envelope> onRecord) {
-        log.forEach(record -> onRecord.accept(record.envelope()));
+    private CheckpointEvent.@Nullable Saved readSavedCheckpoint(CheckpointStore store) {
+        TableRestorer table = store.openSavedCheckpoint();
+        if (table == null) {
+            return null;
+        }
+        log.forEach(record -> table.addProposals(record.envelope()));
+        assertThat(table.finishTable())
+                .as("the log has the checkpoint's proposals")
+                .isTrue();
+        return table.getSaved();
     }
 
     @Nullable

@@ -7,9 +7,14 @@ import io.seatlog.core.model.StageDelay;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Owns the dependency graph, the deduplication table and the state machine. */
 final class ExecutorStage implements Stage<QueuedInputs> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ExecutorStage.class);
+    private static final long MIN_LOGGED_RESTORE_MICROS = 1_000_000;
+
     /** Leaves the core to other threads between the slices of a capture. */
     private static final long CAPTURE_PAUSE_MICROS = 500;
 
@@ -86,6 +91,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
             backlogBytes.addAndGet(-item.backlogBytes());
             if (pendingRestoreCount.get() > 0 && hasRestore(item.inputs())) {
                 pendingRestoreCount.decrementAndGet();
+                logRestore(environment.readMonotonicMicros() - startedAt);
             }
         }
         executor.executeReadyInstances();
@@ -93,6 +99,12 @@ final class ExecutorStage implements Stage<QueuedInputs> {
             continueCapture(startedAt);
         }
         return executor.canContinueCapture() ? CAPTURE_PAUSE_MICROS : NO_TIMEOUT;
+    }
+
+    private static void logRestore(long elapsedMicros) {
+        if (elapsedMicros >= MIN_LOGGED_RESTORE_MICROS) {
+            LOGGER.info("Restored the state in {} ms", elapsedMicros / 1000);
+        }
     }
 
     /** The minimum time ends early with a complete part, which bounds a step in virtual time too. */
