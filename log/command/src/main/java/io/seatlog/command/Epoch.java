@@ -3,21 +3,22 @@ package io.seatlog.command;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What all replicas agree on for a range of timestamps: the members, the cluster version and the capacity.
  *
  * @param number {@link #FIRST_NUMBER} in a new cluster, and one more after each change
  * @param startMicros every timestamp of this epoch is above it, and every one of an earlier epoch is not
- * @param members by index, with ascending IDs
+ * @param members the voters, by index, with ascending IDs
  * @param maxFailures f
  * @param maxFastPathFailures e
  * @param nextMemberId above every ID that a member has ever had
  * @param clusterVersion selects commands and formats, whatever the version of the binary
  * @param capacity limits of the state machine that differ from those of the first epoch, by name
+ * @param promotion the change of members that is in progress
  */
 public record Epoch(
         long number,
@@ -27,7 +28,8 @@ public record Epoch(
         int maxFastPathFailures,
         int nextMemberId,
         int clusterVersion,
-        Map<String, Long> capacity) {
+        Map<String, Long> capacity,
+        Promotion promotion) {
     public static final long FIRST_NUMBER = 1;
     public static final int FIRST_CLUSTER_VERSION = 1;
 
@@ -35,7 +37,7 @@ public record Epoch(
         members = List.copyOf(members);
         capacity = Collections.unmodifiableMap(new TreeMap<>(capacity));
         int previousId = -1;
-        for (Member member : members) {
+        for (Member member : concatenate(members, promotion.learners())) {
             if (member.id() <= previousId || member.id() >= nextMemberId) {
                 throw new IllegalArgumentException("member %s has the ID %d, expected %d to %d"
                         .formatted(member.name(), member.id(), previousId + 1, nextMemberId - 1));
@@ -56,37 +58,89 @@ public record Epoch(
                 maxFastPathFailures,
                 memberCount,
                 FIRST_CLUSTER_VERSION,
-                Map.of());
+                Map.of(),
+                Promotion.NONE);
     }
 
     /** Returns the next epoch without any change. Its seal sets the start. */
     public Epoch createSuccessor() {
         return new Epoch(
-                number + 1, 0, members, maxFailures, maxFastPathFailures, nextMemberId, clusterVersion, capacity);
+                number + 1,
+                0,
+                members,
+                maxFailures,
+                maxFastPathFailures,
+                nextMemberId,
+                clusterVersion,
+                capacity,
+                promotion);
     }
 
     public Epoch withStartMicros(long micros) {
         return new Epoch(
-                number, micros, members, maxFailures, maxFastPathFailures, nextMemberId, clusterVersion, capacity);
+                number,
+                micros,
+                members,
+                maxFailures,
+                maxFastPathFailures,
+                nextMemberId,
+                clusterVersion,
+                capacity,
+                promotion);
     }
 
-    /** @param newMembers new ones have IDs from {@link #nextMemberId} on */
+    /** @param newMembers members or learners of the current epoch */
     public Epoch withMembers(List<Member> newMembers, int newMaxFailures, int newMaxFastPathFailures) {
-        int nextId = newMembers.stream().mapToInt(member -> member.id() + 1).reduce(nextMemberId, Math::max);
         return new Epoch(
                 number,
                 startMicros,
                 newMembers,
                 newMaxFailures,
                 newMaxFastPathFailures,
-                nextId,
+                findNextId(newMembers),
                 clusterVersion,
-                capacity);
+                capacity,
+                promotion);
+    }
+
+    /** @param newPromotion its new learners have IDs from {@link #nextMemberId} on */
+    public Epoch withPromotion(Promotion newPromotion) {
+
+        return new Epoch(
+                number,
+                startMicros,
+                members,
+                maxFailures,
+                maxFastPathFailures,
+                findNextId(newPromotion.learners()),
+                clusterVersion,
+                capacity,
+                newPromotion);
+    }
+
+    /** Returns this epoch with the members that it has after its {@link #promotion}. */
+    public Epoch promoteLearners() {
+        if (getLearners().isEmpty()) {
+            return this;
+        }
+        List<Member> voters = listReplicas().stream()
+                .filter(replica -> !promotion.replacedIds().contains(replica.id()))
+                .toList();
+        return withPromotion(Promotion.NONE)
+                .withMembers(voters, promotion.maxFailures(), promotion.maxFastPathFailures());
     }
 
     public Epoch withClusterVersion(int version) {
         return new Epoch(
-                number, startMicros, members, maxFailures, maxFastPathFailures, nextMemberId, version, capacity);
+                number,
+                startMicros,
+                members,
+                maxFailures,
+                maxFastPathFailures,
+                nextMemberId,
+                version,
+                capacity,
+                promotion);
     }
 
     public Epoch withCapacity(String key, long value) {
@@ -100,7 +154,8 @@ public record Epoch(
                 maxFastPathFailures,
                 nextMemberId,
                 clusterVersion,
-                newCapacity);
+                newCapacity,
+                promotion);
     }
 
     /** Returns -1 if no member has {@code memberId}. */
@@ -117,15 +172,46 @@ public record Epoch(
         return findIndex(memberId) >= 0;
     }
 
-    public int getMemberId(int index) {
-        return members.get(index).id();
+    public List<Member> getLearners() {
+        return promotion.learners();
     }
 
-    public Optional<Member> findMember(String name) {
-        return members.stream().filter(member -> member.name().equals(name)).findFirst();
+    /** Returns the members and then the learners, by index. */
+    public List<Member> listReplicas() {
+        return concatenate(members, getLearners());
+    }
+
+    /** Returns the index in {@link #listReplicas}, or -1. */
+    public int findReplicaIndex(int memberId) {
+        int index = findIndex(memberId);
+        for (int offset = 0; index < 0 && offset < getLearners().size(); offset++) {
+            index = getLearners().get(offset).id() == memberId ? members.size() + offset : -1;
+        }
+        return index;
+    }
+
+    /** Whether a member or a learner has {@code memberId}. */
+    public boolean hasReplica(int memberId) {
+        return findReplicaIndex(memberId) >= 0;
+    }
+
+    public Member getReplica(int index) {
+        return index < members.size() ? members.get(index) : getLearners().get(index - members.size());
+    }
+
+    public int getMemberId(int index) {
+        return getReplica(index).id();
     }
 
     public int getQuorumSize() {
         return members.size() - maxFailures;
+    }
+
+    private int findNextId(List<Member> replicas) {
+        return replicas.stream().mapToInt(replica -> replica.id() + 1).reduce(nextMemberId, Math::max);
+    }
+
+    private static List<Member> concatenate(List<Member> first, List<Member> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 }

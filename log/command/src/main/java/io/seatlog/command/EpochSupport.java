@@ -11,6 +11,19 @@ public interface EpochSupport {
         return Epoch.FIRST_CLUSTER_VERSION;
     }
 
+    /** Returns an epoch that is known to have started, such as that of a configuration file. The replica votes in no earlier one. */
+    default long getMinEpochNumber() {
+        return Epoch.FIRST_NUMBER;
+    }
+
+    /**
+     * Returns the timestamp through which this replica durably has all that the application keeps beside the state. A member is
+     * removed only if that is recent on f+1 members of the next epoch.
+     */
+    default long getHistoryMicros() {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns why the cluster must not change to {@code successor} now. Its members are asked before the seal. */
     default Optional<String> findObjection(Epoch current, Epoch successor) {
         return Optional.empty();

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * A voting replica.
+ * A replica that votes, or a learner that will.
  *
  * @param id names it in the transport and in its certificate, in every epoch. No other member ever gets it.
  * @param host where its peers connect, unless their own configuration has an address for it

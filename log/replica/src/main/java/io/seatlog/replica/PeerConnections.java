@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,13 +32,16 @@ final class PeerConnections {
 
     synchronized void startEpoch(Epoch epoch) {
         LOGGER.info(
-                "Epoch {} has the cluster version {} and the members {}",
+                "Epoch {} has the cluster version {} and the members {}{}",
                 epoch.number(),
                 epoch.clusterVersion(),
                 epoch.members().stream()
                         .map(member -> member.id() + "=" + member.name())
-                        .toList());
-        for (Member member : epoch.members()) {
+                        .toList(),
+                epoch.getLearners().stream()
+                        .map(learner -> ", and the learner " + learner.id() + "=" + learner.name())
+                        .collect(Collectors.joining()));
+        for (Member member : epoch.listReplicas()) {
             if (!member.host().isEmpty()) {
                 addresses.put(member.id(), InetSocketAddress.createUnresolved(member.host(), member.peerPort()));
             }
@@ -51,7 +55,7 @@ final class PeerConnections {
 
     private synchronized void disconnectRemovedMembers(Epoch epoch) {
         IntStream.range(0, epoch.nextMemberId())
-                .filter(id -> !epoch.hasMember(id))
+                .filter(id -> !epoch.hasReplica(id))
                 .forEach(removedIds::add);
         updateTransport();
     }

@@ -2,6 +2,7 @@ package io.seatlog.cli;
 
 import io.grpc.StatusRuntimeException;
 import io.seatlog.api.members.Epoch;
+import io.seatlog.api.members.Member;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.EpochAdmin;
 import io.seatlog.cluster.EpochView;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Spec;
 /** What the commands that read or change the epoch share. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class EpochOptions {
-    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+    private static final int START_TIMEOUT_FACTOR = 3;
 
     /** A command's work, which returns its exit code. */
     interface Action {
@@ -36,18 +38,29 @@ final class EpochOptions {
             description = "The cluster.toml, or its directory. Default: the environment variable SEATLOG_CONFIG.")
     private Path configPath;
 
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            defaultValue = "10s",
+            converter = DurationConverter.class,
+            description =
+                    "The time limit for each replica's answer; a change has three times as long to start. Default: ${DEFAULT-VALUE}.")
+    private Duration timeout;
+
     private ClusterConfig storedConfig;
     private EpochAdmin admin;
 
     /** Runs {@code action} on the cluster's current epoch. */
     int runOnCurrentEpoch(Action action) throws IOException, InterruptedException {
         storedConfig = ConnectionOptions.loadConfig(configPath);
-        admin = new EpochAdmin(ClusterCredentials.loadCredentials(storedConfig));
+        admin = new EpochAdmin(ClusterCredentials.loadCredentials(storedConfig), timeout);
         EpochView view;
         try {
             view = admin.fetchView(storedConfig);
         } catch (StatusRuntimeException exception) {
-            printError("no replica reports the epoch: " + ReplicaProbe.describeFailure(exception.getStatus()));
+            printError("no replica reports the epoch: "
+                    + ReplicaProbe.describeFailure(
+                            exception.getStatus(), storedConfig.security().isEmpty()));
             return ExitCode.REFUSED;
         }
         return action.runAction(view);
@@ -59,7 +72,7 @@ final class EpochOptions {
         try {
             admin.requestChange(view, successor);
         } catch (StatusRuntimeException exception) {
-            String reason = ReplicaProbe.describeFailure(exception.getStatus());
+            String reason = ReplicaProbe.describeFailure(exception.getStatus(), false);
             if (EpochAdmin.isRefusal(exception.getStatus())) {
                 printError("nothing has changed: " + reason);
                 return ExitCode.REFUSED;
@@ -67,21 +80,33 @@ final class EpochOptions {
             printError("the outcome is unknown: " + reason + ". See 'seatlog member list'.");
             return ExitCode.OUTCOME_UNKNOWN;
         }
-        saveConfig(nextConfig);
-        if (!admin.waitUntilStarted(nextConfig, START_TIMEOUT)) {
+        if (!admin.waitUntilStarted(view, successor, timeout.multipliedBy(START_TIMEOUT_FACTOR))) {
             printError(("epoch %d is decided, but has not started. Keep every member of epoch %d running until"
                             + " 'seatlog member list' shows it.")
                     .formatted(successor.getNumber(), view.epoch().getNumber()));
             return ExitCode.OUTCOME_UNKNOWN;
         }
+        // A replica with this file votes in no earlier epoch, so it must not exist before the start.
+        saveConfig(nextConfig);
         getWriter()
                 .printf(
                         "Epoch %d has started with %s (f = %d) and cluster version %d.%n",
                         successor.getNumber(),
-                        String.join(", ", nextConfig.getReplicaNames()),
+                        successor.getMembersList().stream().map(Member::getName).collect(Collectors.joining(", ")),
                         successor.getF(),
                         successor.getClusterVersion());
         return ExitCode.OK;
+    }
+
+    /** Returns the exit code of a removal that has started. */
+    int waitUntilHistoryIsCopied(EpochView view, Epoch successor) throws InterruptedException {
+        if (admin.waitUntilHistoryIsCopied(view, successor, timeout.multipliedBy(START_TIMEOUT_FACTOR))) {
+            return ExitCode.OK;
+        }
+        printError(
+                "fewer than %d members have the whole change feed yet. Keep the data directories of the removed ones until 'seatlog member list' shows that."
+                        .formatted(successor.getF() + 1));
+        return ExitCode.OUTCOME_UNKNOWN;
     }
 
     boolean isOutdated(ClusterConfig current) {

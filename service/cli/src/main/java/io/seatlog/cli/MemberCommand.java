@@ -9,8 +9,8 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.connection.SecurityFiles;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -28,7 +28,6 @@ import tools.jackson.databind.node.ObjectNode;
         subcommands = {MemberCommand.ListMembers.class, MemberCommand.Add.class, MemberCommand.Remove.class})
 @SuppressWarnings("NullAway.Init") // picocli sets the fields
 final class MemberCommand {
-    private static final String REMOVAL_ADVICE = "Stop %s, and delete its data directory.%n";
 
     private MemberCommand() {}
 
@@ -56,6 +55,13 @@ final class MemberCommand {
             });
         }
 
+        private static String describeRole(Epoch epoch, int memberId) {
+            if (epoch.getPromotion().getReplacedIdsList().contains(memberId)) {
+                return "leaving";
+            }
+            return epoch.getMembersList().stream().anyMatch(member -> member.getId() == memberId) ? "voter" : "learner";
+        }
+
         private void printMembers(EpochView view) {
             Epoch epoch = view.epoch();
             ObjectNode json = OutputOptions.createJsonObject()
@@ -63,19 +69,30 @@ final class MemberCommand {
                     .put("f", epoch.getF())
                     .put("e", epoch.getE());
             var members = json.putArray("members");
-            var table = new TextTable("ID", "NAME", "ADDRESS", "STATE", "EPOCH");
-            view.config().getReplicasById().forEach((id, replica) -> {
-                EpochView.Answer answer = view.getAnswer(replica.name());
+            var table = new TextTable("ID", "NAME", "ADDRESS", "STATE", "EPOCH", "ROLE", "FEED");
+            view.getReplicas().forEach((id, replica) -> {
+                EpochView.Answer answer = view.getAnswer(id);
                 String address = replica.host() + ":" + replica.grpcPort();
                 String state = answer.failure().isOk() ? answer.status().getState() : "UNREACHABLE";
                 long number = answer.status().getEpoch().getNumber();
-                table.addRow(id, replica.name(), address, state, number == 0 ? "-" : number);
+                String role = describeRole(epoch, id);
+                boolean hasFeed = answer.status().getHistoryMicros() > epoch.getStartMicros();
+                table.addRow(
+                        id,
+                        replica.name(),
+                        address,
+                        state,
+                        number == 0 ? "-" : number,
+                        role,
+                        hasFeed ? "complete" : number == 0 ? "-" : "copying");
                 members.addObject()
                         .put("id", id)
                         .put("name", replica.name())
                         .put("address", address)
                         .put("state", state)
-                        .put("epoch", number);
+                        .put("epoch", number)
+                        .put("role", role)
+                        .put("hasCompleteFeed", hasFeed);
             });
             output.printResult(
                     "Epoch %d: f = %d, e = %d%n%s".formatted(epoch.getNumber(), epoch.getF(), epoch.getE(), table),
@@ -94,7 +111,10 @@ final class MemberCommand {
                 description = "A new name, and the host name or IP address at which peers and clients reach it.")
         private List<String> newcomers;
 
-        @Option(names = "--replace", paramLabel = "NAME", description = "Remove this member in the same change.")
+        @Option(
+                names = "--replace",
+                paramLabel = "NAME",
+                description = "Remove this member when the newcomers start to vote.")
         private List<String> replacedNames = new ArrayList<>();
 
         @Option(
@@ -110,47 +130,56 @@ final class MemberCommand {
         }
 
         private int addMembers(EpochView view) throws IOException, InterruptedException {
-            List<ReplicaConfig> added = parseNewcomers(view.config());
-            var addedById = new TreeMap<Integer, ReplicaConfig>();
-            added.forEach(replica -> addedById.put(view.epoch().getNextMemberId() + addedById.size(), replica));
-            Epoch successor = view.planMembers(addedById, replacedNames);
+            if (isAlreadyAdded(view)) {
+                epochs.saveConfig(view.config());
+                finishAddition(view.config(), view.listLearnerNames());
+                return ExitCode.OK;
+            }
+            var added = new TreeMap<Integer, ReplicaConfig>();
+            parseNewcomers(view).forEach(replica -> added.put(view.epoch().getNextMemberId() + added.size(), replica));
+            Epoch successor = view.planAddition(added, replacedNames);
             ClusterConfig nextConfig = view.planConfig(successor);
             nextConfig.requireSecurityBeyondLoopback();
-            List<Path> issuedFiles = new ArrayList<>();
-            int exitCode = ExitCode.REFUSED;
-            try {
-                for (ReplicaConfig replica : nextConfig.security().isPresent() ? added : List.<ReplicaConfig>of()) {
-                    issuedFiles.addAll(SecurityFiles.issueCertificate(nextConfig, replica.name()));
-                }
-                exitCode = ExitCode.OUTCOME_UNKNOWN;
-                exitCode = epochs.changeEpoch(view, successor);
-            } finally {
-                // Another member may get their IDs.
-                for (Path file : exitCode == ExitCode.REFUSED ? issuedFiles : List.<Path>of()) {
-                    Files.delete(file);
-                }
+            List<String> names =
+                    added.values().stream().map(ReplicaConfig::name).toList();
+            for (String name : nextConfig.security().isPresent() ? names : List.<String>of()) {
+                SecurityFiles.checkCertificateCanBeIssued(nextConfig, name);
             }
+            int exitCode = epochs.changeEpoch(view, successor);
             if (exitCode == ExitCode.OK) {
-                printNextSteps(added, issuedFiles);
+                finishAddition(nextConfig, names);
+            } else if (exitCode == ExitCode.OUTCOME_UNKNOWN) {
+                epochs.printError("no certificate was issued. Repeat this command to make or finish the change.");
             }
             return exitCode;
         }
 
-        private void printNextSteps(List<ReplicaConfig> added, List<Path> issuedFiles) {
-            issuedFiles.forEach(file -> epochs.getWriter().printf("Wrote %s.%n", file));
-            epochs.getWriter()
-                    .println("Copy the cluster.toml to every machine. A newcomer counts as down until it serves:");
-            for (ReplicaConfig replica : added) {
-                epochs.getWriter().printf("""
-                                  seatlog init   --config cluster.toml --name %1$s --data-dir DIRECTORY
-                                  seatlog server --config cluster.toml --name %1$s --data-dir DIRECTORY
-                                """, replica.name());
-            }
-            replacedNames.forEach(name -> epochs.getWriter().printf(REMOVAL_ADVICE, name));
+        /** Whether an earlier call, whose outcome was unknown, has taken effect. */
+        private boolean isAlreadyAdded(EpochView view) {
+            return view.epoch().getPromotion().getLearnersList().stream()
+                    .map(learner -> learner.getName() + "=" + learner.getHost())
+                    .toList()
+                    .equals(newcomers);
         }
 
-        private List<ReplicaConfig> parseNewcomers(ClusterConfig config) {
-            List<ReplicaConfig> replicas = new ArrayList<>(config.replicas());
+        /** A certificate names a member ID, which another newcomer can get until the change has started. */
+        private void finishAddition(ClusterConfig config, List<String> names) throws IOException {
+            PrintWriter writer = epochs.getWriter();
+            for (String name : config.security().isPresent() ? names : List.<String>of()) {
+                if (Files.notExists(config.security().orElseThrow().getCertificateFile(name))) {
+                    SecurityFiles.issueCertificate(config, name).forEach(file -> writer.printf("Wrote %s.%n", file));
+                }
+            }
+            writer.println(
+                    "Copy the cluster.toml to the newcomers, and start them. They vote once all have copied the state:");
+            names.forEach(name ->
+                    writer.printf("  seatlog server --config cluster.toml --name %s --data-dir DIRECTORY%n", name));
+            writer.println("Wait for 'seatlog status --wait 15m', and copy the cluster.toml to the other members.");
+            replacedNames.forEach(name -> writer.printf("Only then stop %s, and delete its data directory.%n", name));
+        }
+
+        private List<ReplicaConfig> parseNewcomers(EpochView view) {
+            List<ReplicaConfig> replicas = new ArrayList<>(view.getReplicas().values());
             int firstPort = basePort != null
                     ? basePort
                     : replicas.stream().mapToInt(ReplicaConfig::httpPort).min().orElseThrow();
@@ -158,12 +187,12 @@ final class MemberCommand {
                 String[] parts = newcomer.split("=", 2);
                 checkArgument(parts.length == 2, "replica is '%s', expected NAME=HOST", newcomer);
                 checkArgument(
-                        !config.getReplicaNames().contains(parts[0]),
+                        replicas.stream().noneMatch(replica -> replica.name().equals(parts[0])),
                         "%s is already a member, expected a new name",
                         parts[0]);
                 replicas.add(PortLayout.createReplicaBeside(replicas, parts[0], parts[1], firstPort));
             }
-            return replicas.subList(config.replicas().size(), replicas.size());
+            return replicas.subList(view.getReplicas().size(), replicas.size());
         }
     }
 
@@ -178,9 +207,14 @@ final class MemberCommand {
         @Override
         public Integer call() throws IOException, InterruptedException {
             return epochs.runOnCurrentEpoch(view -> {
-                int exitCode = epochs.changeEpoch(view, view.planMembers(new TreeMap<>(), names));
+                Epoch successor = view.planRemoval(names);
+                int exitCode = epochs.changeEpoch(view, successor);
+                if (exitCode == ExitCode.OK
+                        && successor.getMembersCount() < view.epoch().getMembersCount()) {
+                    exitCode = epochs.waitUntilHistoryIsCopied(view, successor);
+                }
                 if (exitCode == ExitCode.OK) {
-                    names.forEach(name -> epochs.getWriter().printf(REMOVAL_ADVICE, name));
+                    names.forEach(name -> epochs.getWriter().printf("Stop %s, and delete its data directory.%n", name));
                     epochs.getWriter().println("Copy the cluster.toml to every machine.");
                 }
                 return exitCode;

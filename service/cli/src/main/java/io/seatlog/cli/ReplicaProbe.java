@@ -54,6 +54,11 @@ record ReplicaProbe(ReplicaConfig replica, ReplicaStatus status, String error) {
 
     /** gRPC describes every transport failure as "io exception", with the reason in the cause. */
     static String describeFailure(Status failure) {
+        return describeFailure(failure, true);
+    }
+
+    /** @param mayLackTls whether a plaintext connection may have reached a port with TLS */
+    static String describeFailure(Status failure, boolean mayLackTls) {
         Throwable cause = failure.getCause();
         String description = Objects.requireNonNullElse(
                 failure.getDescription(), failure.getCode().name());
@@ -68,7 +73,8 @@ record ReplicaProbe(ReplicaConfig replica, ReplicaStatus status, String error) {
             }
         }
         if (description.startsWith("Network closed") || description.startsWith("Connection reset")) {
-            return "the replica closed the connection; if it still runs and uses TLS, cluster.toml needs a [security] table";
+            return "the replica closed the connection"
+                    + (mayLackTls ? "; if it still runs and uses TLS, cluster.toml needs a [security] table" : "");
         }
         return failure.getCode() == Status.Code.DEADLINE_EXCEEDED && description.contains("CallOptions")
                 ? "no answer within the timeout"

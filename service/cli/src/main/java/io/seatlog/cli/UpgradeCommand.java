@@ -1,7 +1,9 @@
 package io.seatlog.cli;
 
 import io.seatlog.cluster.EpochView;
+import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -45,8 +47,11 @@ final class UpgradeCommand {
                         .put("canFinalize", view.findCommonVersion().orElse(version) > version);
                 var members = json.putArray("members");
                 var table = new TextTable("NAME", "RELEASE", "SUPPORTS UP TO");
-                for (String name : view.config().getReplicaNames()) {
-                    EpochView.Answer answer = view.getAnswer(name);
+                for (Map.Entry<Integer, ReplicaConfig> replica :
+                        view.getReplicas().entrySet()) {
+                    String name = replica.getValue().name();
+                    EpochView.Answer answer = view.getAnswer(replica.getKey());
+
                     ObjectNode member = members.addObject().put("name", name);
                     if (answer.failure().isOk()) {
                         table.addRow(
@@ -83,8 +88,8 @@ final class UpgradeCommand {
                     return epochs.changeEpoch(view, view.planVersion(commonVersion.orElseThrow()));
                 }
                 boolean isUpToDate = commonVersion.isPresent()
-                        && view.config().getReplicaNames().stream()
-                                .allMatch(name -> view.getAnswer(name).status().getMaxClusterVersion() == version);
+                        && view.getReplicas().keySet().stream()
+                                .allMatch(id -> view.getAnswer(id).status().getMaxClusterVersion() == version);
                 if (isUpToDate) {
                     epochs.getWriter().println(describeNextStep(view));
                     return ExitCode.OK;

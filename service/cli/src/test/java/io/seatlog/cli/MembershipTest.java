@@ -15,6 +15,7 @@ import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,19 +65,26 @@ class MembershipTest {
         int port = PortLayout.assignFreePorts(List.of("osaka")).getFirst().httpPort();
 
         CliResult refused = runCommand(
-                "member", "add", "a=127.0.0.1", "b=127.0.0.1", "--replace", "tokyo", "--replace", "frankfurt");
+                "member", "add", "a=127.0.0.1", "--replace", "tokyo", "--replace", "frankfurt", "--replace", "sydney");
         CliResult added = runCommand("member", "add", "osaka=127.0.0.1", "--replace", "tokyo", "--base-port", port);
 
         assertThat(refused.exitCode()).isEqualTo(ExitCode.REFUSED);
-        assertThat(refused.errors()).contains("nothing has changed: no quorum would be left");
+        assertThat(refused.errors()).contains("nothing has changed: one member must stay");
         assertThat(directory.resolve("security/a.pem")).doesNotExist();
-        assertThat(added.output()).as(added.errors()).contains("Epoch 2 has started with sydney, frankfurt, osaka");
+        assertThat(added.output()).as(added.errors()).contains("Epoch 2 has started with sydney, tokyo, frankfurt");
+        assertThat(runCommand("member", "list").output())
+                .containsPattern("tokyo +\\S+ +SERVING +2 +leaving")
+                .containsPattern("osaka +\\S+ +UNREACHABLE +- +learner");
+        assertThat(runCommand("member", "add", "lima=127.0.0.1").errors()).contains("osaka must first copy the state");
+        // As after an unknown outcome.
+        Files.delete(directory.resolve("security/osaka.pem"));
+        Files.delete(directory.resolve("security/osaka-key.pem"));
+        requireSuccess(runCommand("member", "add", "osaka=127.0.0.1", "--replace", "tokyo", "--base-port", port));
         assertThat(deployment.runInit("sydney").errors()).contains("it would forget its votes");
-        stopServer("tokyo");
-        earlierClient = deployment.openClient(List.of("sydney", "tokyo"));
-        requireSuccess(deployment.runInit("osaka"));
         startServer("osaka", 1);
         requireSuccess(runCommand("status", "--wait", "2m"));
+        stopServer("tokyo");
+        earlierClient = deployment.openClient(List.of("sydney", "tokyo"));
         // The newcomer is now needed for a quorum.
         stopServer("frankfurt");
         CliResult retry = runCommand(
@@ -97,13 +105,13 @@ class MembershipTest {
         requireSuccess(runCommand("purchase", "1", "--owner", "42", "--timeout", "60s"));
         assertThat(readChanges(cursor, 2)).hasSize(2);
         assertThat(runCommand("member", "list").output())
-                .containsPattern("2 +frankfurt +\\S+ +UNREACHABLE +-\n3 +osaka +\\S+ +SERVING +2");
+                .containsPattern("2 +frankfurt +\\S+ +UNREACHABLE +- +voter +-\n3 +osaka +\\S+ +SERVING +3 +voter");
 
         // A member with the first configuration file finds the epoch in its data directory.
         servers.put("frankfurt", SeatServer.start(deployment.config, "frankfurt", directory.resolve("frankfurt")));
         requireSuccess(runCommand("status", "--wait", "2m"));
         assertThat(runCommand("member", "remove", "sydney").output())
-                .contains("Epoch 3 has started with frankfurt, osaka");
+                .contains("Epoch 4 has started with frankfurt, osaka");
         stopServer("sydney");
         assertThat(runCommand("get", "1", "--timeout", "60s").output()).contains("SOLD");
         // Both of its endpoints have been removed.

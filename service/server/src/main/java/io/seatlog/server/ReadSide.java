@@ -149,14 +149,14 @@ final class ReadSide implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    /** Whether the feed lacks changes that a peer has. Does not block. */
-    boolean isCopyingFeed() {
-        return feed.getCompleteThroughMicros() == 0;
+    /** Returns the time through which the disk has the whole feed, or 0. Does not block. */
+    long getCompleteFeedMicros() {
+        return feed.getCompleteThroughMicros();
     }
 
     /** Returns the number of members. */
     private int followEpoch(Epoch epoch, MemberDirectory members) {
-        if (epoch.number() != epochNumber && epoch.hasMember(memberId)) {
+        if (epoch.number() != epochNumber && epoch.hasReplica(memberId)) {
             epochNumber = epoch.number();
             SortedMap<Integer, ReplicaConfig> replicas = members.getReplicas(epoch);
             overview.setEpoch(epochNumber, epoch.clusterVersion(), replicas);

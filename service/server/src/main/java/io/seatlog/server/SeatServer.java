@@ -147,12 +147,11 @@ public final class SeatServer implements AutoCloseable {
         services.add(GrpcService.create(new HistoryService(history), Access.allowScopes(Scope.ADMIN)));
         var readSide = new ReadSide(config, name, dataDirectory, inventory);
         services.addAll(readSide.listServices());
+        var epochSupport = new ServerEpochSupport(config, maxClusterVersion, readSide::getCompleteFeedMicros);
         Replica replica;
         try {
             replica = Replica.start(
-                    createReplicaOptions(config, name, dataDirectory)
-                            .withEpochSupport(
-                                    new ServerEpochSupport(config, maxClusterVersion, readSide::isCopyingFeed)),
+                    createReplicaOptions(config, name, dataDirectory).withEpochSupport(epochSupport),
                     inventory,
                     PeerTransports.createTransport(config, name, network),
                     ExecutionListener.combineListeners(history, readSide.getListener()));
@@ -167,7 +166,7 @@ public final class SeatServer implements AutoCloseable {
         new FixedKeysFile(config, name, dataDirectory).saveValues();
         try {
             var members = new MemberDirectory(config, replica::getEpoch);
-            services.add(MembersService.createService(replica, members, config.getMemberId(name), maxClusterVersion));
+            services.add(MembersService.createService(replica, members, config.getMemberId(name), epochSupport));
             config.emulation()
                     .ifPresent(emulation -> services.add(GrpcService.create(
                             new FaultInjectionService(
@@ -214,7 +213,7 @@ public final class SeatServer implements AutoCloseable {
                 config.getRetryWindow(),
                 config.getMaxBatchCommands(),
                 Lookahead.valueOf(config.getLookahead().toUpperCase(Locale.ROOT)),
-                new ServerEpochSupport(config, ServerEpochSupport.MAX_CLUSTER_VERSION, () -> false));
+                new ServerEpochSupport(config, ServerEpochSupport.MAX_CLUSTER_VERSION, () -> 0));
     }
 
     /**

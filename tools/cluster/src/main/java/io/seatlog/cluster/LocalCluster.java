@@ -273,7 +273,7 @@ public final class LocalCluster implements AutoCloseable {
             case ADD_MEMBER -> {
                 applyImmediateFault(new Fault(0, Fault.Action.WIPE, fault.targets(), 0));
                 new LocalMemberChanges(configFile, config).addMembers(fault.targets());
-                launcher.initializeReplicas(fault.targets(), configFile);
+
                 applyImmediateFault(new Fault(0, Fault.Action.RESTART, fault.targets(), 0));
                 awaitReady(fault.targets());
             }

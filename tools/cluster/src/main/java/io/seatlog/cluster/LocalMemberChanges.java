@@ -21,10 +21,11 @@ import org.slf4j.LoggerFactory;
 record LocalMemberChanges(Path configFile, ClusterConfig openedConfig) {
     private static final Logger LOG = LoggerFactory.getLogger(LocalMemberChanges.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     void removeMembers(List<String> names) throws IOException, InterruptedException {
-        changeEpoch(view -> view.planMembers(new TreeMap<>(), names));
+        changeEpoch(view -> view.planRemoval(names));
     }
 
     /** Replaces those of {@code names} that are members. */
@@ -38,7 +39,7 @@ record LocalMemberChanges(Path configFile, ClusterConfig openedConfig) {
                 int id = nextId + Math.floorMod(openedConfig.getMemberId(name) - nextId, regionCount);
                 added.put(id, openedConfig.getReplica(name));
             }
-            return view.planMembers(
+            return view.planAddition(
                     added,
                     names.stream()
                             .filter(view.config().getReplicaNames()::contains)
@@ -48,18 +49,19 @@ record LocalMemberChanges(Path configFile, ClusterConfig openedConfig) {
 
     /** Repeats a refused change, as when the last newcomer still copies the feed. */
     private void changeEpoch(Function<EpochView, Epoch> planSuccessor) throws IOException, InterruptedException {
-        var admin = new EpochAdmin(ClusterCredentials.loadCredentials(openedConfig));
+        var admin = new EpochAdmin(ClusterCredentials.loadCredentials(openedConfig), QUERY_TIMEOUT);
         long startNanos = System.nanoTime();
         while (true) {
             try {
                 EpochView view = admin.fetchView(ConfigFile.loadConfig(configFile));
                 Epoch successor = planSuccessor.apply(view);
                 admin.requestChange(view, successor);
-                ConfigFile.saveConfig(view.planConfig(successor), configFile);
-                if (!admin.waitUntilStarted(view.planConfig(successor), TIMEOUT)) {
+
+                if (!admin.waitUntilStarted(view, successor, TIMEOUT)) {
                     throw new IOException("epoch %d has not started after %d s"
                             .formatted(successor.getNumber(), TIMEOUT.toSeconds()));
                 }
+                ConfigFile.saveConfig(view.planConfig(successor), configFile);
                 return;
             } catch (StatusRuntimeException exception) {
                 if (!EpochAdmin.isRefusal(exception.getStatus())

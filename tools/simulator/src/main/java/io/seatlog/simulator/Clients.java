@@ -3,23 +3,15 @@ package io.seatlog.simulator;
 import static io.seatlog.simulator.Scheduler.MILLISECOND;
 import static io.seatlog.simulator.Scheduler.SECOND;
 
-import io.seatlog.catalog.CatalogCommand;
-import io.seatlog.catalog.CatalogKeys;
-import io.seatlog.catalog.CommandCodec;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
-import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
-import io.seatlog.seats.SeatCommands;
-import io.seatlog.seats.SeatOperation;
 import io.seatlog.simulator.Violation.Property;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Submits random commands, and retries each under its request ID until it has a final reply. */
@@ -27,7 +19,6 @@ final class Clients {
     /** The promise: a connected quorum executes or refuses a command within this time. */
     static final long PROGRESS_TIMEOUT = 5 * SECOND;
 
-    private static final double CATALOG_PROBABILITY = 0.9;
     private static final int MAX_OPEN_REQUESTS = 200;
     private static final long PROBE_RETRY_DELAY = 50 * MILLISECOND;
 
@@ -211,31 +202,8 @@ final class Clients {
                                         << 16)
                                 + 0x7000,
                         ++requestCount);
-        CatalogChecker catalog = cluster.checkers.executions.getCatalog();
-        long[] keys = catalog != null && random.drawBoolean(CATALOG_PROBABILITY)
-                ? drawCatalogCommand(catalog, id)
-                : drawSeatCommand();
+        long[] keys = new RandomPayloads(context, payload).drawCommand(cluster.checkers.executions.getCatalog(), id);
         builder.addCommand(id.getMostSignificantBits(), id.getLeastSignificantBits(), keys, keys.length, payload);
         return cluster.checkers.history.addRequest(new Request(id, builder.build(), keys, context.getTime()));
-    }
-
-    /** Writes {@link #payload}, and returns the keys. */
-    private long[] drawCatalogCommand(CatalogChecker catalog, UUID id) {
-        CatalogCommand command = catalog.drawCommand(Command.decodeRequestMillis(id.getMostSignificantBits()));
-        CommandCodec.writePayload(payload, command);
-        CatalogKeys keys = new CatalogKeys().load(command);
-        return Arrays.copyOf(keys.getArray(), keys.getCount());
-    }
-
-    private long[] drawSeatCommand() {
-        SeatOperation operation =
-                random.drawBoolean(0.3) ? SeatOperation.HOLD : random.chooseValue(SeatOperation.values());
-        int seatCount = context.scenario().seatCount();
-        int firstSeat = random.drawIndex(random.drawBoolean(0.3) ? Math.min(seatCount, 8) : seatCount);
-        int keyCount = operation == SeatOperation.READ ? 1 : random.chooseValue(1, 1, 2, 4);
-        long[] seats = LongStream.range(firstSeat, Math.min(seatCount, firstSeat + keyCount))
-                .toArray();
-        SeatCommands.writePayload(payload, operation, 1 + random.drawIndex(3), random.drawLogUniform(10, 3000));
-        return seats;
     }
 }

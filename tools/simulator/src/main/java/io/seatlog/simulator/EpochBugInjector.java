@@ -25,7 +25,7 @@ record EpochBugInjector(EpochBug bug, EpochChecker epochs) {
         Epoch epoch = receiver.getEpoch();
         if (bug == EpochBug.RETURNING_MEMBER
                 && envelope.messages().stream().findFirst().orElse(null) instanceof Message.EpochNotice(Seal seal)
-                && !seal.successor().hasMember(receiverId)) {
+                && !seal.successor().hasReplica(receiverId)) {
             envelope = envelope.withMessages(List.of(new Message.EpochNotice(keepMember(seal, receiverId))));
         }
         receiver.receiveEnvelope(senderId, envelope, byteCount);

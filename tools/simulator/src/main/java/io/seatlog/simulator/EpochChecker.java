@@ -1,6 +1,7 @@
 package io.seatlog.simulator;
 
 import io.seatlog.command.Epoch;
+import io.seatlog.command.Member;
 import io.seatlog.core.execution.ExecutorInput;
 import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.Message;
@@ -49,7 +50,11 @@ final class EpochChecker {
     }
 
     static int getMemberMask(Epoch epoch) {
-        return epoch.members().stream().mapToInt(member -> 1 << member.id()).sum();
+        return getMask(epoch.members());
+    }
+
+    static int getMask(List<Member> members) {
+        return members.stream().mapToInt(member -> 1 << member.id()).sum();
     }
 
     static boolean isSentByVoter(Envelope envelope) {
@@ -137,7 +142,7 @@ final class EpochChecker {
     }
 
     void onExecutorInput(int memberId, Epoch epoch, ExecutorInput input) {
-        getObservations(epoch.number()).consensus.checkExecutorInput(epoch.findIndex(memberId), input);
+        getObservations(epoch.number()).consensus.checkExecutorInput(epoch.findReplicaIndex(memberId), input);
     }
 
     /** {@code timestamp} is that of an applied instance, or the watermark. */

@@ -43,7 +43,7 @@ final class EpochCluster {
     /** Returns the hosts that the latest epoch can no longer have as members. */
     int getRemovedMask() {
         Epoch epoch = epochs.getLatestEpoch();
-        return ((1 << epoch.nextMemberId()) - 1) & ~EpochChecker.getMemberMask(epoch);
+        return ((1 << epoch.nextMemberId()) - 1) & ~EpochChecker.getMask(epoch.listReplicas());
     }
 
     /** Whether each member of the latest epoch runs in that epoch, and satisfies {@code condition}. */

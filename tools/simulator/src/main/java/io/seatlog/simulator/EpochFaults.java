@@ -84,24 +84,41 @@ final class EpochFaults {
         int removedMask = cluster.getRemovedMask();
         List<Epoch> epochs = new ArrayList<>(cluster.epochs.listEpochs());
         epochs.addAll(operator.listPossibleSuccessors());
-        // The removed members of a retired epoch can form a cluster only among themselves.
+        Epoch latest = cluster.epochs.getLatestEpoch();
+        epochs.addAll(epochs.stream()
+                .filter(epoch -> epoch.number() >= latest.number())
+                .map(Epoch::promoteLearners)
+                .toList());
         boolean isTolerated = epochs.stream().allMatch(epoch -> {
-            int exposedMask = epoch.number() < cluster.epochs.getLatestEpoch().number() ? removedMask : -1;
-            return Integer.bitCount(newMask & exposedMask & EpochChecker.getMemberMask(epoch)) <= epoch.maxFailures();
+            boolean isRetired = epoch.number() < latest.number();
+            int exposedMask = newMask & EpochChecker.getMemberMask(epoch) & (isRetired ? removedMask : -1);
+            return Integer.bitCount(exposedMask) <= epoch.maxFailures() || (isRetired && hasWitness(epoch, host));
         });
+
         if (!isTolerated) {
             return false;
         }
         cluster.observer.lostMask = newMask;
+        cluster.observer.loggedEpochNumbers[host.index] = 0;
         host.stopProcess();
         host.disk = disk;
         host.disk.crash();
         if ((removedMask >> host.index & 1) == 0) {
             host.unlistedMask = removedMask;
+            host.configuredEpochNumber = latest.number();
         } else {
             cluster.observer.coverage.addCount(EpochObserver.Event.REMOVED_MEMBER_RETURNED, 1);
         }
         return true;
+    }
+
+    /** A retired epoch cannot return while one of its members knows of a later one, from its disk or its configuration. */
+    private boolean hasWitness(Epoch retired, EpochHost exceptedHost) {
+        return retired.members().stream()
+                .map(member -> cluster.hosts.get(member.id()))
+                .filter(host -> host.index != exceptedHost.index)
+                .anyMatch(host -> Math.max(host.configuredEpochNumber, cluster.observer.loggedEpochNumbers[host.index])
+                        > retired.number());
     }
 
     private void repeatFaults(long maxGapMicros) {
@@ -119,6 +136,14 @@ final class EpochFaults {
             boolean isRemoved = (cluster.getRemovedMask() >> host.index & 1) != 0;
             if (host.index >= startedCount && (isHealed || random.drawBoolean(0.5))) {
                 startedCount = host.index + 1;
+                if (host.index >= context.scenario().getReplicaCount()
+                        && host.getProcess() == null
+                        && !cluster.epochs.getLatestEpoch().hasReplica(host.index)
+                        && random.drawBoolean(0.5)) {
+                    // A newcomer needs no initialization.
+                    host.disk = new SimulatedDisk(random.drawLong());
+                    host.cutPower();
+                }
                 host.maxClusterVersion = random.drawBoolean(0.8) ? Integer.MAX_VALUE : Epoch.FIRST_CLUSTER_VERSION;
                 host.clockOffsetMicros = random.drawUniform(-Scenario.MAX_SKEW / 2, Scenario.MAX_SKEW / 2);
                 host.startProcess();

@@ -20,6 +20,9 @@ final class EpochHost extends Machine {
     /** The removed members that its configuration file no longer lists, and so has no connection to. */
     int unlistedMask;
 
+    /** The epoch of its configuration file. */
+    long configuredEpochNumber = Epoch.FIRST_NUMBER;
+
     /** Whether its last process has stopped because the binary is too old. */
     boolean isTooOld;
 
@@ -40,10 +43,16 @@ final class EpochHost extends Machine {
 
     CoreConfig createConfig(Lookahead lookahead) {
         int version = maxClusterVersion;
+        long minEpochNumber = configuredEpochNumber;
         var support = new EpochSupport() {
             @Override
             public int getMaxClusterVersion() {
                 return version;
+            }
+
+            @Override
+            public long getMinEpochNumber() {
+                return minEpochNumber;
             }
         };
         return context.scenario()

@@ -6,6 +6,7 @@ import io.seatlog.core.message.Message;
 import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Membership;
 import io.seatlog.core.model.Proposal;
+import io.seatlog.core.model.Seal;
 import java.util.function.IntConsumer;
 
 /** Shows the checkers everything that a replica of any epoch makes durable or reveals, and reports the steps of a seal. */
@@ -17,6 +18,7 @@ final class EpochObserver {
         START_APPENDED,
         START_SYNCED,
         FOUNDED,
+        LEARNER_FOUNDED,
         STARTED_WITHOUT_FOUNDING,
         STARTED_WITHOUT_STATE,
         CHANGE_COMMITTED,
@@ -35,6 +37,9 @@ final class EpochObserver {
 
     /** The hosts that may have lost records, and have not voted in the latest epoch since. */
     int lostMask;
+
+    /** By host, the latest epoch whose start its present disk has recorded. */
+    final long[] loggedEpochNumbers = new long[EpochCluster.MAX_HOST_COUNT];
 
     private final Context context;
     private IntConsumer stepListener = _ -> {};
@@ -67,12 +72,18 @@ final class EpochObserver {
         for (Message message : record.messages()) {
             if (message instanceof Message.Payload(Proposal proposal) && proposal.seal() != null) {
                 reportStep(host, Event.SEAL_PROPOSED);
+            } else if (message instanceof Message.Removed(Seal seal)) {
+                loggedEpochNumbers[host.index] = seal.successor().number();
             }
         }
         if (record.messages().getFirst() instanceof Message.EpochStarted started) {
             boolean isFounder = record.messages().get(1) instanceof Message.MembershipState state
                     && state.diskState() == DiskState.CURRENT;
             coverage.addCount(isFounder ? Event.FOUNDED : Event.STARTED_WITHOUT_FOUNDING, 1);
+            coverage.addCount(
+                    Event.LEARNER_FOUNDED,
+                    isFounder && started.seal().learnerNonces().containsKey(host.index) ? 1 : 0);
+            loggedEpochNumbers[host.index] = record.epoch().number();
             coverage.addCount(Event.STARTED_WITHOUT_STATE, started.hasState() ? 0 : 1);
             reachedMask &= ~(1 << host.index);
             reportStep(host, Event.START_SYNCED);

@@ -6,6 +6,7 @@ import static io.seatlog.simulator.Scheduler.SECOND;
 import io.seatlog.command.ChangeResult;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.Member;
+import io.seatlog.command.Promotion;
 import io.seatlog.core.model.Thresholds;
 import io.seatlog.simulator.EpochObserver.Event;
 import io.seatlog.simulator.Violation.Property;
@@ -128,6 +129,9 @@ final class EpochOperator {
                     ? successor.withClusterVersion(epoch.clusterVersion() + 1)
                     : successor.withCapacity("limit", epoch.number());
         }
+        if (!epoch.getLearners().isEmpty()) {
+            return random.chooseValue(successor, successor.promoteLearners(), successor.withPromotion(Promotion.NONE));
+        }
         List<Member> members = new ArrayList<>(epoch.members());
         for (int count = random.chooseValue(0, 0, 1, 1, 2); count > 0 && members.size() > 1; count--) {
             members.remove(random.drawIndex(members.size()));
@@ -136,7 +140,24 @@ final class EpochOperator {
         for (int id = epoch.nextMemberId(); id < endId && members.size() < 7; id++) {
             members.add(new Member(id));
         }
+        return planMembers(epoch, members);
+    }
+
+    /** Returns the successor of {@code epoch} that has {@code members}, at once or after the promotion of the newcomers. */
+    static Epoch planMembers(Epoch epoch, List<Member> members) {
         Thresholds thresholds = Thresholds.createDefault(members.size());
-        return successor.withMembers(members, thresholds.maxFailures(), thresholds.maxFastPathFailures());
+        Epoch target = epoch.createSuccessor()
+                .withMembers(members, thresholds.maxFailures(), thresholds.maxFastPathFailures());
+        List<Member> learners =
+                members.stream().filter(member -> !epoch.hasMember(member.id())).toList();
+        List<Integer> replacedIds = epoch.members().stream()
+                .map(Member::id)
+                .filter(id -> !target.hasMember(id))
+                .toList();
+        return learners.isEmpty()
+                ? target
+                : epoch.createSuccessor()
+                        .withPromotion(new Promotion(
+                                learners, replacedIds, target.maxFailures(), target.maxFastPathFailures()));
     }
 }

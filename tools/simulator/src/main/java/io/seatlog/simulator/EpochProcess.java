@@ -1,5 +1,6 @@
 package io.seatlog.simulator;
 
+import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.Epoch;
@@ -7,6 +8,7 @@ import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
+import io.seatlog.command.StateMachine;
 import io.seatlog.command.chunk.ChunkStore.WritePace;
 import io.seatlog.core.checkpoint.CheckpointEvent;
 import io.seatlog.core.checkpoint.CheckpointStore;
@@ -20,13 +22,13 @@ import io.seatlog.core.model.InstanceId;
 import io.seatlog.core.model.LogPosition;
 import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.runtime.Output;
+import io.seatlog.model.RandomCommands;
 import io.seatlog.replica.ReplicaStorage;
 import io.seatlog.replica.pipeline.DurableStore;
 import io.seatlog.replica.pipeline.Environment;
 import io.seatlog.replica.pipeline.Pipeline;
 import io.seatlog.replica.pipeline.Stage;
 import io.seatlog.replica.pipeline.StageQueue;
-import io.seatlog.seats.SeatInventory;
 import io.seatlog.storage.SnapshotStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a replica whose epoch can change: the production pipeline on simulated threads, clocks and links. */
 final class EpochProcess implements Environment, History.Target {
-    final SeatInventory inventory;
+    final Inventory inventory;
     final Pipeline pipeline;
 
     private final Machine host;
@@ -70,14 +72,16 @@ final class EpochProcess implements Environment, History.Target {
         host.printEvent("starts with lookahead " + config.lookahead());
         decoder = new EnvelopeDecoder(scenario.getReplicaCount());
         bottleneckCosts = new BottleneckCosts(host);
-        inventory = new SeatInventory(scenario.seatCount());
+        inventory = new Inventory(scenario.seatCount(), RandomCommands.CATALOG_SEATS);
+        CatalogChecker catalog = observer.executions.getCatalog();
+        StateMachine stateMachine = catalog == null ? inventory.getSeats() : catalog.wrapInventory(inventory);
         ReplicaStorage storage = ReplicaStorage.open(
                 host.disk,
                 host,
                 config,
                 scenario.segmentBytes(),
                 context.random().drawLong(),
-                inventory,
+                stateMachine,
                 new ObservingListener(config.getEpoch(), () -> readSnapshot(config)));
         inputEpoch = storage.core().getConfig().getEpoch();
         Seal openingSeal = storage.core().getConfig().membership().openingSeal();
@@ -87,7 +91,7 @@ final class EpochProcess implements Environment, History.Target {
         }
         listener = new ObservingListener(config.getEpoch(), queuedSnapshots::remove);
         monotonicOriginMicros = host.getWallMicros() - context.getTime();
-        pipeline = new Pipeline(this, config, storage.core(), new UnthrottledStore(storage), inventory, listener);
+        pipeline = new Pipeline(this, config, storage.core(), new UnthrottledStore(storage), stateMachine, listener);
         threads.forEach(SimulatedThread::wakeUp);
     }
 

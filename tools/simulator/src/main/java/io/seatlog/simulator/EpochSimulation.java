@@ -9,8 +9,7 @@ import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.core.model.Thresholds;
-import io.seatlog.seats.SeatCommands;
-import io.seatlog.seats.SeatOperation;
+import io.seatlog.model.CatalogBug;
 import io.seatlog.simulator.Violation.Property;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +18,6 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +45,16 @@ final class EpochSimulation {
     }
 
     /** @param printer receives one line per event, unless it is null */
-    static Simulation.Result runSeed(long seed, EpochBug bug, @Nullable Consumer<String> printer) {
+    static Simulation.Result runSeed(long seed, EpochBug bug, boolean hasCatalog, @Nullable Consumer<String> printer) {
         var random = new SeededRandom(seed);
-        Scenario scenario = drawScenario(random, random.chooseValue(3, 3, 3, 4, 5, 5));
-        return runScript(seed, scenario, random, bug, printer, EpochSimulation::runPhases);
+        Scenario scenario = drawScenario(random, random.chooseValue(1, 3, 3, 3, 3, 4, 5, 5));
+        return runScript(seed, scenario, random, bug, printer, simulation -> {
+            EpochObserver observer = simulation.cluster.observer;
+            if (hasCatalog) {
+                observer.executions.setCatalog(new CatalogChecker(seed, CatalogBug.NONE, observer.coverage));
+            }
+            simulation.runPhases();
+        });
     }
 
     /** Runs {@code script}, which must leave all members running, and then checks that they converge. */
@@ -132,20 +136,15 @@ final class EpochSimulation {
 
     Request createRequest() {
         var id = new UUID((((Trace.EPOCH_MICROS + context.getTime()) / MILLISECOND) << 16) + 0x7000, ++requestCount);
-        SeatOperation operation = random.chooseValue(SeatOperation.values());
-        int seatCount = context.scenario().seatCount();
-        int firstSeat = random.drawIndex(seatCount);
-        int keyCount = operation == SeatOperation.READ ? 1 : random.chooseValue(1, 1, 3);
-        long[] seats = LongStream.range(firstSeat, Math.min(seatCount, firstSeat + keyCount))
-                .toArray();
-        SeatCommands.writePayload(payload, operation, 1 + random.drawIndex(3), random.drawLogUniform(10, 3000));
-        builder.addCommand(id.getMostSignificantBits(), id.getLeastSignificantBits(), seats, seats.length, payload);
-        return cluster.observer.history.addRequest(new Request(id, builder.build(), seats, context.getTime()));
+        long[] keys = new RandomPayloads(context, payload).drawCommand(cluster.observer.executions.getCatalog(), id);
+        builder.addCommand(id.getMostSignificantBits(), id.getLeastSignificantBits(), keys, keys.length, payload);
+        return cluster.observer.history.addRequest(new Request(id, builder.build(), keys, context.getTime()));
     }
 
     boolean areAllMembersServing() {
         return cluster.allMembersMatch(process -> process.getStatus().state() == LogStatus.State.SERVING)
-                && !cluster.epochs.isSealed();
+                && !cluster.epochs.isSealed()
+                && cluster.epochs.getLatestEpoch().getLearners().isEmpty();
     }
 
     void waitUntil(BooleanSupplier condition, long timeoutMicros, Property property, String problem) {
@@ -218,7 +217,11 @@ final class EpochSimulation {
                         process.getExecutedCount(),
                         appliedCount);
             }
-            cluster.observer.executions.checkFinalState(host.index, process.inventory);
+            cluster.observer.executions.checkFinalState(host.index, process.inventory.getSeats());
+            CatalogChecker catalog = cluster.observer.executions.getCatalog();
+            if (catalog != null) {
+                catalog.checkFinalState(process.inventory, process.getMetric(Metric.EXECUTED_WATERMARK_MICROS));
+            }
         }
     }
 

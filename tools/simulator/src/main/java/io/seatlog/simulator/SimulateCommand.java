@@ -145,11 +145,12 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private Simulation.Result runSeed(long seed, @Nullable Consumer<String> printer) {
+
+        if (epochBug != null) {
+            return EpochSimulation.runSeed(seed, epochBug, hasCatalog, printer);
+        }
         if (hasCatalog) {
             return Simulation.runCatalogSeed(seed, CatalogBug.NONE, printer);
-        }
-        if (epochBug != null) {
-            return EpochSimulation.runSeed(seed, epochBug, printer);
         }
         return faultSchedule == null
                 ? Simulation.runSeed(seed, bug, printer)

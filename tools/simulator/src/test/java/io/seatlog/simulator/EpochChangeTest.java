@@ -24,6 +24,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +58,7 @@ class EpochChangeTest {
     @Test
     void isolatedReplicaCannotRemoveItsPeers() {
         runScript(3, () -> {
-            isolateHost(0, 15 * SECOND);
+            isolateHosts(0b001, 15 * SECOND);
 
             assertThat(requestChange(0, planMembers(0))).isEqualTo(new ChangeResult.Unknown());
 
@@ -69,12 +70,117 @@ class EpochChangeTest {
     @Test
     void refusesChangeThatWouldLeaveNoQuorum() {
         runScript(3, () -> {
-            assertThat(requestChange(0, planMembers(0, 3, 4)).toString())
-                    .contains("no quorum would be left: 3 members need 2 votes, but only 1 of them are members now");
             getHost(2).stopProcess();
-            assertThat(requestChange(0, planMembers(0, 1, 2, 3, 4)).toString())
-                    .contains("the next epoch needs 3 votes, but these members do not serve: member-2");
+            assertThat(requestChange(0, planMembers(0, 2)).toString())
+                    .contains(
+                            "no quorum would be left: the next epoch needs 2 votes, but these members do not serve: member-2");
+
             getHost(2).startProcess();
+        });
+    }
+
+    @Test
+    void newcomerVotesOnlyAfterItHasCopiedTheState() {
+        runScript(3, () -> {
+            Epoch direct = getEpoch()
+                    .createSuccessor()
+                    .withMembers(IntStream.range(0, 4).mapToObj(Member::new).toList(), 1, 1);
+            assertThat(requestChange(0, direct))
+                    .isEqualTo(new ChangeResult.Refused("member-3 must be a learner before it votes"));
+            requestChange(0, planMembers(0, 1, 2, 3, 4));
+            getHost(3).startProcess();
+            advanceTime(8 * SECOND);
+            assertThat(requestChange(0, getEpoch().createSuccessor().promoteLearners()))
+                    .isEqualTo(new ChangeResult.Refused("these learners have not caught up: member-4"));
+
+            // As voters, the absent newcomer and these two would leave no quorum.
+            getHost(2).stopProcess();
+            getHost(3).stopProcess();
+            advanceTime(2 * SECOND);
+            assertThat(submitRequest(0)).isEqualTo(Outcome.EXECUTED);
+
+            cluster.hosts.forEach(EpochHost::startProcess);
+            waitUntil(simulation::areAllMembersServing);
+            assertThat(getEpoch().members()).hasSize(5);
+            assertThat(cluster.observer.coverage.getCounts()).containsEntry(EpochObserver.Event.LEARNER_FOUNDED, 2L);
+        });
+    }
+
+    @Test
+    void singleReplicaGrowsAndIsReplaced() {
+        runScript(1, () -> {
+            changeEpoch(planMembers(0, 1, 2));
+            getHost(0).stopProcess();
+            advanceTime(2 * SECOND);
+
+            assertThat(requestChange(1, planMembers(1, 2))).isInstanceOf(ChangeResult.Committed.class);
+        });
+    }
+
+    @Test
+    void promotionSurvivesTheRestartOfAllLearnersAfterItsSeal() {
+        runScript(1, () -> {
+            requestChange(0, planMembers(0, 1, 2));
+            for (EpochHost learner : List.of(getHost(1), getHost(2))) {
+                learner.disk = new SimulatedDisk(learner.index);
+                learner.cutPower();
+                learner.startProcess();
+            }
+            waitUntil(() -> getEpoch().number() == 2 && cluster.epochs.isSealed());
+            cluster.hosts.forEach(EpochHost::stopProcess);
+            cluster.hosts.forEach(EpochHost::startProcess);
+            waitUntil(simulation::areAllMembersServing);
+
+            assertThat(cluster.observer.coverage.getCounts().getOrDefault(EpochObserver.Event.LEARNER_FOUNDED, 0L))
+                    .isZero();
+        });
+    }
+
+    @Test
+    void removedMemberThatHasOnlyHeardOfItsRemovalKeepsRolledBackOnesFromServing() {
+        runScript(3, () -> {
+            List<SimulatedDisk> oldDisks =
+                    List.of(getHost(0).disk.copy(), getHost(1).disk.copy());
+            getHost(2).stopProcess();
+            advanceTime(SECOND);
+            changeEpoch(planMembers(0, 1));
+            changeEpoch(planMembers(0, 1, 3, 4));
+            assertThat(requestChange(3, planMembers(3, 4))).isInstanceOf(ChangeResult.Committed.class);
+            advanceTime(3 * SECOND);
+            getHost(2).startProcess();
+            waitUntil(() -> getProcess(2).getStatus().state() == LogStatus.State.STOPPING);
+            advanceTime(SECOND);
+
+            isolateHosts(0b00111, 20 * SECOND);
+            getHost(2).stopProcess();
+            getHost(2).startProcess();
+            for (int memberId = 0; memberId < 2; memberId++) {
+                restoreDisk(memberId, oldDisks.get(memberId));
+            }
+            advanceTime(15 * SECOND);
+
+            for (int memberId = 0; memberId < 3; memberId++) {
+                assertThat(submitRequest(memberId)).isEqualTo(Outcome.NO_QUORUM);
+            }
+        });
+    }
+
+    @Test
+    void rolledBackFirstReplicaDoesNotServeAloneOnceItsConfigurationHasALaterEpoch() {
+        runScript(1, () -> {
+            SimulatedDisk oldDisk = getHost(0).disk.copy();
+            changeEpoch(planMembers(0, 1, 2));
+
+            isolateHosts(0b001, 15 * SECOND);
+            getHost(0).configuredEpochNumber = 2;
+            restoreDisk(0, oldDisk);
+            advanceTime(10 * SECOND);
+
+            assertThat(submitRequest(0)).isEqualTo(Outcome.NO_QUORUM);
+            assertThat(getProcess(0).getStatus().notices())
+                    .singleElement()
+                    .asString()
+                    .contains("the disk is in epoch 1, but epoch 2 has started");
         });
     }
 
@@ -110,7 +216,7 @@ class EpochChangeTest {
 
             assertThat(getProcess(1).pipeline.getEpoch()).isEqualTo(getEpoch());
             assertThat(getProcess(2).getStatus().notices())
-                    .containsExactly("Is no member of epoch 3. Stop it, and delete its data directory.");
+                    .containsExactly("Is no member of epoch 4. Stop it, and delete its data directory.");
         });
     }
 
@@ -174,7 +280,7 @@ class EpochChangeTest {
             getHost(2).maxClusterVersion = 1;
             getHost(2).startProcess();
 
-            waitUntil(() -> getHost(2).isTooOld);
+            waitUntil(() -> getHost(2).isTooOld && getEpoch().number() == 2);
             assertThat(cluster.epochs.hasVoted(2, getEpoch())).isFalse();
 
             installBinary(2, 2);
@@ -208,6 +314,7 @@ class EpochChangeTest {
             changeEpoch(planMembers(0, 1, 2, 3, 4));
             changeEpoch(planMembers(0, 1, 3, 4, 5));
             changeEpoch(planMembers(0, 1, 5));
+            advanceTime(2 * SECOND);
             isStopped[0] = true;
             advanceTime(2 * SECOND);
 
@@ -218,7 +325,7 @@ class EpochChangeTest {
 
     @ParameterizedTest
     @CsvSource({
-        "FOUNDING_TWICE, 'FOUNDING: R1 founds epoch 2, in which it has voted'",
+        "FOUNDING_TWICE, 'FOUNDING: R1 founds epoch 3, in which it has voted'",
         "RETURNING_MEMBER, 'starts, but the lowest committed seal is'",
         "IGNORED_SEAL, 'SEAL: R0 applies'",
         "EARLY_RETIREMENT, 'retires epoch 1, whose final state only 1 members'"
@@ -230,6 +337,7 @@ class EpochChangeTest {
             simulation.operator.requestChange(getHost(1), planMembers(0, 1, 3), _ -> {});
             advanceTime(4 * SECOND);
             getHost(3).startProcess();
+            waitUntil(() -> getEpoch().number() == 3);
             getHost(2).startProcess();
             waitUntil(simulation::areAllMembersServing);
             simulation.faults.replaceDisk(getHost(1), new SimulatedDisk(1));
@@ -301,13 +409,8 @@ class EpochChangeTest {
     }
 
     private Epoch planMembers(int... memberIds) {
-        Thresholds thresholds = Thresholds.createDefault(memberIds.length);
-        return getEpoch()
-                .createSuccessor()
-                .withMembers(
-                        Arrays.stream(memberIds).mapToObj(Member::new).toList(),
-                        thresholds.maxFailures(),
-                        thresholds.maxFastPathFailures());
+        return EpochOperator.planMembers(
+                getEpoch(), Arrays.stream(memberIds).mapToObj(Member::new).toList());
     }
 
     private ChangeResult requestChange(int memberId, Epoch successor) {
@@ -322,7 +425,7 @@ class EpochChangeTest {
         assertThat(requestChange(0, successor)).isInstanceOf(ChangeResult.Committed.class);
         waitUntil(() -> getEpoch().number() == successor.number());
         advanceTime(SECOND);
-        cluster.listMembers().forEach(EpochHost::startProcess);
+        successor.listReplicas().forEach(replica -> getHost(replica.id()).startProcess());
         waitUntil(simulation::areAllMembersServing);
     }
 
@@ -333,8 +436,24 @@ class EpochChangeTest {
         waitUntil(simulation::areAllMembersServing);
     }
 
-    private void isolateHost(int memberId, long durationMicros) {
-        int mask = 1 << memberId;
+    private Outcome submitRequest(int memberId) {
+        List<Outcome> outcomes = new ArrayList<>();
+        simulation.submitRequests(
+                getHost(memberId), List.of(simulation.createRequest()), (_, reply) -> outcomes.add(reply.outcome()));
+        waitUntil(() -> !outcomes.isEmpty());
+        return outcomes.getFirst();
+    }
+
+    /** Reboots the host, so that no marker shows the rollback. */
+    private void restoreDisk(int memberId, SimulatedDisk disk) {
+        EpochHost host = getHost(memberId);
+        host.stopProcess();
+        host.disk = disk;
+        host.cutPower();
+        host.startProcess();
+    }
+
+    private void isolateHosts(int mask, long durationMicros) {
         cluster.network.addImpairment(new Impairment(Effect.DROP, mask, ~mask, Message.class, 1, 0), durationMicros);
         cluster.network.addImpairment(new Impairment(Effect.DROP, ~mask, mask, Message.class, 1, 0), durationMicros);
     }

@@ -11,10 +11,15 @@ import org.junit.jupiter.api.Test;
 class EpochSweepTest {
     @Test
     void firstSeedsPassAndReachEveryStep() {
-        Sweep sweep = Sweep.runSeeds(1, 12, seed -> EpochSimulation.runSeed(seed, EpochBug.NONE, null), 2, 1);
+        Sweep sweep =
+                Sweep.runSeeds(1, 12, seed -> EpochSimulation.runSeed(seed, EpochBug.NONE, seed % 2 == 0, null), 2, 1);
 
         assertThat(sweep.getFailures()).map(Simulation.Result::describeOutcome).isEmpty();
-        assertThat(List.of(Event.FOUNDED, Event.STARTED_WITHOUT_FOUNDING, Event.STARTED_WITHOUT_STATE))
+        assertThat(List.of(
+                        Event.FOUNDED,
+                        Event.LEARNER_FOUNDED,
+                        Event.STARTED_WITHOUT_FOUNDING,
+                        Event.STARTED_WITHOUT_STATE))
                 .allMatch(event -> sweep.getCoverage().getCounts().getOrDefault(event, 0L) > 0);
     }
 }

@@ -181,7 +181,10 @@ public final class EnvelopeDecoder {
                 new Message.ChangeReply(
                         input.readVarint(),
                         readFlag(),
+                        readFlag(),
+                        input.readVarint(),
                         new String(input.readBytes(input.readCount()), StandardCharsets.UTF_8));
+            case 95 -> new Message.Removed(Seal.decodeSeal(input));
             case 92 -> new Message.SealReached();
             case 93 -> new Message.EpochNotice(Seal.decodeSeal(input));
             case 94 -> {

@@ -165,7 +165,10 @@ public final class EnvelopeEncoder {
             case Message.ChangeReply reply ->
                 writeValues(91, reply.nonce())
                         .writeFlag(reply.isServing())
+                        .writeFlag(reply.hasHistory())
+                        .writeValues(reply.learnerNonce())
                         .writeBytes(reply.objection().getBytes(StandardCharsets.UTF_8));
+            case Message.Removed(Seal seal) -> seal.encodeSeal(writeValues(95).output);
             case Message.SealReached _ -> writeValues(92);
             case Message.EpochNotice(Seal seal) -> seal.encodeSeal(writeValues(93).output);
             case Message.EpochStarted started ->

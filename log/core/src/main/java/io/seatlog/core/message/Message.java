@@ -31,7 +31,7 @@ public sealed interface Message {
     default boolean isLogOnly() {
         return switch (this) {
             case MembershipState _, ProposerState _, SnapshotSaved _, Diverged _, Disputes _, StateLoss _ -> true;
-            case EpochStarted _ -> true;
+            case EpochStarted _, Removed _ -> true;
             default -> false;
         };
     }
@@ -157,7 +157,7 @@ public sealed interface Message {
      * @param stuckMask the coordinators whose decided prefix does not advance at the sender
      * @param requestedLimit the timestamp limit that the sender asks the receiver to store
      * @param storedLimit the receiver's limit as the sender has stored it
-     * @param isWarm whether the sender serves commands and has finished its warm-up
+     * @param isWarm whether the sender serves commands and has finished its warm-up; of a learner, whether it has caught up
      */
     record Heartbeat(
             ClockSample clock,
@@ -273,14 +273,17 @@ public sealed interface Message {
 
     sealed interface EpochMessage extends Message {}
 
-    /** Asks a member of both epochs whether the sender may propose a seal with {@code successor}. */
+    /** Asks a member of the next epoch whether the sender may propose a seal with {@code successor}. */
     record ChangeQuery(long nonce, Epoch successor) implements EpochMessage {}
 
     /**
-     * @param isServing whether the sender votes and has caught up, with the incarnation of its envelope
+     * @param isServing whether the sender has caught up, and is a learner or votes with the incarnation of its envelope
+     * @param hasHistory see {@link io.seatlog.command.EpochSupport#getHistoryMicros}
+     * @param learnerNonce see {@link Seal#learnerNonces}
      * @param objection empty if there is none
      */
-    record ChangeReply(long nonce, boolean isServing, String objection) implements EpochMessage {}
+    record ChangeReply(long nonce, boolean isServing, boolean hasHistory, long learnerNonce, String objection)
+            implements EpochMessage {}
 
     /** The sender's files determine the final state of the epoch. */
     record SealReached() implements EpochMessage {}
@@ -296,6 +299,9 @@ public sealed interface Message {
      * @param hasState whether the earlier records and the snapshot determine the state at its start
      */
     record EpochStarted(Seal seal, boolean hasState) implements Message {}
+
+    /** The successor of {@code seal} has started without this replica, which never votes again. */
+    record Removed(Seal seal) implements Message {}
 
     /**
      * @param rejoinThrough this replica votes only once every instance up to this timestamp is decided here

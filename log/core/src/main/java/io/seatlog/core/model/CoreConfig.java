@@ -9,7 +9,7 @@ import io.seatlog.command.EpochSupport;
 /**
  * The settings of one replica's protocol and executor. Thresholds and retry window must be equal on all replicas.
  *
- * @param self the index of this replica
+ * @param self the index of this replica; that of a learner is at least the replica count
  * @param identity a hash of cluster ID, first settings and member ID, equal in all epochs; a log with another identity is rejected
  * @param maxBatchCommands 1 gives one instance per command
  * @param admissionHeadroom the commands per second by which the load can rise at once without waiting for admission
@@ -33,7 +33,8 @@ public record CoreConfig(
     public static final int DEFAULT_ADMISSION_STEP = 40_000;
 
     public CoreConfig {
-        checkArgument(self >= 0 && self < thresholds.replicaCount(), "self is not a replica index: %s", self);
+        checkArgument(
+                self >= 0 && self < membership.epoch().listReplicas().size(), "self is not a replica index: %s", self);
         checkArgument(retryWindowMicros > 0, "retryWindowMicros must be positive, but is %s", retryWindowMicros);
         checkArgument(maxBatchCommands > 0, "maxBatchCommands must be positive, but is %s", maxBatchCommands);
     }
@@ -71,7 +72,7 @@ public record CoreConfig(
         Epoch epoch = newMembership.epoch();
         return new CoreConfig(
                 Thresholds.createForEpoch(epoch),
-                Math.max(0, epoch.findIndex(newMembership.memberId())),
+                Math.max(0, epoch.findReplicaIndex(newMembership.memberId())),
                 identity,
                 retryWindowMicros,
                 maxBatchCommands,
@@ -92,7 +93,7 @@ public record CoreConfig(
     public CoreConfig enterEpoch(Seal seal) {
         Epoch epoch = seal.successor();
         checkArgument(
-                epoch.hasMember(membership.memberId()),
+                epoch.hasReplica(membership.memberId()),
                 "epoch %s has no member with the ID %s",
                 epoch.number(),
                 membership.memberId());
@@ -114,6 +115,11 @@ public record CoreConfig(
         return membership.epoch();
     }
 
+    public boolean isLearner() {
+        return self >= getReplicaCount();
+    }
+
+    /** Returns the number of voters. */
     public int getReplicaCount() {
         return thresholds.replicaCount();
     }

@@ -20,7 +20,13 @@ public record Membership(
                 support);
     }
 
-    public boolean isMember() {
-        return epoch.hasMember(memberId);
+    /** Whether the replica is a member or a learner. */
+    public boolean isReplica() {
+        return epoch.hasReplica(memberId);
+    }
+
+    /** Whether a later epoch is known to have started, so that this one must decide nothing. */
+    public boolean isSuperseded() {
+        return epoch.number() < support.getMinEpochNumber();
     }
 }

@@ -8,6 +8,7 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.Member;
+import io.seatlog.command.Promotion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +20,21 @@ import java.util.TreeMap;
  *
  * @param founders by member ID, the incarnation that voted when the seal was proposed. Only that one may vote in
  *     {@code successor} without a rejoin, since a later one may have forgotten votes in it.
+ * @param learnerNonces the same for the learners that {@code successor} promotes. A learner has no incarnations, so a random
+ *     number names its process.
  */
-public record Seal(Epoch successor, Map<Integer, Long> founders) {
+public record Seal(Epoch successor, Map<Integer, Long> founders, Map<Integer, Long> learnerNonces) {
     public Seal {
         founders = ImmutableSortedMap.copyOf(founders);
+        learnerNonces = ImmutableSortedMap.copyOf(learnerNonces);
+    }
+
+    public Seal(Epoch successor, Map<Integer, Long> founders) {
+        this(successor, founders, Map.of());
+    }
+
+    public boolean hasFounder(int memberId) {
+        return founders.containsKey(memberId) || learnerNonces.containsKey(memberId);
     }
 
     /** Returns the end of an epoch that is sealed at {@code timestamp}. Every later instance covers the seal. */
@@ -37,38 +49,20 @@ public record Seal(Epoch successor, Map<Integer, Long> founders) {
 
     public void encodeSeal(ByteWriter output) {
         encodeEpoch(successor, output);
-        output.writeVarint(founders.size());
-        founders.forEach((memberId, incarnation) -> {
-            output.writeVarint(memberId);
-            output.writeVarint(incarnation);
-        });
+        writeValuesById(founders, output);
+        writeValuesById(learnerNonces, output);
     }
 
     /** @throws IllegalArgumentException if {@code input} is malformed */
     public static Seal decodeSeal(ByteReader input) {
-        Epoch successor = decodeEpoch(input);
-        Map<Integer, Long> founders = new TreeMap<>();
-        for (int remaining = input.readCount(); remaining > 0; remaining--) {
-            founders.put(readInt(input), input.readVarint());
-        }
-        return new Seal(successor, founders);
+        return new Seal(decodeEpoch(input), readValuesById(input), readValuesById(input));
     }
 
     public static void encodeEpoch(Epoch epoch, ByteWriter output) {
         output.writeVarint(epoch.number());
         output.writeVarint(epoch.startMicros());
-        output.writeVarint(epoch.members().size());
-        for (Member member : epoch.members()) {
-            output.writeVarint(member.id());
-            writeText(member.name(), output);
-            writeText(member.host(), output);
-            output.writeVarint(member.peerPort());
-            output.writeVarint(member.attributes().size());
-            member.attributes().forEach((key, value) -> {
-                writeText(key, output);
-                writeText(value, output);
-            });
-        }
+        writeMembers(epoch.members(), output);
+
         output.writeVarint(epoch.maxFailures());
         output.writeVarint(epoch.maxFastPathFailures());
         output.writeVarint(epoch.nextMemberId());
@@ -78,6 +72,12 @@ public record Seal(Epoch successor, Map<Integer, Long> founders) {
             writeText(key, output);
             output.writeVarint(value);
         });
+        Promotion promotion = epoch.promotion();
+        writeMembers(promotion.learners(), output);
+        output.writeVarint(promotion.replacedIds().size());
+        promotion.replacedIds().forEach(output::writeVarint);
+        output.writeVarint(promotion.maxFailures());
+        output.writeVarint(promotion.maxFastPathFailures());
     }
 
     /** @throws IllegalArgumentException if {@code input} is malformed */
@@ -85,11 +85,7 @@ public record Seal(Epoch successor, Map<Integer, Long> founders) {
         long number = input.readVarint();
         long startMicros = input.readVarint();
         checkArgument(number > 0 && startMicros >= 0, "epoch has the number %s and the start %s", number, startMicros);
-        List<Member> members = new ArrayList<>();
-        for (int remaining = input.readCount(); remaining > 0; remaining--) {
-            members.add(new Member(
-                    readInt(input), readText(input), readText(input), readInt(input), readAttributes(input)));
-        }
+        List<Member> members = readMembers(input);
         var thresholds = new Thresholds(members.size(), readInt(input), readInt(input));
         int nextMemberId = readInt(input);
         int clusterVersion = readInt(input);
@@ -105,7 +101,58 @@ public record Seal(Epoch successor, Map<Integer, Long> founders) {
                 thresholds.maxFastPathFailures(),
                 nextMemberId,
                 clusterVersion,
-                capacity);
+                capacity,
+                readPromotion(input));
+    }
+
+    private static Promotion readPromotion(ByteReader input) {
+        List<Member> learners = readMembers(input);
+        checkArgument(learners.size() <= Thresholds.MAX_REPLICA_COUNT, "epoch has %s learners", learners.size());
+        List<Integer> replacedIds = new ArrayList<>();
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            replacedIds.add(readInt(input));
+        }
+        return new Promotion(learners, replacedIds, readInt(input), readInt(input));
+    }
+
+    private static void writeMembers(List<Member> members, ByteWriter output) {
+        output.writeVarint(members.size());
+        for (Member member : members) {
+            output.writeVarint(member.id());
+            writeText(member.name(), output);
+            writeText(member.host(), output);
+            output.writeVarint(member.peerPort());
+            output.writeVarint(member.attributes().size());
+            member.attributes().forEach((key, value) -> {
+                writeText(key, output);
+                writeText(value, output);
+            });
+        }
+    }
+
+    private static List<Member> readMembers(ByteReader input) {
+        List<Member> members = new ArrayList<>();
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            members.add(new Member(
+                    readInt(input), readText(input), readText(input), readInt(input), readAttributes(input)));
+        }
+        return members;
+    }
+
+    private static void writeValuesById(Map<Integer, Long> values, ByteWriter output) {
+        output.writeVarint(values.size());
+        values.forEach((memberId, value) -> {
+            output.writeVarint(memberId);
+            output.writeVarint(value);
+        });
+    }
+
+    private static Map<Integer, Long> readValuesById(ByteReader input) {
+        Map<Integer, Long> values = new TreeMap<>();
+        for (int remaining = input.readCount(); remaining > 0; remaining--) {
+            values.put(readInt(input), input.readVarint());
+        }
+        return values;
     }
 
     private static Map<String, String> readAttributes(ByteReader input) {

@@ -40,6 +40,8 @@ import io.seatlog.core.protocol.epoch.ChangeProposer;
 import io.seatlog.core.protocol.epoch.EpochRetirement;
 import io.seatlog.core.protocol.epoch.EpochTransition;
 import io.seatlog.core.protocol.epoch.HeldSubmissions;
+import io.seatlog.core.protocol.epoch.LearnerProgress;
+import io.seatlog.core.protocol.epoch.LearnerPromoter;
 import io.seatlog.core.protocol.liveness.AnnouncementDeadline;
 import io.seatlog.core.protocol.liveness.DecisionMonitor;
 import io.seatlog.core.protocol.liveness.FailureDetector;
@@ -98,7 +100,9 @@ final class CoreComponents {
     final StatusReporter statusReporter;
     final SnapshotInstaller snapshots;
     final MessageDispatcher dispatcher;
+    final LearnerProgress learnerProgress;
     final ChangeProposer changes;
+    final LearnerPromoter promoter;
     final EpochRetirement retirement;
     final HeldSubmissions held;
     final EpochTransition transition;
@@ -203,18 +207,12 @@ final class CoreComponents {
                 clock,
                 outbox,
                 counters);
-        changes = new ChangeProposer(config, rejoin, readiness, detector, clock, outbox, random);
+        learnerProgress = new LearnerProgress(detector, feed, comparison, clock);
+        changes = new ChangeProposer(config, rejoin, readiness, learnerProgress, detector, clock, outbox, random);
+        promoter = new LearnerPromoter(config, changes, detector, clock);
         retirement = new EpochRetirement(config, store, feed, detector, clock, outbox);
         transition = new EpochTransition(
-                config.membership().memberId(),
-                changes,
-                retirement,
-                held,
-                readiness,
-                admission,
-                submissions,
-                allocator,
-                clock);
+                config, changes, promoter, retirement, held, readiness, admission, submissions, allocator, clock);
         dispatcher = new MessageDispatcher(
                 self,
                 store,
@@ -235,7 +233,8 @@ final class CoreComponents {
                 outbox,
                 transition,
                 snapshots::onCheckpointFetched);
-        inbox = new Inbox(config.getReplicaCount(), heap.getMaxDeferredBytes(), dispatcher::handleEnvelope);
+        inbox = new Inbox(
+                config.getEpoch().listReplicas().size(), heap.getMaxDeferredBytes(), dispatcher::handleEnvelope);
         snapshots.loadCheckpoint(saved);
     }
 
@@ -250,6 +249,7 @@ final class CoreComponents {
                 case Message.Disputes disputes -> comparison.restoreState(disputes);
                 case Message.StateLoss stateLoss -> comparison.restoreState(stateLoss);
                 case Message.EpochStarted _ -> {}
+                case Message.Removed(Seal seal) -> retirement.restoreRemoval(seal);
                 default -> store.applyRecord(message);
             }
             if (message instanceof Payload(Proposal proposal) && proposal.id().coordinator() == self) {
@@ -283,10 +283,10 @@ final class CoreComponents {
         // Every command would wait until these peers, which rejoin first, had been silent for long enough.
         detector.getPeers()
                 .forEach(peer -> peer.isSuspected =
-                        !seal.founders().containsKey(members.get(peer.index).id()));
+                        !seal.hasFounder(members.get(peer.index).id()));
         allocator.start();
         snapshots.start();
-        Stream.concat(previousEpoch.members().stream(), members.stream())
+        Stream.concat(previousEpoch.listReplicas().stream(), seal.successor().listReplicas().stream())
                 .filter(member -> member.id() != config.membership().memberId())
                 .forEach(member -> retirement.notifyReplica(member.id()));
     }

@@ -47,10 +47,15 @@ final class CoreTimers {
     void runTimers() {
         parts.inbox.handleDeferredEnvelopes();
         long now = parts.clock.getMonotonicMicros();
+        boolean isLearner = parts.config.isLearner();
         boolean isHeartbeatDue = now >= parts.heartbeats.getDueTime(parts.policy, proposedAt);
         if (isHeartbeatDue || now - checkedAt >= Timeouts.CHECK_INTERVAL) {
             checkedAt = now;
-            runChecks();
+            if (isLearner) {
+                runLearnerChecks();
+            } else {
+                runChecks();
+            }
         }
         parts.recovery.sendAccepts();
         parts.transition.runTimers(isHeartbeatDue);
@@ -65,7 +70,7 @@ final class CoreTimers {
                     parts.trigger.getStuckMask(),
                     backlog,
                     parts.backlogLimit.isSuspended(),
-                    isWarm());
+                    isLearner ? parts.learnerProgress.hasCaughtUp() : isWarm());
             parts.comparison.sendReportIfDue();
         }
         if (now - cleanedAt >= CLEANUP_INTERVAL) {
@@ -117,6 +122,17 @@ final class CoreTimers {
             parts.recovery.runChecks(parts.trigger);
         }
         parts.dispatcher.finishStep();
+        catchUp();
+
+        parts.submissions.setMaxBatchBytes(parts.proposer.getMaxBatchBytes());
+        parts.admission.runChecks();
+        if (parts.feed.getProgress().graphInstanceCount() > 0) {
+            parts.policy.onExecutionLag(parts.readiness.getExecutionLagMicros());
+        }
+        parts.dispatcher.finishStep();
+    }
+
+    private void catchUp() {
         parts.backlogLimit.recordProgress();
         parts.reserveRequest.runChecks();
         parts.catchUpMonitor.runChecks();
@@ -128,12 +144,13 @@ final class CoreTimers {
         }
         parts.snapshotFetcher.runChecks();
         parts.compaction.runChecks();
-        parts.submissions.setMaxBatchBytes(parts.proposer.getMaxBatchBytes());
-        parts.admission.runChecks();
-        if (parts.feed.getProgress().graphInstanceCount() > 0) {
-            parts.policy.onExecutionLag(parts.readiness.getExecutionLagMicros());
-        }
-        parts.dispatcher.finishStep();
+    }
+
+    private void runLearnerChecks() {
+        parts.clock.adjustOffset();
+        parts.detector.updateSuspicions(parts.inbox.getDeferredMask(), 0);
+        catchUp();
+        parts.readiness.updateState();
     }
 
     private void proposeBatches() {

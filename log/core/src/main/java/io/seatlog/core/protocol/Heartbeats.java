@@ -19,6 +19,8 @@ import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.runtime.Outbox;
 import io.seatlog.core.protocol.runtime.Timeouts;
 import io.seatlog.core.protocol.store.InstanceStore;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Sends this replica's periodic report to each peer. */
 final class Heartbeats {
@@ -34,6 +36,7 @@ final class Heartbeats {
     private final TableLimit tableLimit;
     private final ClusterClock clock;
     private final Outbox outbox;
+    private final List<Peer> receivers;
     private long sentAt;
 
     Heartbeats(
@@ -58,6 +61,10 @@ final class Heartbeats {
         this.tableLimit = tableLimit;
         this.clock = clock;
         this.outbox = outbox;
+        receivers = config.isLearner()
+                ? detector.getPeers()
+                : Stream.concat(detector.getPeers().stream(), detector.getLearners().stream())
+                        .toList();
     }
 
     long getDueTime(LookaheadPolicy policy, long proposedAt) {
@@ -84,7 +91,7 @@ final class Heartbeats {
         var decidedThrough = TimestampVector.create(config.getReplicaCount(), store::getDecidedThrough);
         TimestampVector incarnations = records.getIncarnations();
         boolean hasQuorum = detector.hasQuorum();
-        for (Peer peer : detector.getPeers()) {
+        for (Peer peer : receivers) {
             long echoedMicros =
                     peer.heartbeat == null ? 0 : peer.heartbeat.clock().monotonicMicros();
             outbox.send(

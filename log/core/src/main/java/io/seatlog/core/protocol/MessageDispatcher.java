@@ -81,13 +81,39 @@ record MessageDispatcher(
         EpochTransition transition,
         Consumer<Checkpoint> onCheckpointFetched) {
     void handleEnvelope(int sender, Envelope envelope) {
+        if (sender >= store.getReplicaCount()) {
+            handleLearnerEnvelope(sender, envelope);
+            return;
+        }
         boolean isCurrent = rejoin.onEnvelope(sender, envelope);
         for (Message message : envelope.messages()) {
-            if (isCurrent ? backlogLimit.canHandle(sender, message) : message.isProbeTraffic()) {
+            boolean isIgnored = self >= store.getReplicaCount() && isRequestToVoter(message);
+            if (!isIgnored && (isCurrent ? backlogLimit.canHandle(sender, message) : message.isProbeTraffic())) {
                 handleMessage(sender, message, envelope.position());
                 finishStep();
             }
         }
+    }
+
+    /** Nothing that a learner sends may reach a quorum. */
+    private void handleLearnerEnvelope(int sender, Envelope envelope) {
+        for (Message message : envelope.messages()) {
+            switch (message) {
+                case Heartbeat heartbeat ->
+                    detector.onHeartbeat(sender, heartbeat, new LogPosition(0, envelope.position()));
+                case Pull _, SnapshotRequest _, Message.EpochMessage _ ->
+                    handleMessage(sender, message, envelope.position());
+                default -> {}
+            }
+        }
+        finishStep();
+    }
+
+    private static boolean isRequestToVoter(Message message) {
+        return switch (message) {
+            case Recover _, Validate _, Waiting _, AcceptNop _, Pull _, Probe _ -> true;
+            default -> false;
+        };
     }
 
     /** Handles the messages to this replica and the decisions that the current input has caused. */
@@ -190,6 +216,7 @@ record MessageDispatcher(
             case Message.EpochMessage epochMessage -> transition.onMessage(sender, epochMessage);
             case MembershipState _,
                     Message.EpochStarted _,
+                    Message.Removed _,
                     ProposerState _,
                     SnapshotSaved _,
                     Diverged _,

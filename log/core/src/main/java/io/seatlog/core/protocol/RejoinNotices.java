@@ -12,7 +12,7 @@ import java.util.List;
 /** Tells the operator why this replica does not vote, and what it waits for. */
 record RejoinNotices(Thresholds thresholds, Rejoin rejoin, FailureDetector detector, Recovery recovery) {
     List<String> listNotices() {
-        if (!rejoin.isRejoining()) {
+        if (!rejoin.isRejoining() || rejoin.isLearner()) {
             return List.of();
         }
         String cause = rejoin.getDiskState() == DiskState.LOST

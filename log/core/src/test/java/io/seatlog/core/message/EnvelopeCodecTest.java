@@ -11,6 +11,7 @@ import io.seatlog.command.Batch;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.Member;
+import io.seatlog.command.Promotion;
 import io.seatlog.core.message.Message.Abstain;
 import io.seatlog.core.message.Message.Accept;
 import io.seatlog.core.message.Message.AcceptNop;
@@ -188,14 +189,17 @@ class EnvelopeCodecTest {
             Epoch.createFirst(2, 0, 0)
                     .createSuccessor()
                     .withMembers(List.of(new Member(1, "b", "h", 3, Map.of("k", "v"))), 0, 0)
+                    .withPromotion(new Promotion(List.of(new Member(4), new Member(5)), List.of(1), 1, 0))
                     .withCapacity("c", 4)
                     .withStartMicros(Seal.computeEndMicros(TIME)),
-            Map.of(1, 5L));
+            Map.of(1, 5L),
+            Map.of(3, -8L));
 
     private static final List<Message> EPOCH_MESSAGES = List.of(
             new Payload(new Proposal(ID, TIME - 1_000, DEPS, new Batch(new byte[0], 0), SEAL)),
             new Message.ChangeQuery(-6, SEAL.successor()),
-            new Message.ChangeReply(-6, true, "no"),
+            new Message.ChangeReply(-6, true, false, -7, "no"),
+            new Message.Removed(SEAL),
             new Message.SealReached(),
             new Message.EpochNotice(SEAL),
             new Message.EpochStarted(SEAL, true));
@@ -229,7 +233,8 @@ class EnvelopeCodecTest {
 
         assertThat(HexFormat.of().formatHex(encoder.encode(envelope)))
                 .isEqualTo("030703000001" + "5d" + "02" + "c0849fc5f2a29903" + "01" + "01" + "0162" + "0168" + "03"
-                        + "01016b0176" + "0000" + "0201" + "01016304" + "010105");
+                        + "01016b0176" + "0000" + "0601" + "01016304" + "02" + "04086d656d6265722d34000000"
+                        + "05086d656d6265722d35000000" + "0101" + "0100" + "010105" + "0103f8ffffffffffffffff01");
     }
 
     @Test

@@ -36,9 +36,9 @@ public final class RelayTransport implements Transport {
         ticker = Thread.ofPlatform().daemon().name("transport-relay-" + self).unstarted(this::runTicks);
     }
 
-    /** Finds routes among {@code memberIds} from now on. */
+    /** Finds routes among {@code memberIds} from now on. A replica that is not among them has only direct links. */
     public void startEpoch(long epochNumber, List<Integer> memberIds) {
-        relay = new MemberRelay(direct, self, epochNumber, memberIds);
+        relay = new MemberRelay(direct, self, epochNumber, memberIds.contains(self) ? memberIds : List.of(self));
     }
 
     @Override

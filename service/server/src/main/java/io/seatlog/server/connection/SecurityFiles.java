@@ -47,6 +47,11 @@ public final class SecurityFiles {
                 .issueCredentials(config.getMemberId(name), name, List.of(replica.host())));
     }
 
+    /** Throws what {@link #issueCertificate} would, but writes nothing. */
+    public static void checkCertificateCanBeIssued(ClusterConfig config, String name) throws IOException {
+        loadAuthority(config, config.getReplica(name));
+    }
+
     /** Like {@link #issueCertificate}, for a read replica. It cannot act as a member with that certificate. */
     public static List<Path> issueReaderCertificate(ClusterConfig config, ReplicaConfig reader) throws IOException {
         return listFiles(loadAuthority(config, reader).issueServerCredentials(reader.name(), List.of(reader.host())));

@@ -35,10 +35,10 @@ public final class MemberDirectory {
                         HTTP_PORT_KEY, Integer.toString(replica.httpPort())));
     }
 
-    /** Returns the members that {@code epoch} stores, by ID. It must not be the first. */
-    static SortedMap<Integer, ReplicaConfig> readReplicas(Epoch epoch) {
+    /** Returns {@code members} by ID. They must not be those of the first epoch. */
+    static SortedMap<Integer, ReplicaConfig> readReplicas(List<Member> members) {
         var replicas = new TreeMap<Integer, ReplicaConfig>();
-        for (Member member : epoch.members()) {
+        for (Member member : members) {
             replicas.put(
                     member.id(),
                     new ReplicaConfig(
@@ -54,10 +54,17 @@ public final class MemberDirectory {
     /** Returns the members by ID. A configured address takes precedence over the stored one, as for peers. */
     public SortedMap<Integer, ReplicaConfig> getReplicas(Epoch epoch) {
         SortedMap<Integer, ReplicaConfig> replicas =
-                epoch.number() == Epoch.FIRST_NUMBER ? new TreeMap<>() : readReplicas(epoch);
+                epoch.number() == Epoch.FIRST_NUMBER ? new TreeMap<>() : readReplicas(epoch.members());
         replicas.putAll(config.getReplicasById());
         replicas.keySet().removeIf(id -> !epoch.hasMember(id));
         return replicas;
+    }
+
+    /** Like {@link #getReplicas}, for the learners. */
+    SortedMap<Integer, ReplicaConfig> getLearners(Epoch epoch) {
+        SortedMap<Integer, ReplicaConfig> learners = readReplicas(epoch.getLearners());
+        learners.replaceAll((id, stored) -> config.getReplicasById().getOrDefault(id, stored));
+        return learners;
     }
 
     /** Returns a view of the names by member ID that follows the epoch. Removed members have placeholders. */
@@ -65,7 +72,8 @@ public final class MemberDirectory {
         return new AbstractList<>() {
             @Override
             public String get(int id) {
-                ReplicaConfig replica = getReplicas(getEpoch.get()).get(id);
+                Epoch epoch = getEpoch.get();
+                ReplicaConfig replica = (epoch.hasMember(id) ? getReplicas(epoch) : getLearners(epoch)).get(id);
                 return replica == null ? "member-" + id : replica.name();
             }
 

@@ -7,8 +7,9 @@ import io.seatlog.api.members.GetEpochRequest;
 import io.seatlog.api.members.MembersGrpc;
 import io.seatlog.command.ChangeResult;
 import io.seatlog.command.Epoch;
+import io.seatlog.command.EpochSupport;
 import io.seatlog.command.Member;
-import io.seatlog.config.ReplicaConfig;
+import io.seatlog.command.Promotion;
 import io.seatlog.replica.Replica;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
@@ -22,20 +23,20 @@ public final class MembersService extends MembersGrpc.MembersImplBase {
     private final Replica replica;
     private final MemberDirectory directory;
     private final int memberId;
-    private final int maxClusterVersion;
+    private final EpochSupport support;
 
-    private MembersService(Replica replica, MemberDirectory directory, int memberId, int maxClusterVersion) {
+    private MembersService(Replica replica, MemberDirectory directory, int memberId, EpochSupport support) {
         this.replica = replica;
         this.directory = directory;
         this.memberId = memberId;
-        this.maxClusterVersion = maxClusterVersion;
+        this.support = support;
     }
 
     /** Every client may ask for the members, so that it can connect to them. */
     public static GrpcService createService(
-            Replica replica, MemberDirectory directory, int memberId, int maxClusterVersion) {
+            Replica replica, MemberDirectory directory, int memberId, EpochSupport support) {
         return GrpcService.create(
-                new MembersService(replica, directory, memberId, maxClusterVersion),
+                new MembersService(replica, directory, memberId, support),
                 Map.of("GetEpoch", Access.ANY_TOKEN, "ChangeEpoch", Access.allowScopes(Scope.ADMIN)));
     }
 
@@ -45,7 +46,9 @@ public final class MembersService extends MembersGrpc.MembersImplBase {
         var status = EpochStatus.newBuilder()
                 .setState(replica.getStatus().state().name())
                 .setVersion(BuildInfo.getVersion())
-                .setMaxClusterVersion(maxClusterVersion);
+                .setMaxClusterVersion(support.getMaxClusterVersion())
+                .setMemberId(memberId)
+                .setHistoryMicros(support.getHistoryMicros());
         if (memberId < epoch.nextMemberId()) {
             status.setEpoch(encodeEpoch(epoch));
         }
@@ -58,7 +61,7 @@ public final class MembersService extends MembersGrpc.MembersImplBase {
             io.seatlog.api.members.Epoch request, StreamObserver<io.seatlog.api.members.Epoch> observer) {
         Epoch successor;
         try {
-            successor = decodeEpoch(request, replica.getEpoch().capacity());
+            successor = decodeEpoch(request);
         } catch (IllegalArgumentException exception) {
             observer.onError(Status.INVALID_ARGUMENT
                     .withDescription(exception.getMessage())
@@ -85,41 +88,44 @@ public final class MembersService extends MembersGrpc.MembersImplBase {
     private io.seatlog.api.members.Epoch encodeEpoch(Epoch epoch) {
         var message = io.seatlog.api.members.Epoch.newBuilder()
                 .setNumber(epoch.number())
+                .setStartMicros(epoch.startMicros())
+                .addAllMembers(MemberMessages.encodeMembers(directory.getReplicas(epoch)))
                 .setF(epoch.maxFailures())
                 .setE(epoch.maxFastPathFailures())
                 .setNextMemberId(epoch.nextMemberId())
-                .setClusterVersion(epoch.clusterVersion());
-        directory
-                .getReplicas(epoch)
-                .forEach((id, member) -> message.addMembersBuilder()
-                        .setId(id)
-                        .setName(member.name())
-                        .setHost(member.host())
-                        .setPeerPort(member.peerPort())
-                        .setGrpcPort(member.grpcPort())
-                        .setHttpPort(member.httpPort()));
+                .setClusterVersion(epoch.clusterVersion())
+                .putAllCapacity(epoch.capacity());
+        if (!epoch.getLearners().isEmpty()) {
+            message.getPromotionBuilder()
+                    .addAllLearners(MemberMessages.encodeMembers(directory.getLearners(epoch)))
+                    .addAllReplacedIds(epoch.promotion().replacedIds())
+                    .setF(epoch.promotion().maxFailures())
+                    .setE(epoch.promotion().maxFastPathFailures());
+        }
         return message.build();
     }
 
-    private static Epoch decodeEpoch(io.seatlog.api.members.Epoch message, Map<String, Long> capacity) {
-        List<Member> members = message.getMembersList().stream()
-                .map(member -> MemberDirectory.createMember(
-                        member.getId(),
-                        new ReplicaConfig(
-                                member.getName(),
-                                member.getHost(),
-                                member.getPeerPort(),
-                                member.getGrpcPort(),
-                                member.getHttpPort())))
-                .toList();
+    private static Epoch decodeEpoch(io.seatlog.api.members.Epoch message) {
+        var promotion = message.getPromotion();
         return new Epoch(
                 message.getNumber(),
                 0,
-                members,
+                decodeMembers(message.getMembersList()),
                 message.getF(),
                 message.getE(),
                 message.getNextMemberId(),
                 message.getClusterVersion(),
-                capacity);
+                message.getCapacityMap(),
+                new Promotion(
+                        decodeMembers(promotion.getLearnersList()),
+                        promotion.getReplacedIdsList(),
+                        promotion.getF(),
+                        promotion.getE()));
+    }
+
+    private static List<Member> decodeMembers(List<io.seatlog.api.members.Member> messages) {
+        return messages.stream()
+                .map(member -> MemberDirectory.createMember(member.getId(), MemberMessages.decodeReplica(member)))
+                .toList();
     }
 }

@@ -4,15 +4,16 @@ import io.seatlog.command.Epoch;
 import io.seatlog.command.EpochSupport;
 import io.seatlog.config.ClusterConfig;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /**
- * Accepts the epochs that would be a valid configuration of this cluster, and would lose no copy of the feed that is needed.
+ * Accepts the epochs that would be a valid configuration of this cluster.
  *
- * @param isCopyingFeed whether this replica's feed lacks changes that a peer has
+ * @param readFeedMicros returns the time through which this replica's disk has the whole change feed
  */
-public record ServerEpochSupport(ClusterConfig config, int maxClusterVersion, BooleanSupplier isCopyingFeed)
+public record ServerEpochSupport(ClusterConfig config, int maxClusterVersion, LongSupplier readFeedMicros)
         implements EpochSupport {
+
     /** Raise it with the first command or format that the previous release lacks, and use that only from this version on. */
     public static final int MAX_CLUSTER_VERSION = 1;
 
@@ -22,18 +23,24 @@ public record ServerEpochSupport(ClusterConfig config, int maxClusterVersion, Bo
     }
 
     @Override
+    public long getMinEpochNumber() {
+        return config.getEpochNumber();
+    }
+
+    @Override
+    public long getHistoryMicros() {
+        return readFeedMicros.getAsLong();
+    }
+
+    @Override
     public Optional<String> findObjection(Epoch current, Epoch successor) {
-        if (isCopyingFeed.getAsBoolean()
-                && current.members().stream().anyMatch(member -> !successor.hasMember(member.id()))) {
-            return Optional.of(
-                    "it is still copying the change feed, which a removed member may be the last to have; try again later");
-        }
+        Epoch promoted = successor.promoteLearners();
         try {
             config.withEpoch(
-                            successor.number(),
-                            MemberDirectory.readReplicas(successor),
-                            successor.maxFailures(),
-                            successor.maxFastPathFailures())
+                            promoted.number(),
+                            MemberDirectory.readReplicas(promoted.members()),
+                            promoted.maxFailures(),
+                            promoted.maxFastPathFailures())
                     .requireSecurityBeyondLoopback();
             return Optional.empty();
         } catch (IllegalArgumentException exception) {

@@ -92,9 +92,11 @@ public final class ClusterClock {
     private long abandonedOffset = NO_OFFSET;
 
     public ClusterClock(CoreConfig config) {
-        replicaCount = config.getReplicaCount();
+        // A learner needs a majority of the voters beside its own clock.
+        int learnerCount = config.isLearner() ? 1 : 0;
+        replicaCount = config.getReplicaCount() + learnerCount;
         retryWindowMicros = config.retryWindowMicros();
-        majoritySize = replicaCount / 2 + 1;
+        majoritySize = config.getReplicaCount() / 2 + 1 + learnerCount;
         reportedMicrosByPeer = new long[replicaCount];
         minRoundTripByPeer = new long[replicaCount];
         jumpFilter = new ClockJumpFilter(majoritySize);
@@ -103,7 +105,7 @@ public final class ClusterClock {
     /**
      * Takes over the time of the previous epoch. The samples are taken anew, since the majority is another.
      *
-     * @param previousIndexes by replica, its index in the previous epoch, or -1
+     * @param previousIndexes by voter, its index as a voter of the previous epoch, or -1
      */
     public void continueClock(ClusterClock previous, int[] previousIndexes) {
         phase = previous.phase;
@@ -118,7 +120,7 @@ public final class ClusterClock {
         disagreementCount = previous.disagreementCount;
         adjustedAt = monotonicMicros;
         lackedMajorityAt = monotonicMicros;
-        for (int peer = 0; peer < replicaCount; peer++) {
+        for (int peer = 0; peer < previousIndexes.length; peer++) {
             if (previousIndexes[peer] >= 0) {
                 reportedMicrosByPeer[peer] = previous.reportedMicrosByPeer[previousIndexes[peer]];
                 minRoundTripByPeer[peer] = previous.minRoundTripByPeer[previousIndexes[peer]];

@@ -15,15 +15,13 @@ import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.rejoin.Rejoin;
 import io.seatlog.core.protocol.runtime.Outbox;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one change at a time from its request to its seal. It first asks the continuing members, and answers such queries. */
@@ -32,14 +30,22 @@ public final class ChangeProposer {
     private static final long QUERY_TIMEOUT_MICROS = 1_500_000;
     private static final long CHANGE_TIMEOUT_MICROS = 10_000_000;
 
+    /** An idle replica's history trails by a few seconds. */
+    private static final long MAX_HISTORY_LAG_MICROS = 10_000_000;
+
+    /** Sets of replicas are masks of their indexes in this epoch. */
     private static final class Change {
         final Epoch successor;
         final Consumer<ChangeResult> listener;
         final long nonce;
         final long requestedAt;
-        final Set<Integer> repliedIds = new HashSet<>();
+        final Map<Integer, Long> learnerNonces = new TreeMap<>();
         final Map<Integer, Long> founders = new TreeMap<>();
+        int repliedMask;
+        int founderMask;
+        int historyMask;
         long queriedAt;
+        boolean isPromotion;
         boolean isApproved;
         long sealTimestamp;
 
@@ -55,6 +61,8 @@ public final class ChangeProposer {
     }
 
     private final Epoch epoch;
+    private final boolean isLearner;
+    private final LearnerProgress learnerProgress;
     private final EpochSupport support;
     private final Rejoin rejoin;
     private final Readiness readiness;
@@ -69,12 +77,15 @@ public final class ChangeProposer {
             CoreConfig config,
             Rejoin rejoin,
             Readiness readiness,
+            LearnerProgress learnerProgress,
             FailureDetector detector,
             ClusterClock clock,
             Outbox outbox,
             RandomGenerator random) {
         epoch = config.getEpoch();
         support = config.membership().support();
+        isLearner = config.isLearner();
+        this.learnerProgress = learnerProgress;
         this.rejoin = rejoin;
         this.readiness = readiness;
         this.detector = detector;
@@ -86,6 +97,9 @@ public final class ChangeProposer {
     /** {@code listener} is called once. */
     public void requestChange(Epoch successor, Consumer<ChangeResult> listener) {
         Optional<String> refusal = SuccessorRules.findViolation(epoch, successor);
+        if (refusal.isEmpty() && change != null && change.isPromotion && !change.isApproved) {
+            abandonChange("an operator has requested another change");
+        }
         if (refusal.isPresent()) {
             listener.accept(new ChangeResult.Refused(refusal.get()));
         } else if (change != null || closingSeal != null) {
@@ -98,28 +112,51 @@ public final class ChangeProposer {
         }
     }
 
+    boolean canStartChange() {
+        return change == null && closingSeal == null && readiness.getState().isServing();
+    }
+
+    /** Like {@link #requestChange}, but yields to it, so that an operator can cancel a promotion that keeps failing. */
+    void requestPromotion(Epoch successor, Consumer<ChangeResult> listener) {
+        requestChange(successor, listener);
+        if (change != null) {
+            change.isPromotion = true;
+        }
+    }
+
     public void onQuery(int sender, ChangeQuery query) {
         Epoch successor = query.successor();
         String objection = successor.clusterVersion() > support.getMaxClusterVersion()
                 ? "its binary supports cluster versions up to %d, not %d"
                         .formatted(support.getMaxClusterVersion(), successor.clusterVersion())
                 : support.findObjection(epoch, successor).orElse("");
-        boolean isServing = rejoin.isVoting() && readiness.getState().isServing();
-        outbox.send(sender, new ChangeReply(query.nonce(), isServing, objection));
+        boolean isServing = isLearner
+                ? learnerProgress.hasCaughtUp()
+                : rejoin.isVoting() && readiness.getState().isServing();
+        boolean hasHistory = support.getHistoryMicros() >= clock.getClusterMicros() - MAX_HISTORY_LAG_MICROS;
+        long learnerNonce = isLearner && isServing ? rejoin.offerPromotion() : 0;
+        outbox.send(sender, new ChangeReply(query.nonce(), isServing, hasHistory, learnerNonce, objection));
     }
 
     public void onReply(int sender, ChangeReply reply) {
         if (change == null || change.nonce != reply.nonce() || change.isApproved) {
             return;
         }
-        Member member = epoch.members().get(sender);
+        Member member = epoch.getReplica(sender);
         if (!reply.objection().isEmpty()) {
             finishChange(new ChangeResult.Refused(member.name() + " objects: " + reply.objection()));
             return;
         }
-        change.repliedIds.add(member.id());
-        if (reply.isServing()) {
+        change.repliedMask |= 1 << sender;
+        if (!reply.isServing()) {
+            return;
+        }
+        change.founderMask |= 1 << sender;
+        change.historyMask |= reply.hasHistory() ? 1 << sender : 0;
+        if (epoch.hasMember(member.id())) {
             change.founders.put(member.id(), rejoin.getRecords().getIncarnation(sender));
+        } else {
+            change.learnerNonces.put(member.id(), reply.learnerNonce());
         }
     }
 
@@ -152,7 +189,10 @@ public final class ChangeProposer {
     public Seal takeSeal(long timestamp) {
         Change current = Objects.requireNonNull(change);
         current.sealTimestamp = timestamp;
-        current.seal = new Seal(current.successor.withStartMicros(Seal.computeEndMicros(timestamp)), current.founders);
+        current.seal = new Seal(
+                current.successor.withStartMicros(Seal.computeEndMicros(timestamp)),
+                current.founders,
+                current.learnerNonces);
         return current.seal;
     }
 
@@ -185,40 +225,44 @@ public final class ChangeProposer {
         outbox.sendToEach(findMissingMask(current), new ChangeQuery(current.nonce, current.successor));
     }
 
-    /** Returns the continuing members that have not replied as founders. */
+    /** Returns the members of the next epoch that have not replied as founders. */
     private int findMissingMask(Change current) {
-        return listContinuingMembers(current).stream()
-                .filter(member -> !current.founders.containsKey(member.id()))
-                .mapToInt(member -> 1 << epoch.findIndex(member.id()))
-                .sum();
+        return SuccessorRules.findContinuingMask(epoch, current.successor) & ~current.founderMask;
     }
 
     private Optional<String> findMissingSupport(Change current) {
         Epoch successor = current.successor;
-        if (current.founders.size() < successor.getQuorumSize()) {
+        int continuingMask = SuccessorRules.findContinuingMask(epoch, successor);
+        int voterMask = (1 << epoch.members().size()) - 1;
+        int missingMask = findMissingMask(current);
+        if ((missingMask & ~voterMask) != 0) {
+            return Optional.of("these learners have not caught up: " + nameReplicas(missingMask & ~voterMask));
+        }
+        if (Integer.bitCount(current.founderMask) < successor.getQuorumSize()) {
             return Optional.of(
                     "no quorum would be left: the next epoch needs %d votes, but these members do not serve: %s"
-                            .formatted(
-                                    successor.getQuorumSize(), nameMembersOutside(current, current.founders.keySet())));
+                            .formatted(successor.getQuorumSize(), nameReplicas(missingMask)));
         }
-        String silentNames = nameMembersOutside(current, current.repliedIds);
+        if ((voterMask & ~continuingMask) != 0 && Integer.bitCount(current.historyMask) <= successor.maxFailures()) {
+            return Optional.of(
+                    "%d members that stay must have the whole history, but these are down or still copy it: %s"
+                            .formatted(
+                                    successor.maxFailures() + 1, nameReplicas(continuingMask & ~current.historyMask)));
+        }
+        int silentMask = continuingMask & ~current.repliedMask;
         boolean needsAllMembers = successor.clusterVersion() != epoch.clusterVersion()
                 || !successor.capacity().equals(epoch.capacity());
-        return needsAllMembers && !silentNames.isEmpty()
+        return needsAllMembers && silentMask != 0
                 ? Optional.of("every member must confirm that it supports the change, but these do not answer: "
-                        + silentNames)
+                        + nameReplicas(silentMask))
                 : Optional.empty();
     }
 
-    private String nameMembersOutside(Change current, Set<Integer> memberIds) {
-        return listContinuingMembers(current).stream()
-                .filter(member -> !memberIds.contains(member.id()))
-                .map(Member::name)
+    private String nameReplicas(int replicaMask) {
+        return IntStream.range(0, Integer.SIZE)
+                .filter(index -> (replicaMask >> index & 1) != 0)
+                .mapToObj(index -> epoch.getReplica(index).name())
                 .collect(joining(", "));
-    }
-
-    private List<Member> listContinuingMembers(Change current) {
-        return SuccessorRules.listContinuingMembers(epoch, current.successor);
     }
 
     private void finishChange(ChangeResult result) {

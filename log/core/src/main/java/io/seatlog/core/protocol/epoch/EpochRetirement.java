@@ -56,6 +56,9 @@ public final class EpochRetirement {
     private @Nullable Seal noticedSeal;
     private long noticedAt;
 
+    /** Has opened an epoch without this replica. */
+    private @Nullable Seal removingSeal;
+
     public EpochRetirement(
             CoreConfig config,
             InstanceStore store,
@@ -89,25 +92,42 @@ public final class EpochRetirement {
         reachedMask |= 1 << sender;
     }
 
-    /** Takes an envelope of another epoch, or any envelope while this replica is a newcomer. */
-    public void onForeignEnvelope(int senderId, Envelope envelope) {
-        for (Message message : envelope.messages()) {
-            if (message instanceof EpochNotice(Seal seal)) {
-                onNotice(seal);
-                return;
-            }
+    /** Returns false for an envelope that the protocol of this epoch must handle. */
+    public boolean interceptEnvelope(int senderId, Envelope envelope) {
+        if (!envelope.messages().isEmpty() && envelope.messages().getFirst() instanceof EpochNotice(Seal seal)) {
+            onNotice(seal);
+            return true;
         }
-        if (envelope.epoch().number() != epoch.number() && noticedSeal == null) {
+        boolean isForeign = envelope.epoch().number() != epoch.number();
+        if (removingSeal != null
+                ? envelope.epoch().number() < removingSeal.successor().number()
+                : isForeign && noticedSeal == null) {
             notifyReplica(senderId);
         }
+        return isForeign;
     }
 
-    /** Sends this replica's epoch, which draws a notice from a later one. */
+    /** Without the record, a restart could bring this replica together with rolled-back ones, and revive its epoch. */
+    public void logRemoval(Seal seal) {
+        restoreRemoval(seal);
+        outbox.appendRecord(new Message.Removed(seal), Long.MAX_VALUE);
+    }
+
+    public void restoreRemoval(Seal seal) {
+        removingSeal = seal;
+    }
+
+    /** Returns an epoch that has started without this replica, or null. */
+    public @Nullable Epoch getRemovingEpoch() {
+        return removingSeal == null ? null : removingSeal.successor();
+    }
+
+    /** Sends the latest epoch that this replica has logged, which draws a notice from a later one. */
     public void notifyReplica(int memberId) {
         long now = clock.getMonotonicMicros();
         if (now - notifiedAtById.getOrDefault(memberId, -NOTICE_INTERVAL_MICROS) >= NOTICE_INTERVAL_MICROS) {
             notifiedAtById.put(memberId, now);
-            Seal seal = membership.openingSeal();
+            Seal seal = removingSeal != null ? removingSeal : membership.openingSeal();
             outbox.sendToOtherEpoch(memberId, seal == null ? List.of() : List.of(new EpochNotice(seal)));
         }
     }
@@ -131,8 +151,11 @@ public final class EpochRetirement {
 
     /** Returns null while this replica must stay in its epoch. */
     public @Nullable Departure findDeparture() {
+        if (removingSeal != null) {
+            return null;
+        }
         if (noticedSeal != null) {
-            boolean isNext = membership.isMember() && noticedSeal.successor().number() == epoch.number() + 1;
+            boolean isNext = membership.isReplica() && noticedSeal.successor().number() == epoch.number() + 1;
             boolean hasState = isNext && hasFinalState();
             return hasState || !isNext || clock.getMonotonicMicros() - noticedAt >= getGraceMicros(noticedSeal)
                     ? new Departure(noticedSeal, hasState)
@@ -170,9 +193,7 @@ public final class EpochRetirement {
 
     /** A removed replica waits for a notice, since the others may need its votes until they have left. */
     private boolean canRetire(Epoch successor) {
-        int continuingMask = SuccessorRules.listContinuingMembers(epoch, successor).stream()
-                .mapToInt(member -> 1 << epoch.findIndex(member.id()))
-                .sum();
+        int continuingMask = SuccessorRules.findContinuingMask(epoch, successor);
         int awaitedMask = continuingMask & ~reachedMask & ~detector.getSuspectedMask();
         return (continuingMask >> self & 1) != 0
                 && Integer.bitCount(continuingMask & reachedMask) > successor.maxFailures()

@@ -6,6 +6,7 @@ import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.message.Message.EpochMessage;
+import io.seatlog.core.model.CoreConfig;
 import io.seatlog.core.model.Seal;
 import io.seatlog.core.protocol.admission.AdmissionController;
 import io.seatlog.core.protocol.admission.Readiness;
@@ -19,7 +20,8 @@ public final class EpochTransition {
     /** Commands that are admitted this long before the end are still proposed before it. */
     private static final long ADMISSION_MARGIN_MICROS = 15_000;
 
-    private final int memberId;
+    private final CoreConfig config;
+    private final LearnerPromoter promoter;
     private final ChangeProposer changes;
     private final EpochRetirement retirement;
     private final HeldSubmissions held;
@@ -31,8 +33,9 @@ public final class EpochTransition {
     private boolean hasEnded;
 
     public EpochTransition(
-            int memberId,
+            CoreConfig config,
             ChangeProposer changes,
+            LearnerPromoter promoter,
             EpochRetirement retirement,
             HeldSubmissions held,
             Readiness readiness,
@@ -40,7 +43,8 @@ public final class EpochTransition {
             Submissions submissions,
             TimestampAllocator allocator,
             ClusterClock clock) {
-        this.memberId = memberId;
+        this.config = config;
+        this.promoter = promoter;
         this.changes = changes;
         this.retirement = retirement;
         this.held = held;
@@ -72,7 +76,7 @@ public final class EpochTransition {
             case Message.ChangeQuery query -> changes.onQuery(sender, query);
             case Message.ChangeReply reply -> changes.onReply(sender, reply);
             case Message.SealReached _ -> retirement.onSealReached(sender);
-            // The sender takes this replica for one of an earlier epoch.
+            // EpochRetirement has intercepted it.
             case Message.EpochNotice _ -> {}
         }
     }
@@ -81,7 +85,7 @@ public final class EpochTransition {
         retirement.onSealed(seal);
         changes.onSealed(seal);
         submissions.failFlightsAfter(seal.getEndMicros());
-        if (!seal.successor().hasMember(memberId)) {
+        if (!seal.successor().hasReplica(config.membership().memberId())) {
             readiness.stop(LogStatus.State.STOPPING);
         }
     }
@@ -89,6 +93,7 @@ public final class EpochTransition {
     public void runTimers(boolean isHeartbeatDue) {
         holdIfEnded();
         changes.runChecks();
+        promoter.runChecks();
         retirement.reportIfReached(isHeartbeatDue);
         releaseHeldSubmissions();
     }
@@ -120,6 +125,7 @@ public final class EpochTransition {
         long endMicros = retirement.getEndMicros();
         if (!hasEnded
                 && endMicros != Long.MAX_VALUE
+                && !config.isLearner()
                 && allocator.getNextTimestamp() > endMicros - ADMISSION_MARGIN_MICROS) {
             hasEnded = true;
             if (readiness.getState().isServing()) {

@@ -3,7 +3,6 @@ package io.seatlog.core.protocol.epoch;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.Member;
 import io.seatlog.core.model.Thresholds;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -31,16 +30,17 @@ final class SuccessorRules {
         return findMemberViolation(epoch, successor);
     }
 
-    /** Returns the members of {@code successor} that are also in {@code epoch}. */
-    static List<Member> listContinuingMembers(Epoch epoch, Epoch successor) {
+    /** Returns the indexes that the members of {@code successor} have in {@code epoch}, as members or learners. */
+    static int findContinuingMask(Epoch epoch, Epoch successor) {
         return successor.members().stream()
-                .filter(member -> epoch.hasMember(member.id()))
-                .toList();
+                .mapToInt(member -> 1 << epoch.findReplicaIndex(member.id()))
+                .sum();
     }
 
     private static Optional<String> findMemberViolation(Epoch epoch, Epoch successor) {
         try {
             Thresholds.createForEpoch(successor);
+            Thresholds.createForEpoch(successor.promoteLearners());
         } catch (IllegalArgumentException exception) {
             return Optional.of(String.valueOf(exception.getMessage()));
         }
@@ -48,18 +48,23 @@ final class SuccessorRules {
             return Optional.of("the next member ID is %d, and cannot go back to %d"
                     .formatted(epoch.nextMemberId(), successor.nextMemberId()));
         }
-        for (Member member : successor.members()) {
-            if (!epoch.hasMember(member.id()) && member.id() < epoch.nextMemberId()) {
+        for (Member replica : successor.listReplicas()) {
+            if (!epoch.hasReplica(replica.id()) && replica.id() < epoch.nextMemberId()) {
                 return Optional.of("%s has the ID %d of a removed member, expected at least %d"
-                        .formatted(member.name(), member.id(), epoch.nextMemberId()));
+                        .formatted(replica.name(), replica.id(), epoch.nextMemberId()));
+            }
+            if (successor.hasMember(replica.id()) && !epoch.hasReplica(replica.id())) {
+                return Optional.of("%s must be a learner before it votes".formatted(replica.name()));
+            }
+            if (!successor.hasMember(replica.id()) && epoch.hasMember(replica.id())) {
+                return Optional.of("%s votes, and cannot become a learner".formatted(replica.name()));
             }
         }
-        int continuingCount = listContinuingMembers(epoch, successor).size();
-        if (continuingCount < successor.getQuorumSize()) {
+        if (successor.promoteLearners().members().stream().noneMatch(member -> epoch.hasMember(member.id()))) {
             return Optional.of(
-                    "no quorum would be left: %d members need %d votes, but only %d of them are members now, and a newcomer votes only after it has copied the state; make the change in smaller steps"
-                            .formatted(successor.members().size(), successor.getQuorumSize(), continuingCount));
+                    "one member must stay, from which newcomers and clients hear of the change; make it in two steps");
         }
+
         return Optional.empty();
     }
 }

@@ -21,6 +21,7 @@ public final class FailureDetector {
     private final ClusterClock clock;
     private final Counters counters;
     private final List<Peer> peers = new ArrayList<>();
+    private final List<Peer> learners = new ArrayList<>();
     private long startedAt;
     private long lastCheckAt;
     private long syncDelayMicros;
@@ -38,18 +39,29 @@ public final class FailureDetector {
                 peers.add(new Peer(index));
             }
         }
+        config.getEpoch()
+                .getLearners()
+                .forEach(_ -> learners.add(new Peer(config.getReplicaCount() + learners.size())));
     }
 
     public void start() {
         startedAt = clock.getMonotonicMicros();
     }
 
+    /** Returns the learners, which no quorum, suspicion or clock counts. */
+    public List<Peer> getLearners() {
+        return learners;
+    }
+
+    /** Returns the other voters. */
     public List<Peer> getPeers() {
         return peers;
     }
 
     public Peer getPeer(int index) {
-        return peers.get(index < config.self() ? index : index - 1);
+        return index < config.getReplicaCount()
+                ? peers.get(index < config.self() ? index : index - 1)
+                : learners.get(index - config.getReplicaCount());
     }
 
     /** Returns null for this replica. */
@@ -85,7 +97,7 @@ public final class FailureDetector {
         if (hasNewEcho) {
             peer.recordEcho(sample.echoedMicros(), roundTrip, now);
         }
-        if (!isOvertakenByClockReport(peer, sample)) {
+        if (sender < config.getReplicaCount() && !isOvertakenByClockReport(peer, sample)) {
             recordClockSample(sender, sample, hasNewEcho);
         }
         Announcement announcement = heartbeat.announcement();

@@ -63,8 +63,9 @@ public final class PeerRecords {
         return copy(incarnations);
     }
 
+    /** Returns 0 for a learner, which has no votes to forget. */
     public long getIncarnation(int replica) {
-        return incarnations[replica];
+        return replica < incarnations.length ? incarnations[replica] : 0;
     }
 
     public long getPosition(int replica) {
@@ -92,8 +93,9 @@ public final class PeerRecords {
         probedPositions[peer] = 0;
     }
 
+    /** Returns 0 for a learner. */
     public long getLimit(int replica) {
-        return limits[replica];
+        return replica < limits.length ? limits[replica] : 0;
     }
 
     TimestampVector getLimits() {
@@ -120,7 +122,7 @@ public final class PeerRecords {
 
     /** Returns whether the stored incarnation changed. */
     boolean raiseIncarnation(int replica, long incarnation) {
-        if (incarnation <= incarnations[replica]) {
+        if (incarnation <= getIncarnation(replica)) {
             return false;
         }
         incarnations[replica] = incarnation;

@@ -49,7 +49,9 @@ public final class Rejoin {
         /** The second step: has the peers store that incarnation, and collects their limits. */
         COLLECTING_LIMITS,
         LEARNING,
-        VOTING
+        VOTING,
+        /** The only phase of a learner. */
+        NOT_PROMOTED
     }
 
     private final CoreConfig config;
@@ -61,6 +63,7 @@ public final class Rejoin {
     private final Outbox outbox;
     private final RandomGenerator random;
     private final long[] heardAt;
+    private final long learnerNonce;
 
     private DiskState diskState = DiskState.LOST;
     private long rejoinThrough;
@@ -88,6 +91,7 @@ public final class Rejoin {
         this.outbox = outbox;
         this.random = random;
         heardAt = new long[config.getReplicaCount()];
+        learnerNonce = config.isLearner() ? random.nextLong() | 1 : 0;
         round = new ProbeRound(0, config.getReplicaCount());
     }
 
@@ -99,13 +103,18 @@ public final class Rejoin {
 
     /**
      * Starts in the successor of {@code seal}, in place of {@link #start}. Founding an epoch twice would forget votes. So only the
-     * incarnation that the seal names may found it, from a current log of the sealed epoch, and every other replica rejoins.
+     * incarnation that the seal names may found it, from a current log of the sealed epoch, or the learner process that it names.
+     * Every other replica rejoins.
      */
     public void startEpoch(Rejoin previous, Seal seal) {
         long incarnation = previous.records.getIncarnation(previous.self);
-        boolean isFounder = previous.getDiskState() == DiskState.CURRENT
-                && previous.config.getEpoch().number() + 1 == seal.successor().number()
-                && seal.founders().getOrDefault(config.membership().memberId(), -1L) == incarnation;
+        int memberId = config.membership().memberId();
+        boolean isPromoted = seal.learnerNonces().getOrDefault(memberId, -2L) == previous.learnerNonce;
+        boolean isFounder =
+                previous.config.getEpoch().number() + 1 == seal.successor().number()
+                        && (isPromoted
+                                || (previous.getDiskState() == DiskState.CURRENT
+                                        && seal.founders().getOrDefault(memberId, -1L) == incarnation));
         diskState = isFounder
                 ? DiskState.CURRENT
                 : previous.diskState == DiskState.LOST ? DiskState.LOST : DiskState.UNVERIFIED;
@@ -114,7 +123,7 @@ public final class Rejoin {
                 index -> seal.founders().getOrDefault(config.getEpoch().getMemberId(index), 0L)));
         records.raiseIncarnation(self, incarnation);
         records.assumeLimit(seal.getEndMicros() + Timeouts.LIMIT_LEAD);
-        if (isFounder && previous.isVoting()) {
+        if (isFounder && (isPromoted || previous.isVoting())) {
             // The log continues, and the peers have already checked its position.
             phase = Phase.LEARNING;
             openMask = allPeersMask;
@@ -164,7 +173,23 @@ public final class Rejoin {
         return true;
     }
 
+    /**
+     * Returns the name of this learner process for a seal. Since it has the state, it no longer counts as lost if it restarts
+     * before it has founded the next epoch.
+     */
+    public long offerPromotion() {
+        if (diskState == DiskState.LOST) {
+            diskState = DiskState.UNVERIFIED;
+            appendState();
+        }
+        return learnerNonce;
+    }
+
     public void start() {
+        if (config.isLearner()) {
+            startRound(Phase.NOT_PROMOTED);
+            return;
+        }
         if (records.getHighestLimit() == 0) {
             // Earlier releases stored no time. No prefix is decided further ahead than an abstention reaches.
             clock.setLastKnownMicros(store.getDecidedWatermark() - Timeouts.MAX_ABSTENTION_LEAD);
@@ -175,6 +200,10 @@ public final class Rejoin {
 
     public boolean isVoting() {
         return phase == Phase.VOTING;
+    }
+
+    public boolean isLearner() {
+        return config.isLearner();
     }
 
     public boolean isRejoining() {
@@ -240,7 +269,7 @@ public final class Rejoin {
 
     /** Whether the peer may see this replica's log position. Before its reply, that would hide a rollback from it. */
     public boolean isPeerOpen(int peer) {
-        return (openMask >> peer & 1) != 0;
+        return (openMask >> peer & 1) != 0 || config.isLearner() || (peer >= config.getReplicaCount() && isVerified());
     }
 
     /** Returns false if the envelope comes from a superseded incarnation. */
@@ -262,6 +291,9 @@ public final class Rejoin {
     }
 
     public void onProbe(int sender, Probe probe) {
+        if (config.membership().isSuperseded()) {
+            return;
+        }
         outbox.send(
                 sender,
                 new ProbeReply(
@@ -360,6 +392,9 @@ public final class Rejoin {
 
     /** Peers ignore this replica if they know a later incarnation, which a lost disk may have shown to only one. */
     public void rejoinIfSuperseded(TimestampVector incarnations) {
+        if (config.isLearner()) {
+            return;
+        }
         highestIncarnation = Math.max(highestIncarnation, incarnations.get(self));
         if (highestIncarnation > records.getIncarnation(self) && phase != Phase.CHOOSING_INCARNATION) {
             diskState = isRejoining() ? diskState : DiskState.UNVERIFIED;
@@ -375,6 +410,10 @@ public final class Rejoin {
     }
 
     private void advanceProbing() {
+        if (config.membership().isSuperseded()) {
+            // The probes only draw the notice of the later epoch.
+            return;
+        }
         if (phase == Phase.CHECKING_POSITION && isPositionChecked()) {
             phase = Phase.LEARNING;
         } else if (phase == Phase.CHOOSING_INCARNATION && hasEnoughReplies(round.getReplierMask(_ -> true))) {

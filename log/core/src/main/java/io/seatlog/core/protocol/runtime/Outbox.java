@@ -51,7 +51,7 @@ public final class Outbox {
         this.self = self;
         this.epoch = epoch;
         tag = EpochTag.createForEpoch(epoch);
-        for (int peer = 0; peer < epoch.members().size(); peer++) {
+        for (int peer = 0; peer < epoch.listReplicas().size(); peer++) {
             messagesByPeer.add(new ArrayList<>());
             bulkMessagesByPeer.add(new ArrayList<>());
             earlyMessagesByPeer.add(new ArrayList<>());
