@@ -112,7 +112,7 @@ final class BatchTask {
     }
 
     void executeNewCommands(StateMachine stateMachine) {
-        stateMachine.prefetchKeys(commands.getAllKeys(), commands.getTotalKeyCount());
+        stateMachine.prefetchCommands(commands, commandIndexes);
         resultOffsets = new int[commandIndexes.length + 1];
         newResults.truncate(0);
         for (int entry = 0; entry < commandIndexes.length; entry++) {

@@ -67,6 +67,10 @@ public final class BatchReader implements Command {
         return this;
     }
 
+    public int getCommandIndex() {
+        return commandIndex;
+    }
+
     /** Returns the offset of a command in the batch's data; the command count gives the end of the data. */
     public int getCommandOffset(int index) {
         return commandOffsets[index];

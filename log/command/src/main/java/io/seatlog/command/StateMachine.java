@@ -40,6 +40,14 @@ public interface StateMachine {
     default void prefetchKeys(long[] keys, int keyCount) {}
 
     /**
+     * Like {@link #prefetchKeys}, for a state machine that needs the payloads. {@link #execute} next receives {@code commands}, moved
+     * to some of the ascending {@code commandIndexes}.
+     */
+    default void prefetchCommands(BatchReader commands, int[] commandIndexes) {
+        prefetchKeys(commands.getAllKeys(), commands.getTotalKeyCount());
+    }
+
+    /**
      * Returns the whole state in parts of at most {@link #MAX_SNAPSHOT_PART_BYTES}. Execution waits for this call, and
      * other threads read the parts afterwards: never modify them. An array that the previous snapshot also held is
      * not written to disk again, so copy-on-write pages make snapshots cheap.

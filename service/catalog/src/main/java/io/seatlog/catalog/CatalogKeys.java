@@ -44,11 +44,6 @@ public final class CatalogKeys {
         return FIRST_EVENT_KEY - eventId % EVENT_KEY_COUNT;
     }
 
-    /** Returns the lowest ID with this event key, or a number below 1. */
-    public static long guessEventId(long eventKey) {
-        return FIRST_EVENT_KEY - eventKey;
-    }
-
     public static long getCartKey(long cartId) {
         return FIRST_CART_KEY - hashId(cartId);
     }
@@ -60,18 +55,6 @@ public final class CatalogKeys {
     /** Returns whether {@code key} is an event's or the catalog's. Those precede a command's other keys. */
     public static boolean isEventKey(long key) {
         return key < 0 && key > FIRST_CART_KEY;
-    }
-
-    /** Returns the {@link #hashId} of a cart key, and -1 for any other key. */
-    public static int getCartHash(long key) {
-        return key <= FIRST_CART_KEY && key > FIRST_OWNER_KEY ? (int) (FIRST_CART_KEY - key) : -1;
-    }
-
-    /** Returns the {@link #hashId} of an owner key, and -1 for any other key. */
-    public static int getOwnerHash(long key) {
-        return key <= FIRST_OWNER_KEY && key > FIRST_OWNER_KEY - (1L << ID_HASH_BITS)
-                ? (int) (FIRST_OWNER_KEY - key)
-                : -1;
     }
 
     /** Replaces the content with the keys of {@code command}, and returns this list. */

@@ -93,14 +93,15 @@ class CatalogBitFlipTest {
                 collectArrays(element, fieldName, arraysByField, visited);
             }
         } else if (value.getClass().isArray()) {
-            // Two words are the constant of an empty segment, which all catalogs of this process share.
-            if (Array.getLength(value) > (fieldName.endsWith("segments") ? 2 : 0)) {
+            if (Array.getLength(value) > 0) {
                 arraysByField.computeIfAbsent(fieldName, _ -> new ArrayList<>()).add(value);
             }
         } else if (value.getClass().getPackage().equals(Catalog.class.getPackage())
                 && !value.getClass().isHidden()) {
             for (Field field : value.getClass().getDeclaredFields()) {
-                if (!Modifier.isStatic(field.getModifiers())) {
+                // A prefetch has no state of its own, and would dilute the sample.
+                if (!Modifier.isStatic(field.getModifiers())
+                        && !field.getType().getSimpleName().contains("Prefetch")) {
                     field.setAccessible(true);
                     collectArrays(field.get(value), field.toString(), arraysByField, visited);
                 }

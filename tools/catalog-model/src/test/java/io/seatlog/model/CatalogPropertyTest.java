@@ -221,6 +221,7 @@ class CatalogPropertyTest {
         Set<Long> accessedKeys = new HashSet<>();
         catalog.setAccessListener(accessedKeys::add);
         var output = new ByteWriter(64);
+        catalog.prefetchCommands(command, new int[] {0});
         catalog.execute(command.moveTo(0), step.timestampMs() * 1000 + 999, output);
         assertThat(output.getLength())
                 .isLessThanOrEqualTo(

@@ -100,6 +100,7 @@ final class Allocator {
         }
         long packedItem = PackedItem.packItem(event.getSlot(), offset, item.count(), pool)
                 | (event.getGroupSlot() == 0 ? 0 : PackedItem.CHARGED);
+        seats.layout.expectSection(item.section());
         seats.takeItem(packedItem, isSold);
         return packedItem;
     }

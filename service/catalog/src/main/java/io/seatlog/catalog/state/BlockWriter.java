@@ -3,27 +3,43 @@ package io.seatlog.catalog.state;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.RecordTable;
 import io.seatlog.command.RecordTable.BlockSink;
+import java.util.stream.Stream;
 
-/** Cuts a sequence of records into the blocks of a {@link RecordTable}. */
+/** Cuts records into the blocks of a {@link RecordTable}, with one open block per shard. */
 final class BlockWriter {
-    private final ByteWriter block = new ByteWriter(256);
+    private final ByteWriter[] blocks;
+
+    BlockWriter(int shardCount) {
+        blocks = Stream.generate(() -> new ByteWriter(64)).limit(shardCount).toArray(ByteWriter[]::new);
+    }
 
     /** Returns the writer for one record, after passing a full block to {@code sink}. */
-    ByteWriter startRecord(BlockSink sink) {
-        if (isFull()) {
-            flushBlock(sink);
+    ByteWriter startRecord(int shard, BlockSink sink) {
+        if (blocks[shard].getLength() >= RecordTable.BLOCK_BYTES) {
+            flushBlock(shard, sink);
         }
-        return block;
+        return blocks[shard];
     }
 
+    /** Returns whether the open blocks together have the size of one. */
     boolean isFull() {
-        return block.getLength() >= RecordTable.BLOCK_BYTES;
+        int byteCount = 0;
+        for (ByteWriter block : blocks) {
+            byteCount += block.getLength();
+        }
+        return byteCount >= RecordTable.BLOCK_BYTES;
     }
 
-    void flushBlock(BlockSink sink) {
-        if (block.getLength() > 0) {
-            sink.addBlock(block);
-            block.truncate(0);
+    void flushBlocks(BlockSink sink) {
+        for (int shard = 0; shard < blocks.length; shard++) {
+            flushBlock(shard, sink);
+        }
+    }
+
+    private void flushBlock(int shard, BlockSink sink) {
+        if (blocks[shard].getLength() > 0) {
+            sink.addBlock(shard, blocks[shard]);
+            blocks[shard].truncate(0);
         }
     }
 }

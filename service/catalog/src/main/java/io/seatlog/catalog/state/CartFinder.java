@@ -1,5 +1,7 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.CatalogKeys;
+
 /**
  * Finds the cart that a command means. The rule gives the same answer before and after a cleanup has dropped a cart, although
  * the command need not have the key of any of that cart's events.
@@ -29,9 +31,11 @@ final class CartFinder {
         int bestSlot = 0;
         int bestRank = INVISIBLE;
         boolean isTied = false;
-        for (int slot = store.findFirst(cartId); slot != 0; slot = store.findNext(slot, cartId)) {
+        int hash = CatalogKeys.hashId(cartId);
+        for (long match = 0; (match = store.cartsById.findMatch(hash, match)) != 0; ) {
+            int slot = CartIndex.getSlot(match);
             store.loadCart(slot, cart);
-            int rank = rankCart(cart, named);
+            int rank = cart.cartId == cartId ? rankCart(cart, named) : INVISIBLE;
             isTied = rank == bestRank || (isTied && rank < bestRank);
             if (rank > bestRank) {
                 bestRank = rank;

@@ -1,19 +1,15 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.catalog.CartState;
+import static io.seatlog.catalog.state.PrefetchList.WINDOW_SIZE;
+
+import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.RecordTable;
+import org.jspecify.annotations.Nullable;
 
-/** The carts of a {@link CartStore} as records, whose key is the cart's ID and its creation time. */
+/** The carts of a {@link CartStore} as {@link CartRecords}. */
 final class CartTable implements RecordTable {
-    private static final int STATE_MASK = 0x07;
-    private static final int TOMBSTONE = STATE_MASK;
-    private static final int IS_CREDITED = 0x08;
-    private static final int TIME_BYTES = 6;
-    private static final int ITEM_BYTES = PackedItem.EVENT_SHIFT / Byte.SIZE;
-    private static final CartState[] STATES = CartState.values();
-
     final CartStore store;
     private final EventTable events;
     private final int partitionCount;
@@ -22,9 +18,15 @@ final class CartTable implements RecordTable {
     /** The ID and the creation time of each deleted cart. */
     private final LongStack tombstones = new LongStack();
 
-    private final BlockWriter blocks = new BlockWriter();
+    private final BlockWriter blocks = new BlockWriter(Segments.SHARD_COUNT);
+    private final PrefetchList prefetchList = new PrefetchList();
+    private final int[] pendingSlots = new int[WINDOW_SIZE];
+    private int pendingCount;
     private final Cart cart = new Cart();
     private final Runnable onClear;
+
+    /** Each is created by the thread that uses it, so that they share no cache line. */
+    private final @Nullable CartRestorer[] restorers = new CartRestorer[Segments.SHARD_COUNT];
 
     /** @param onClear called when a restore starts */
     CartTable(CartStore store, EventTable events, int partitionCount, Runnable onClear) {
@@ -32,6 +34,10 @@ final class CartTable implements RecordTable {
         this.events = events;
         this.partitionCount = partitionCount;
         this.onClear = onClear;
+    }
+
+    long getAllocatedBytes() {
+        return store.getAllocatedBytes() + tombstones.getAllocatedBytes();
     }
 
     void saveCart(Cart changedCart) {
@@ -52,57 +58,57 @@ final class CartTable implements RecordTable {
 
     @Override
     public void writePartition(int partition, BlockSink sink) {
-        Buckets buckets = store.getIdBuckets();
-        int bucketCount = buckets.getBucketCount() / partitionCount;
-        for (int bucket = partition * bucketCount; bucket < (partition + 1) * bucketCount; bucket++) {
-            if (!buckets.hasPage(bucket)) {
-                bucket |= Buckets.PAGE_SIZE - 1;
+        store.cartsById.visitPartition(partition, partitionCount, slot -> {
+            pendingSlots[pendingCount++] = slot;
+            if (pendingCount == WINDOW_SIZE) {
+                writePendingCarts(sink);
             }
-            for (int slot = buckets.getHead(bucket); slot != 0; slot = store.getNextById(slot)) {
-                store.loadCart(slot, cart);
-                writeCart(blocks.startRecord(sink));
-            }
-        }
-        blocks.flushBlock(sink);
+        });
+        writePendingCarts(sink);
+        blocks.flushBlocks(sink);
     }
 
     @Override
     public boolean writeChanges(BlockSink sink) {
         while (!blocks.isFull() && !tombstones.isEmpty()) {
-            long createdAtMs = tombstones.popValue();
-            writeKey(blocks.startRecord(sink), TOMBSTONE, tombstones.popValue(), createdAtMs);
-        }
-        int slot = 0;
-        while (!blocks.isFull() && (slot = marks.pollSlot()) >= 0) {
-            if (store.loadCart(slot, cart)) {
-                writeCart(blocks.startRecord(sink));
+            for (int count = 0; count < WINDOW_SIZE && !tombstones.isEmpty(); count++) {
+                long createdAtMs = tombstones.popValue();
+                long cartId = tombstones.popValue();
+                CartRecords.writeTombstone(startRecord(cartId, sink), cartId, createdAtMs);
             }
         }
-        blocks.flushBlock(sink);
+        int slot = 0;
+        while (!blocks.isFull() && slot >= 0) {
+            while (pendingCount < WINDOW_SIZE && (slot = marks.pollSlot()) >= 0) {
+                pendingSlots[pendingCount++] = slot;
+            }
+            writePendingCarts(sink);
+        }
+        blocks.flushBlocks(sink);
         return slot < 0;
     }
 
-    private static void writeKey(ByteWriter output, int header, long cartId, long createdAtMs) {
-        output.writeByte(header);
-        output.writeVarint(cartId);
-        output.writeUnsigned(createdAtMs, TIME_BYTES);
+    private ByteWriter startRecord(long cartId, BlockSink sink) {
+        return blocks.startRecord(Segments.getShard(CatalogKeys.hashId(cartId)), sink);
     }
 
-    private void writeCart(ByteWriter output) {
-        writeKey(output, cart.state.ordinal() | (cart.isCredited ? IS_CREDITED : 0), cart.cartId, cart.createdAtMs);
-        output.writeVarint(cart.owner);
-        output.writeVarint(cart.version);
-        if (!cart.wasSold()) {
-            output.writeVarint(cart.keepUntilMs - cart.createdAtMs);
+    private void writePendingCarts(BlockSink sink) {
+        int count = pendingCount;
+        pendingCount = 0;
+        CartCells cells = store.cells;
+        for (int index = 0; index < count; index++) {
+            cells.prefetchCell(prefetchList, pendingSlots[index]);
         }
-        if (cart.state == CartState.HELD) {
-            output.writeSignedVarint(cart.deadlineMs - cart.createdAtMs);
+        prefetchList.loadWords();
+        for (int index = 0; index < count; index++) {
+            events.prefetchEventId(prefetchList, PackedItem.getEventSlot(cells.peekFirstItem(pendingSlots[index])));
+            cells.prefetchExtension(prefetchList, pendingSlots[index]);
         }
-        output.writeVarint(cart.itemCount);
-        for (int index = 0; index < cart.itemCount; index++) {
-            long item = cart.items[index];
-            output.writeVarint(events.getItemEvent(item).getId());
-            output.writeUnsigned(cart.wasSold() ? item : item & ~PackedItem.RECLAIMED, ITEM_BYTES);
+        prefetchList.loadWords();
+        for (int index = 0; index < count; index++) {
+            if (cells.loadCart(pendingSlots[index], cart)) {
+                CartRecords.writeCart(startRecord(cart.cartId, sink), cart, events);
+            }
         }
     }
 
@@ -116,42 +122,32 @@ final class CartTable implements RecordTable {
     public void clearRecords() {
         onClear.run();
         discardChanges();
+        finishRestore();
         store.clearCarts();
     }
 
     @Override
     public void restoreBlock(ByteReader block) {
-        while (block.getRemaining() > 0) {
-            int header = block.readByte();
-            long cartId = block.readVarint();
-            long createdAtMs = block.readUnsigned(TIME_BYTES);
-            int slot = store.findFirst(cartId);
-            while (slot != 0 && store.loadCart(slot, cart) && cart.createdAtMs != createdAtMs) {
-                slot = store.findNext(slot, cartId);
-            }
-            if (header != TOMBSTONE) {
-                cart.slot = slot;
-                cart.cartId = cartId;
-                cart.createdAtMs = createdAtMs;
-                readCart(header, block);
-                store.storeCart(cart);
-            } else if (slot != 0) {
-                store.removeCart(cart);
-            }
-        }
+        restoreBlock(0, block);
     }
 
-    private void readCart(int header, ByteReader input) {
-        cart.state = STATES[header & STATE_MASK];
-        cart.isCredited = (header & IS_CREDITED) != 0;
-        cart.owner = input.readVarint();
-        cart.version = input.readVarint();
-        cart.keepUntilMs = cart.createdAtMs + (cart.wasSold() ? 0 : input.readVarint());
-        cart.deadlineMs = cart.state == CartState.HELD ? cart.createdAtMs + input.readSignedVarint() : 0;
-        cart.itemCount = input.readCount();
-        for (int index = 0; index < cart.itemCount; index++) {
-            long eventSlot = events.getOrCreateEvent(input.readVarint()).getSlot();
-            cart.items[index] = eventSlot << PackedItem.EVENT_SHIFT | input.readUnsigned(ITEM_BYTES);
+    @Override
+    public void restoreBlock(int shard, ByteReader block) {
+        CartRestorer restorer = restorers[shard];
+        if (restorer == null) {
+            restorer = new CartRestorer(store, events);
+            restorers[shard] = restorer;
+        }
+        restorer.restoreBlock(block);
+    }
+
+    void finishRestore() {
+        for (int shard = 0; shard < restorers.length; shard++) {
+            CartRestorer restorer = restorers[shard];
+            if (restorer != null) {
+                restorer.freeSlots.moveSlots(store.freeSlots);
+                restorers[shard] = null;
+            }
         }
     }
 }

@@ -8,16 +8,15 @@ import io.seatlog.catalog.CatalogCommand.Extend;
 import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
 import io.seatlog.catalog.CatalogCommand.RetireLimitGroup;
-import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CatalogResult.CartResult;
 import io.seatlog.catalog.CatalogResult.Failure;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.CatalogView;
-import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.ResultCodec;
 import io.seatlog.catalog.state.Event.Field;
+import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.CorruptedStateException;
@@ -26,6 +25,7 @@ import io.seatlog.command.RecordTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A read throws {@link CatalogRestoringException} during a restore.
  */
 public final class Catalog implements IncrementalStateMachine, CatalogView {
+    public static final int PREFETCH_COMMAND_COUNT = PrefetchList.WINDOW_SIZE;
+
     private static final long BYTES_PER_SEAT = 24;
     private static final long UNRESERVED_SEATS = 10_000_000;
 
@@ -50,7 +52,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     private final EventExecutor eventExecutor;
     private final CatalogReader reader;
     private final Prefetcher prefetcher;
-    private final CatalogKeys keys = new CatalogKeys();
+    private final CommandWindow window;
     private Consumer<? super CorruptedStateException> corruptionHandler = _ -> {};
     private boolean isRestoring;
     private long restoreCount;
@@ -71,6 +73,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         eventExecutor.setCapacity(capacitySeats);
         reader = new CatalogReader(tables, occupancy);
         prefetcher = new Prefetcher(tables);
+        window = new CommandWindow(prefetcher);
     }
 
     /** All replicas must call this between the same commands. The hash tables keep their size until the next start. */
@@ -85,8 +88,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public void execute(Command command, long timestampMicros, ByteWriter result) {
-        prefetcher.prefetchCommand(command.getKeyCount());
-        CatalogCommand decoded = decodeCommand(command);
+        CatalogCommand decoded = window.takeCommand(command);
         long timestampMs = clampTime(timestampMicros / 1000);
         ResultCodec.writeResult(
                 result,
@@ -97,21 +99,6 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     private static long clampTime(long timeMs) {
         return Math.clamp(timeMs, 0, CatalogLimits.MAX_TIME_MS);
-    }
-
-    /** Returns null unless the payload is valid, and the command has exactly its keys. */
-    private @Nullable CatalogCommand decodeCommand(Command command) {
-        CatalogCommand decoded;
-        try {
-            decoded = CommandCodec.readPayload(command.readPayload());
-        } catch (IllegalArgumentException _) {
-            return null;
-        }
-        boolean hasKeys = keys.load(decoded).getCount() == command.getKeyCount();
-        for (int index = 0; hasKeys && index < keys.getCount(); index++) {
-            hasKeys = keys.getArray()[index] == command.getKey(index);
-        }
-        return hasKeys ? decoded : null;
     }
 
     /** @param startMs the time from which a TTL counts; see {@link Command#getStartMillis} */
@@ -155,8 +142,14 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     }
 
     @Override
-    public void prefetchKeys(long[] batchKeys, int keyCount) {
-        prefetcher.startBatch(batchKeys, keyCount);
+    public void prefetchCommands(BatchReader commands, int[] commandIndexes) {
+        window.startBatch(commands, commandIndexes);
+    }
+
+    /** Makes the next {@link #replayChange} calls faster. Pass about {@link #PREFETCH_COMMAND_COUNT}, on the executing thread. */
+    public void prefetchCommands(List<? extends CatalogCommand> commands) {
+        commands.forEach(prefetcher::addCommand);
+        prefetcher.prefetchCommands();
     }
 
     @Override
@@ -171,24 +164,12 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public void finishRestore() {
+        tables.carts.finishRestore();
         tables.events.finishRestore();
         eventExecutor.restoreReservations();
         cleaner.restartCleanup();
         limits.clearOwnerTimes();
-        CartStore store = tables.carts.store;
-        var cart = new Cart();
-        for (int slot = 1; slot <= store.getLastSlot(); slot++) {
-            if (store.loadCart(slot, cart)) {
-                occupancy.restoreCart(cart);
-                if (cart.state == CartState.HELD) {
-                    limits.restoreHold(cart);
-                    store.storeCart(cart);
-                }
-                if (cart.state == CartState.RELEASED || cart.hasReclaimedItem()) {
-                    cleaner.scheduleRemoval(cart);
-                }
-            }
-        }
+        IndexRebuilder.rebuildIndexes(tables, occupancy, limits, cleaner);
         synchronized (this) {
             isRestoring = false;
         }
@@ -237,7 +218,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         return new Totals(
                 eventExecutor.getCapacity(),
                 eventExecutor.getReservedSeats(),
-                tables.events.listEvents().size(),
+                tables.events.getEventCount(),
                 tables.carts.store.getCartCount());
     }
 
@@ -278,7 +259,12 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
 
     @Override
     public List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs) {
-        return readState(() -> reader.listCarts(owner, afterCartId, limit, nowMs));
+        var summaries = new TreeMap<Long, CartSummary>();
+        for (long lastCartId = afterCartId; summaries.size() < limit && lastCartId < Long.MAX_VALUE; ) {
+            long startId = lastCartId;
+            lastCartId = readState(() -> reader.collectCarts(owner, startId, nowMs, summaries));
+        }
+        return summaries.values().stream().limit(limit).toList();
     }
 
     /** For exports: returns the IDs of all events, also archived ones, in ascending order. */

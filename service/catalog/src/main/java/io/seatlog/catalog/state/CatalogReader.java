@@ -10,13 +10,15 @@ import io.seatlog.catalog.state.Event.Field;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.SortedMap;
 
 /** Builds the answers of stale reads. It changes nothing, so it subtracts the holds that no command has reclaimed yet. */
 final class CatalogReader {
     private static final long EVEN_BITS = 0x5555555555555555L;
+
+    /** Bounds how long one step of a listing delays execution. */
+    private static final int CARTS_PER_STEP = 128;
 
     private final CatalogTables tables;
     private final Occupancy occupancy;
@@ -54,19 +56,17 @@ final class CatalogReader {
         if (event.getPendingOpeningMs(timeMs) > 0) {
             expiries.validUntilMs = event.getPendingOpeningMs(timeMs);
         }
-        if (event.holds != null) {
-            collectExpiries(event, event.holds, 0, timeMs, expiries);
-        }
+        collectExpiries(event, event.holds, 0, timeMs, expiries);
         return expiries;
     }
 
-    private void collectExpiries(Event event, HoldQueue holds, int index, long timeMs, Expiries expiries) {
-        long deadlineMs = holds.getDeadline(index);
-        if (index >= holds.getSize() || deadlineMs > timeMs) {
+    private void collectExpiries(Event event, long[] holds, int index, long timeMs, Expiries expiries) {
+        long deadlineMs = HoldQueue.getDeadline(holds, index);
+        if (index >= HoldQueue.getSize(holds) || deadlineMs > timeMs) {
             expiries.validUntilMs = Math.min(expiries.validUntilMs, deadlineMs);
             return;
         }
-        if (occupancy.loadHold(event, deadlineMs, holds.getCartSlot(index), cart)
+        if (occupancy.loadHold(event, deadlineMs, HoldQueue.getCartSlot(holds, index), cart)
                 && expiries.cartSlots.add(cart.slot)) {
             for (int itemIndex = 0; itemIndex < cart.itemCount; itemIndex++) {
                 if (PackedItem.getEventSlot(cart.items[itemIndex]) == event.getSlot()) {
@@ -84,22 +84,25 @@ final class CatalogReader {
 
     private static List<SectionSummary> summarizeSections(EventSeats seats, Expiries expiries, int start, int end) {
         EventLayout layout = seats.layout;
-        int[] expiredCounts = new int[layout.getSectionCount()];
-        int[] expiredBlockedCounts = new int[layout.getSectionCount()];
+        int[] expiredCounts = new int[end - start];
+        int[] expiredBlockedCounts = new int[end - start];
         for (long item : expiries.items) {
             int offset = PackedItem.getOffset(item);
             int count = PackedItem.getCount(item);
             int section = layout.findSection(offset);
-            expiredCounts[section] += count;
-            expiredBlockedCounts[section] += layout.isGeneral(section)
+            if (section < start || section >= end) {
+                continue;
+            }
+            expiredCounts[section - start] += count;
+            expiredBlockedCounts[section - start] += layout.isGeneral(section)
                     ? (PackedItem.getPool(item) == 0 ? 0 : count)
                     : seats.countBlockedSeats(offset, count, true);
         }
         List<SectionSummary> summaries = new ArrayList<>();
         for (int section = start; section < end; section++) {
-            int heldCount = seats.getHeldCount(section) - expiredCounts[section];
+            int heldCount = seats.getHeldCount(section) - expiredCounts[section - start];
             int soldCount = seats.getSoldCount(section);
-            int blockedCount = seats.countFreeInChannels(section) + expiredBlockedCounts[section];
+            int blockedCount = seats.countFreeInChannels(section) + expiredBlockedCounts[section - start];
             int freeCount = layout.getCapacity(section) - heldCount - soldCount - blockedCount;
             summaries.add(
                     new SectionSummary(layout.getDefinition(section), freeCount, heldCount, soldCount, blockedCount));
@@ -120,10 +123,11 @@ final class CatalogReader {
         int start = seats.layout.getStart(section);
         int capacity = seats.layout.getCapacity(section);
         int firstWord = start >>> 6;
-        var expiredSeats = new SeatBitmap(seats.layout.getCapacity());
+        long[] expiredSeats = SeatBitmap.createBitmap((start & 63) + capacity);
         for (long item : expiries.items) {
             if (seats.layout.findSection(PackedItem.getOffset(item)) == section) {
-                expiredSeats.changeRange(PackedItem.getOffset(item), PackedItem.getCount(item), true);
+                SeatBitmap.changeRange(
+                        expiredSeats, PackedItem.getOffset(item) - (start & -64), PackedItem.getCount(item), true);
             }
         }
         // Two words of states per word of seats, from the start of the first word.
@@ -131,7 +135,7 @@ final class CatalogReader {
         for (int index = 0; index + 1 < words.length; index += 2) {
             int wordIndex = firstWord + index / 2;
             long mask = SeatBitmap.computeMask(wordIndex, start, start + capacity);
-            long taken = seats.getTakenWord(wordIndex) & ~expiredSeats.getWord(wordIndex);
+            long taken = seats.getTakenWord(wordIndex) & ~SeatBitmap.getWord(expiredSeats, index / 2);
             long sold = seats.getSoldWord(wordIndex);
             long blocked = seats.getBlockedWord(wordIndex) & ~taken;
             long lowBits = ((taken & ~sold) | blocked) & mask;
@@ -147,35 +151,42 @@ final class CatalogReader {
         return states;
     }
 
-    List<CartSummary> listCarts(long owner, long afterCartId, int limit, long nowMs) {
-        var summaries = new TreeMap<Long, CartSummary>();
+    /**
+     * Adds an owner's next carts above {@code afterCartId} to {@code summaries}, by ID. Returns the ID through which none is missing,
+     * which is {@link Long#MAX_VALUE} after the last cart.
+     */
+    long collectCarts(long owner, long afterCartId, long nowMs, SortedMap<Long, CartSummary> summaries) {
         CartStore store = tables.carts.store;
-        for (boolean isHeld : new boolean[] {true, false}) {
-            for (int slot = store.getFirstByOwner(owner, isHeld); slot != 0; slot = store.getNextByOwner(slot)) {
-                store.loadCart(slot, cart);
-                boolean isInPage = summaries.size() < limit || (limit > 0 && cart.cartId < summaries.lastKey());
-                if (cart.owner == owner && cart.cartId > afterCartId && isInPage && !hasExpired(nowMs)) {
-                    addSummary(summaries, limit);
-                }
+        List<Integer> slots = new ArrayList<>();
+        long lastCartId = Long.MAX_VALUE;
+        for (OwnerIndex index : List.of(store.heldByOwner, store.soldByOwner)) {
+            int maxCount = slots.size() + CARTS_PER_STEP;
+            index.visitCarts(owner, afterCartId, slot -> slots.add(slot) && slots.size() < maxCount);
+            if (slots.size() == maxCount) {
+                store.loadCart(slots.getLast(), cart);
+                lastCartId = Math.min(lastCartId, cart.cartId);
             }
         }
-        return List.copyOf(summaries.values());
+        for (int slot : slots) {
+            store.loadCart(slot, cart);
+            if (cart.cartId <= lastCartId && !hasExpired(nowMs)) {
+                addSummary(summaries);
+            }
+        }
+        return lastCartId;
     }
 
     private boolean hasExpired(long nowMs) {
         return cart.getState(nowMs) == CartState.EXPIRED || cart.isCredited || cart.hasReclaimedItem();
     }
 
-    private void addSummary(NavigableMap<Long, CartSummary> summaries, int limit) {
+    private void addSummary(SortedMap<Long, CartSummary> summaries) {
         List<Item> items = CartItems.listItems(tables.events, cart, 0, true);
         if (!items.isEmpty()) {
             List<Long> scannedEvents = CartItems.listScannedEvents(tables.events, cart);
             summaries.put(
                     cart.cartId,
                     new CartSummary(cart.cartId, cart.state, cart.version, cart.deadlineMs, items, scannedEvents));
-        }
-        if (summaries.size() > limit) {
-            summaries.pollLastEntry();
         }
     }
 }

@@ -8,14 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored state of a catalog, sized for its capacity. */
 final class CatalogTables {
-    /** A catalog that is half sold has about one cart per four seats. */
-    private static final int SEATS_PER_BUCKET = 4;
-
-    /** The released carts of a peak on-sale follow the command rate, however small the catalog is. */
-    private static final int MIN_BUCKET_COUNT = 1 << 22;
-
-    private static final int SEATS_PER_PARTITION = 1 << 15;
-    private static final int MAX_PARTITION_COUNT = 1 << 14;
+    private static final int CART_PARTITIONS_PER_EVENT_PARTITION = 16;
 
     final LimitGroups groups = new LimitGroups();
     final EventTable events;
@@ -27,18 +20,10 @@ final class CatalogTables {
     LongConsumer accessListener;
 
     CatalogTables(long capacity, Runnable onRestoreStarted) {
-        int partitionCount = roundUpToPowerOfTwo(capacity / SEATS_PER_PARTITION, 1, MAX_PARTITION_COUNT);
-        int bucketCount = roundUpToPowerOfTwo(
-                capacity / SEATS_PER_BUCKET,
-                capacity < SEATS_PER_PARTITION ? Buckets.PAGE_SIZE : MIN_BUCKET_COUNT,
-                1 << CatalogKeys.ID_HASH_BITS);
-        events = new EventTable(groups, Math.ceilDiv(partitionCount, 16));
-        carts = new CartTable(new CartStore(bucketCount), events, partitionCount, onRestoreStarted);
-        counts = new LimitCounts(groups, Math.ceilDiv(partitionCount, 2));
-    }
-
-    private static int roundUpToPowerOfTwo(long value, int min, int max) {
-        return Integer.highestOneBit(2 * Math.clamp(value, min, max) - 1);
+        TableSizes sizes = TableSizes.computeSizes(capacity);
+        events = new EventTable(groups, Math.ceilDiv(sizes.partitionCount(), CART_PARTITIONS_PER_EVENT_PARTITION));
+        carts = new CartTable(new CartStore(sizes), events, sizes.partitionCount(), onRestoreStarted);
+        counts = new LimitCounts(groups, sizes.segmentCount());
     }
 
     /** The carts come first, since their table reports the start of a restore. */
@@ -47,7 +32,7 @@ final class CatalogTables {
     }
 
     long getAllocatedBytes() {
-        return carts.store.getUsedBytes() + carts.store.getFreeBytes() + counts.getAllocatedBytes();
+        return carts.getAllocatedBytes() + events.getAllocatedBytes() + counts.getAllocatedBytes();
     }
 
     void reportEventAccess(Event event) {

@@ -2,70 +2,103 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.command.CheckValues;
 import io.seatlog.command.CorruptedStateException;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
- * Cells of eight longs in pages, numbered from 1. The leading words of a cell are covered by a check value, which is the
- * low half of the next word. The remaining halves are links, each with a parity bit, so that neighbours can change them.
+ * Cells of one cache line, numbered from 1. The leading words of a cell are covered by a check value, which is the low half of
+ * the next word. The remaining halves are links, each with a parity bit, so that neighbours can change them.
+ *
+ * <p>The caller keeps the free slots. Threads with separate stacks of them may allocate and write cells concurrently.
  */
 final class CellPool {
-    static final int CELL_WORDS = 8;
+    static final int CELL_WORDS = PrefetchList.LINE_WORDS;
+    static final int CELL_BYTES = CELL_WORDS * Long.BYTES;
 
-    private static final int PAGE_SHIFT = 10;
+    /** ZGC aligns a large array to 4 KiB, and its header takes two words. */
+    private static final int PADDING_WORDS = CELL_WORDS - 2;
 
     private final int checkedWordCount;
+    private final int pageShift;
     private long[][] pages = new long[1][];
-    private int lastSlot;
-    private int firstFreeSlot;
-    private int usedCount;
+    private int pageCount;
 
-    CellPool(int checkedWordCount) {
+    /** @param checkedWordCount 6 or 7 */
+    CellPool(int checkedWordCount, int pageShift) {
         this.checkedWordCount = checkedWordCount;
+        this.pageShift = pageShift;
     }
 
+    /** Every slot up to this one is used or free. */
     int getLastSlot() {
-        return lastSlot;
-    }
-
-    int getUsedCount() {
-        return usedCount;
+        return Math.max(0, (pageCount << pageShift) - 1);
     }
 
     long[] getPage(int slot) {
-        return pages[slot >>> PAGE_SHIFT];
+        return pages[slot >>> pageShift];
     }
 
-    static int getOffset(int slot) {
-        return (slot & ((1 << PAGE_SHIFT) - 1)) * CELL_WORDS;
+    int getOffset(int slot) {
+        return PADDING_WORDS + (slot & ((1 << pageShift) - 1)) * CELL_WORDS;
     }
 
-    /** The caller must write the cell's words and then call {@link #sealCell}. */
-    int allocateCell() {
-        usedCount++;
-        int slot = Parity.decodeInt(firstFreeSlot);
-        if (slot != 0) {
-            firstFreeSlot = Parity.encodeInt(getLink(slot, 0));
-            return slot;
+    /** Returns a word without verifying it. */
+    long peekWord(int slot, int word) {
+        return getPage(slot)[getOffset(slot) + word];
+    }
+
+    /** Ignores slot 0, and one that is out of range. */
+    void prefetchCell(PrefetchList list, int slot) {
+        if (slot != 0 && slot >>> pageShift < pageCount) {
+            list.addWord(getPage(slot), getOffset(slot));
         }
-        slot = Math.incrementExact(lastSlot);
-        lastSlot = slot;
-        int pageIndex = slot >>> PAGE_SHIFT;
-        if (pageIndex == pages.length) {
-            pages = Arrays.copyOf(pages, 2 * pageIndex);
+    }
+
+    /** Returns a cell whose links are 0. The caller must write its words and then call {@link #sealCell}. */
+    int allocateCell(LongStack freeSlots) {
+        if (freeSlots.isEmpty()) {
+            addPage(freeSlots);
         }
+        return (int) freeSlots.popValue();
+    }
+
+    /** Allocates outside the monitor, since a new page can take a millisecond. */
+    private void addPage(LongStack freeSlots) {
+        int pageIndex = claimPageIndex();
         if (pages[pageIndex] == null) {
-            pages[pageIndex] = new long[CELL_WORDS << PAGE_SHIFT];
+            setPage(pageIndex, new long[PADDING_WORDS + (CELL_WORDS << pageShift)]);
         }
-        return slot;
+        int firstSlot = pageIndex << pageShift;
+        for (int slot = firstSlot + (1 << pageShift) - 1; slot >= Math.max(1, firstSlot); slot--) {
+            freeCell(slot, freeSlots);
+        }
+    }
+
+    private synchronized int claimPageIndex() {
+        if (pageCount == Integer.MAX_VALUE >>> pageShift) {
+            throw new IllegalStateException("the catalog has no slot after " + getLastSlot());
+        }
+        if (pageCount == pages.length) {
+            long[][] newPages = Arrays.copyOf(pages, 2 * pageCount);
+            VarHandle.storeStoreFence();
+            pages = newPages;
+        }
+        return pageCount++;
+    }
+
+    private synchronized void setPage(int pageIndex, long[] page) {
+        pages[pageIndex] = page;
     }
 
     /** A free cell is zero, with a valid check value. */
-    void freeCell(int slot) {
-        usedCount--;
-        Arrays.fill(getPage(slot), getOffset(slot), getOffset(slot) + CELL_WORDS, 0);
+    void freeCell(int slot, LongStack freeSlots) {
+        long[] page = getPage(slot);
+        int offset = getOffset(slot);
+        for (int word = 0; word < CELL_WORDS; word++) {
+            page[offset + word] = 0;
+        }
         sealCell(slot);
-        setLink(slot, 0, Parity.decodeInt(firstFreeSlot));
-        firstFreeSlot = Parity.encodeInt(slot);
+        freeSlots.pushValue(slot);
     }
 
     void sealCell(int slot) {
@@ -83,17 +116,18 @@ final class CellPool {
         return page;
     }
 
+    /** Two independent chains halve the latency, and the fixed length avoids a loop. */
     private int computeCheck(long[] page, int slot) {
-        long state = CheckValues.startCheck(slot);
-        for (int index = 0; index < checkedWordCount; index++) {
-            state = CheckValues.addWord(state, page[getOffset(slot) + index]);
-        }
-        return CheckValues.finishCheck(state);
+        int offset = getOffset(slot);
+        long first = CheckValues.addWord(CheckValues.startCheck(slot), page[offset]);
+        long second = CheckValues.addWord(checkedWordCount > 6 ? page[offset + 6] : 0, 1);
+        first = CheckValues.addWord(CheckValues.addWord(first, page[offset + 1]), page[offset + 2]);
+        second = CheckValues.addWord(CheckValues.addWord(second, page[offset + 3]), page[offset + 4]);
+        return CheckValues.finishCheck(first + CheckValues.addWord(second, page[offset + 5]));
     }
 
     int getLink(int slot, int link) {
-        long word = getPage(slot)[getOffset(slot) + checkedWordCount + (link + 1) / 2];
-        return Parity.decodeInt((int) (word >>> getLinkShift(link)));
+        return Parity.decodeInt((int) (peekWord(slot, checkedWordCount + (link + 1) / 2) >>> getLinkShift(link)));
     }
 
     void setLink(int slot, int link, int target) {
@@ -105,13 +139,11 @@ final class CellPool {
     }
 
     private static int getLinkShift(int link) {
-        return (link & 1) == 0 ? Integer.SIZE : 0;
+        return (~link & 1) * Integer.SIZE;
     }
 
-    /** Frees all cells, and keeps the pages for the next ones. */
+    /** Invalidates all slots, also the free ones, and keeps the pages for the next cells. */
     void clearCells() {
-        lastSlot = 0;
-        firstFreeSlot = 0;
-        usedCount = 0;
+        pageCount = 0;
     }
 }

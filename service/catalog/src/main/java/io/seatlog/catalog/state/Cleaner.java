@@ -20,6 +20,8 @@ final class Cleaner {
     private final TicketLimits limits;
     private final RemovalQueue queue;
     private final Cart cart = new Cart();
+    private final PrefetchList prefetchList = new PrefetchList();
+    private final int[] slots = new int[PrefetchList.WINDOW_SIZE];
     private long lastWatermarkMs;
     private int sweptSlot;
     private int countPartition;
@@ -51,8 +53,12 @@ final class Cleaner {
         long elapsedMs = Math.clamp(watermarkMs - lastWatermarkMs, 0, MAX_SWEEP_MS);
         // Removing twice as many carts as are queued keeps up with any command rate.
         long removalAllowance = MIN_STEP_CARTS + 2 * queue.takeAddedCount() + Math.min(MAX_STEP_CARTS, 100 * elapsedMs);
-        for (int slot; removalAllowance-- > 0 && (slot = queue.pollSlot(watermarkMs)) != 0; ) {
-            removeIfInvisible(slot, watermarkMs);
+        for (int count; removalAllowance > 0 && (count = queue.pollSlots(watermarkMs, slots)) > 0; ) {
+            removalAllowance -= count;
+            tables.carts.store.prefetchRemovals(prefetchList, slots, count);
+            for (int index = 0; index < count; index++) {
+                removeIfInvisible(slots[index], watermarkMs);
+            }
         }
         int slotCount = tables.carts.store.getLastSlot();
         long sweptCount = Math.min(Math.min(slotCount, MAX_STEP_CARTS), elapsedMs * (1 + slotCount / MAX_SWEEP_MS));

@@ -34,9 +34,8 @@ final class Event {
     @Nullable
     EventSeats seats;
 
-    /** Null while the event has no hold. */
-    @Nullable
-    HoldQueue holds;
+    /** See {@link HoldQueue}. Only {@link EventTable#setHolds} replaces it. */
+    long[] holds = HoldQueue.EMPTY;
 
     /** Affects only the caches of stale reads. */
     long changeCount;
@@ -47,6 +46,11 @@ final class Event {
     Event(long id, int slot) {
         setField(Field.ID, id);
         setField(Field.SLOT, slot);
+    }
+
+    /** Returns a sum of words from the objects that a command reads first, for a prefetch. */
+    long loadHeaders() {
+        return fields[0] + fields[FIELD_COUNT - 1] + holds.length + (seats == null ? 0 : seats.loadHeaders());
     }
 
     long getField(Field field) {

@@ -142,12 +142,12 @@ final class EventExecutor {
             return new Failure(CatalogStatus.LIMIT_MISMATCH);
         }
         if (getReservedSeats() + reservation > getCapacity()
-                || tables.events.listEvents().size() == EventTable.MAX_EVENT_COUNT) {
+                || tables.events.getEventCount() == EventTable.MAX_EVENT_COUNT) {
             return new Failure(CatalogStatus.CATALOG_FULL);
         }
         Parity.addLong(totals, RESERVED, reservation);
         Event event = tables.events.getOrCreateEvent(create.eventId());
-        event.seats = new EventSeats(new EventLayout(create.sections()));
+        tables.events.setLayout(event, create.sections());
         event.setState(create.opensAtMs() != 0 ? EventState.OPEN : create.state(), create.opensAtMs());
         event.setField(Field.MAX_CARTS, maxCarts);
         event.setField(Field.VERSION, 1);
@@ -168,8 +168,8 @@ final class EventExecutor {
         tables.reportCatalogAccess();
         Parity.addLong(totals, RESERVED, -computeReservation(event));
         event.setState(EventState.ARCHIVED, 0);
-        event.seats = null;
-        event.holds = null;
+        tables.events.setLayout(event, null);
+        tables.events.setHolds(event, HoldQueue.EMPTY);
         if (event.getGroupSlot() != 0) {
             tables.groups.addUnarchivedEvents(event.getGroupSlot(), -1);
             cleaner.scheduleCountRemoval();
@@ -229,7 +229,7 @@ final class EventExecutor {
         int offset = seats.layout.getStart(item.section()) + item.firstSeat();
         return sourcePool == 0
                 ? seats.isRangeFree(0, offset, item.count())
-                : seats.getChannels().get(sourcePool - 1).blockedSeats.isRangeSet(offset, item.count());
+                : SeatBitmap.isRangeSet(seats.getChannels().get(sourcePool - 1).blockedSeats, offset, item.count());
     }
 
     private void changeBlock(ChannelCommand command, Event event) {

@@ -20,6 +20,9 @@ final class EventLayout {
 
     private final int[] rowStarts;
 
+    /** A command looks up the same section several times. Only a guess, so any thread may change it. */
+    private int lastSection;
+
     EventLayout(List<Section> definitions) {
         int listedRowCount = definitions.stream()
                 .mapToInt(section -> section.rowLengths().size())
@@ -103,11 +106,25 @@ final class EventLayout {
     }
 
     int findSection(int offset) {
-        int section = 0;
-        for (int count = getSectionCount(); count > 1; count -= count / 2) {
-            section += getStart(section + count / 2) <= offset ? count / 2 : 0;
+        int section = lastSection;
+        if (getStart(section) <= offset && offset < getStart(section + 1)) {
+            return section;
         }
+        section = 0;
+        for (int count = getSectionCount(); count > 1; count -= count / 2) {
+            section += (count / 2) & ((getStart(section + count / 2) - offset - 1) >> 31);
+        }
+        lastSection = section;
         return section;
+    }
+
+    /** Announces the result of the next {@link #findSection}. */
+    void expectSection(int section) {
+        lastSection = section;
+    }
+
+    long countBytes() {
+        return (long) Long.BYTES * sections.length + (long) Integer.BYTES * rowStarts.length;
     }
 
     Section getDefinition(int section) {

@@ -2,9 +2,12 @@ package io.seatlog.catalog.state;
 
 import static io.seatlog.catalog.CatalogLimits.MAX_CART_SEATS;
 
+import io.seatlog.catalog.Item;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,35 +18,82 @@ import org.jspecify.annotations.Nullable;
 final class EventSeats {
     static final int NO_POOL = -1;
 
-    private static final int HELD_COUNT = 0;
-    private static final int SOLD_COUNT = 1;
+    /** A scan of this many seats costs fewer cache misses than {@link RowBounds}. */
+    static final int MAX_SCANNED_SEATS = 2_048;
+
+    private static final int SOLD_SHIFT = 24;
+    private static final int SEATS_PER_LINE = PrefetchList.LINE_WORDS / 2 * Long.SIZE;
+    private static final int OBJECT_BYTES = 200;
 
     final EventLayout layout;
-    private final SeatBitmap takenSeats;
-    private final SeatBitmap soldSeats;
-    private final List<Channel> channels = new ArrayList<>();
 
-    /** The held and the sold count of each section. */
+    /** The held count of each section, and above it the sold count. */
     private final long[] counts;
 
-    /** The union of the channels' seats, or null without a channel. */
-    private @Nullable SeatBitmap blockedSeats;
+    // Each is allocated at its first write; see SeatBitmap.
+    private long[] takenSeats = SeatBitmap.EMPTY;
+    private long[] soldSeats = SeatBitmap.EMPTY;
+    private long[] blockedSeats = SeatBitmap.EMPTY;
 
-    // These two have one element per pool and section.
-    private long[] takenGeneralCounts;
-    private short[] @Nullable [] rowBounds;
+    private List<Channel> channels = List.of();
 
-    EventSeats(EventLayout layout) {
+    /** The trees of large sections, by {@link #getPoolIndex}. */
+    private @Nullable Map<Integer, short[]> rowBounds;
+
+    private final LongAdder totalBytes;
+    private long allocatedBytes;
+
+    /** @param totalBytes receives the size of all that this object allocates */
+    EventSeats(EventLayout layout, LongAdder totalBytes) {
         this.layout = layout;
-        takenSeats = new SeatBitmap(layout.getCapacity());
-        soldSeats = new SeatBitmap(layout.getCapacity());
-        counts = new long[2 * layout.getSectionCount()];
-        takenGeneralCounts = new long[layout.getSectionCount()];
-        rowBounds = new short[layout.getSectionCount()][];
+        this.totalBytes = totalBytes;
+        counts = new long[layout.getSectionCount()];
+        addBytes(OBJECT_BYTES + layout.countBytes() + (long) Long.BYTES * counts.length);
     }
 
-    long prefetchArrays() {
-        return layout.getStart(0) + counts[0] + rowBounds.length + takenSeats.getWord(0) + channels.size();
+    private void addBytes(long byteCount) {
+        allocatedBytes += byteCount;
+        totalBytes.add(byteCount);
+    }
+
+    /** Called when the event drops this object. */
+    void releaseBytes() {
+        addBytes(-allocatedBytes);
+    }
+
+    private long[] createBitmap() {
+        long[] bitmap = SeatBitmap.createBitmap(layout.getCapacity());
+        addBytes((long) Long.BYTES * bitmap.length);
+        return bitmap;
+    }
+
+    /** Returns a sum of the arrays' headers, for a prefetch. */
+    long loadHeaders() {
+        return (long) layout.getSectionCount() + counts.length + takenSeats.length;
+    }
+
+    void prefetchOffset(PrefetchList list, int offset, boolean isSale) {
+        SeatBitmap.prefetchSeat(list, takenSeats, offset);
+        list.addWord(counts, counts.length - 1);
+        if (isSale) {
+            SeatBitmap.prefetchSeat(list, soldSeats, offset);
+        }
+    }
+
+    void prefetchItem(PrefetchList list, int section, int firstSeat, boolean isSale) {
+        if (section >= counts.length) {
+            return;
+        }
+        list.addWord(counts, section);
+        int start = layout.getStart(section);
+        if (firstSeat != Item.NO_SEAT) {
+            prefetchOffset(list, start + firstSeat, isSale);
+        } else if (layout.getCapacity(section) <= MAX_SCANNED_SEATS) {
+            int end = layout.getStart(section + 1);
+            for (int offset = start; offset < end; offset += SEATS_PER_LINE) {
+                SeatBitmap.prefetchSeat(list, takenSeats, offset);
+            }
+        }
     }
 
     List<Channel> getChannels() {
@@ -64,18 +114,16 @@ final class EventSeats {
 
     /** Adds a channel with the seats that it has already, and returns its pool. */
     int addChannel(Channel channel) {
-        SeatBitmap union = blockedSeats != null ? blockedSeats : new SeatBitmap(layout.getCapacity());
-        blockedSeats = union;
-        for (int wordIndex = 0; wordIndex < union.getWordCount(); wordIndex++) {
-            long word = channel.blockedSeats.getWord(wordIndex);
-            if (word != 0) {
-                union.setWord(wordIndex, union.getWord(wordIndex) | word);
-            }
+        if (channels.isEmpty()) {
+            channels = new ArrayList<>();
+            blockedSeats = createBitmap();
+        }
+        for (int wordIndex = 0; wordIndex < SeatBitmap.getWordCount(blockedSeats); wordIndex++) {
+            long word = getBlockedWord(wordIndex) | SeatBitmap.getWord(channel.blockedSeats, wordIndex);
+            SeatBitmap.setWord(blockedSeats, wordIndex, word);
         }
         channels.add(channel);
-        int elementCount = (channels.size() + 1) * layout.getSectionCount();
-        takenGeneralCounts = Arrays.copyOf(takenGeneralCounts, elementCount);
-        rowBounds = Arrays.copyOf(rowBounds, elementCount);
+        addBytes(channel.countBytes());
         return channels.size();
     }
 
@@ -84,36 +132,50 @@ final class EventSeats {
         Channel channel = channels.get(pool - 1);
         if (layout.isGeneral(section)) {
             Parity.addLong(channel.quotas, section, isBlocked ? count : -count);
-        } else if (blockedSeats != null) {
-            channel.blockedSeats.changeRange(offset, count, isBlocked);
-            blockedSeats.changeRange(offset, count, isBlocked);
+        } else {
+            SeatBitmap.changeRange(channel.blockedSeats, offset, count, isBlocked);
+            SeatBitmap.changeRange(blockedSeats, offset, count, isBlocked);
             raiseBounds(section, offset, count);
         }
     }
 
     int getHeldCount(int section) {
-        return (int) Parity.getLong(counts, 2 * section + HELD_COUNT);
+        return (int) Parity.getLong(counts, section) & ((1 << SOLD_SHIFT) - 1);
     }
 
     int getSoldCount(int section) {
-        return (int) Parity.getLong(counts, 2 * section + SOLD_COUNT);
+        return (int) (Parity.getLong(counts, section) >>> SOLD_SHIFT);
+    }
+
+    private void addCounts(int section, int heldDifference, int soldDifference) {
+        int heldCount = getHeldCount(section) + heldDifference;
+        int soldCount = getSoldCount(section) + soldDifference;
+        if ((heldCount | soldCount) < 0) {
+            throw new IllegalStateException(
+                    "section " + section + " would have " + heldCount + " held and " + soldCount + " sold seats");
+        }
+        Parity.setLong(counts, section, (long) soldCount << SOLD_SHIFT | heldCount);
     }
 
     int countFreeGeneral(int pool, int section) {
-        long quota = pool == 0 ? layout.getCapacity(section) : Parity.getLong(channels.get(pool - 1).quotas, section);
-        for (int index = 0; pool == 0 && index < channels.size(); index++) {
-            quota -= Parity.getLong(channels.get(index).quotas, section);
-        }
-        return (int) (quota - Parity.getLong(takenGeneralCounts, getPoolIndex(pool, section)));
+        return pool != 0
+                ? channels.get(pool - 1).countFreeGeneral(section)
+                : layout.getCapacity(section)
+                        - getHeldCount(section)
+                        - getSoldCount(section)
+                        - countFreeInChannels(section);
     }
 
     int countFreeInChannels(int section) {
+        if (blockedSeats == SeatBitmap.EMPTY) {
+            return 0;
+        }
         if (!layout.isGeneral(section)) {
             return countBlockedSeats(layout.getStart(section), layout.getCapacity(section), false);
         }
         int count = 0;
-        for (int pool = 1; pool <= channels.size(); pool++) {
-            count += countFreeGeneral(pool, section);
+        for (Channel channel : channels) {
+            count += channel.countFreeGeneral(section);
         }
         return count;
     }
@@ -121,10 +183,10 @@ final class EventSeats {
     /** Counts the channels' seats in a range that are taken, or that are not. */
     int countBlockedSeats(int offset, int count, boolean isTaken) {
         int blockedCount = 0;
-        for (int index = offset >>> 6; blockedSeats != null && index <= (offset + count - 1) >>> 6; index++) {
-            long candidates = isTaken ? takenSeats.getWord(index) : ~takenSeats.getWord(index);
+        for (int index = offset >>> 6; index <= (offset + count - 1) >>> 6; index++) {
+            long candidates = isTaken ? getTakenWord(index) : ~getTakenWord(index);
             blockedCount += Long.bitCount(
-                    blockedSeats.getWord(index) & candidates & SeatBitmap.computeMask(index, offset, offset + count));
+                    getBlockedWord(index) & candidates & SeatBitmap.computeMask(index, offset, offset + count));
         }
         return blockedCount;
     }
@@ -134,29 +196,29 @@ final class EventSeats {
     }
 
     long getTakenWord(int wordIndex) {
-        return takenSeats.getWord(wordIndex);
+        return SeatBitmap.getWord(takenSeats, wordIndex);
     }
 
     long getSoldWord(int wordIndex) {
-        return soldSeats.getWord(wordIndex);
+        return SeatBitmap.getWord(soldSeats, wordIndex);
     }
 
     long getBlockedWord(int wordIndex) {
-        return blockedSeats == null ? 0 : blockedSeats.getWord(wordIndex);
+        return SeatBitmap.getWord(blockedSeats, wordIndex);
     }
 
-    private long getFreeWord(int pool, int wordIndex) {
-        long poolWord = pool == 0
-                ? ~getBlockedWord(wordIndex)
-                : channels.get(pool - 1).blockedSeats.getWord(wordIndex);
-        return poolWord & ~takenSeats.getWord(wordIndex);
+    /** Returns the seats that are taken or in another pool. */
+    private long getUnavailableWord(int pool, int wordIndex) {
+        long otherPools = pool == 0
+                ? getBlockedWord(wordIndex)
+                : ~SeatBitmap.getWord(channels.get(pool - 1).blockedSeats, wordIndex);
+        return otherPools | getTakenWord(wordIndex);
     }
 
-    /** Returns the first offset from {@code start} that is free in the pool, or that is not; {@code end} if there is none. */
-    private int findOffset(int pool, int start, int end, boolean isFree) {
+    /** Returns the first unavailable offset from {@code start}, or {@code end}. */
+    private int findRunEnd(int pool, int start, int end) {
         for (int offset = start; offset < end; offset = (offset | 63) + 1) {
-            long word = getFreeWord(pool, offset >>> 6);
-            long matches = (isFree ? word : ~word) >>> offset;
+            long matches = getUnavailableWord(pool, offset >>> 6) >>> offset;
             if (matches != 0) {
                 return Math.min(end, offset + Long.numberOfTrailingZeros(matches));
             }
@@ -164,28 +226,65 @@ final class EventSeats {
         return end;
     }
 
+    /** Returns the first offset from {@code start} with {@code count} free seats or free seats to the end of its word, or {@code end}. */
+    private int findRunStart(int pool, int start, int end, int count) {
+        for (int offset = start; offset < end; offset = (offset | 63) + 1) {
+            long unavailable = getUnavailableWord(pool, offset >>> 6);
+            if (unavailable != -1L) {
+                // Checks up to 4 seats without a branch; the caller checks the others.
+                unavailable |= unavailable >>> Math.min(1, count - 1);
+                unavailable |= unavailable >>> Math.clamp(count - 2, 0, 2);
+                long matches = ~unavailable >>> offset;
+                if (matches != 0) {
+                    return Math.min(end, offset + Long.numberOfTrailingZeros(matches));
+                }
+            }
+        }
+        return end;
+    }
+
     boolean isRangeFree(int pool, int offset, int count) {
-        return findOffset(pool, offset, offset + count, false) == offset + count;
+        return findRunEnd(pool, offset, offset + count) == offset + count;
     }
 
     /** Returns the offset of the lowest {@code count} adjacent free seats within one row, or -1. */
     int findBestRun(int pool, int section, int count) {
-        short[] tree = rowBounds[getPoolIndex(pool, section)];
-        if (tree == null) {
-            tree = RowBounds.createTree(layout.getRowCount(section));
-            rowBounds[getPoolIndex(pool, section)] = tree;
+        int start = layout.getStart(section);
+        int end = layout.getStart(section + 1);
+        if (end - start > MAX_SCANNED_SEATS) {
+            return findRunByBounds(pool, section, count);
         }
+        while ((start = findRunStart(pool, start, end, count)) < end) {
+            int rowEnd = layout.getRowStart(section, layout.findRow(section, start) + 1);
+            int runEnd = findRunEnd(pool, start, Math.min(rowEnd, start + count));
+            if (runEnd - start == count) {
+                return start;
+            }
+            start = runEnd;
+        }
+        return -1;
+    }
+
+    private int findRunByBounds(int pool, int section, int count) {
+        if (rowBounds == null) {
+            rowBounds = new HashMap<>();
+        }
+        short[] tree = rowBounds.computeIfAbsent(getPoolIndex(pool, section), _ -> {
+            short[] newTree = RowBounds.createTree(layout.getRowCount(section));
+            addBytes(OBJECT_BYTES + (long) Short.BYTES * newTree.length);
+            return newTree;
+        });
         for (int row = RowBounds.findRow(tree, count); row >= 0; row = RowBounds.findRow(tree, count)) {
             int rowEnd = layout.getRowStart(section, row + 1);
             int longestRun = 0;
-            int start = findOffset(pool, layout.getRowStart(section, row), rowEnd, true);
+            int start = findRunStart(pool, layout.getRowStart(section, row), rowEnd, 1);
             while (start < rowEnd) {
-                int end = findOffset(pool, start, Math.min(rowEnd, start + count), false);
+                int end = findRunEnd(pool, start, Math.min(rowEnd, start + count));
                 if (end - start == count) {
                     return start;
                 }
                 longestRun = Math.max(longestRun, end - start);
-                start = findOffset(pool, end, rowEnd, true);
+                start = findRunStart(pool, end, rowEnd, 1);
             }
             RowBounds.setBound(tree, row, longestRun);
         }
@@ -205,22 +304,34 @@ final class EventSeats {
         int count = PackedItem.getCount(item);
         int section = layout.findSection(offset);
         int difference = isTaken ? count : -count;
-        Parity.addLong(counts, 2 * section + (isSold ? SOLD_COUNT : HELD_COUNT), difference);
+        addCounts(section, isSold ? 0 : difference, isSold ? difference : 0);
         if (layout.isGeneral(section)) {
             int pool = PackedItem.getPool(item);
-            Parity.addLong(takenGeneralCounts, getPoolIndex(pool, section), difference);
+            if (pool != 0) {
+                Parity.addLong(channels.get(pool - 1).takenCounts, section, difference);
+            }
             if (isTaken && countFreeGeneral(pool, section) < 0) {
                 throw new IllegalStateException("section " + section + " is oversold in pool " + pool);
             }
             return;
         }
-        takenSeats.changeRange(offset, count, isTaken);
+        if (takenSeats == SeatBitmap.EMPTY) {
+            takenSeats = createBitmap();
+        }
+        SeatBitmap.changeRange(takenSeats, offset, count, isTaken);
         if (isSold) {
-            soldSeats.changeRange(offset, count, isTaken);
+            changeSoldSeats(offset, count, isTaken);
         }
         if (!isTaken) {
             raiseBounds(section, offset, count);
         }
+    }
+
+    private void changeSoldSeats(int offset, int count, boolean isSold) {
+        if (soldSeats == SeatBitmap.EMPTY) {
+            soldSeats = createBitmap();
+        }
+        SeatBitmap.changeRange(soldSeats, offset, count, isSold);
     }
 
     /** Turns a held item into a sold one. */
@@ -228,16 +339,15 @@ final class EventSeats {
         int offset = PackedItem.getOffset(item);
         int count = PackedItem.getCount(item);
         int section = layout.findSection(offset);
-        Parity.addLong(counts, 2 * section + HELD_COUNT, -count);
-        Parity.addLong(counts, 2 * section + SOLD_COUNT, count);
+        addCounts(section, -count, count);
         if (!layout.isGeneral(section)) {
-            soldSeats.changeRange(offset, count, true);
+            changeSoldSeats(offset, count, true);
         }
     }
 
     private void raiseBounds(int section, int offset, int count) {
-        for (int pool = 0; pool <= channels.size(); pool++) {
-            short[] tree = rowBounds[getPoolIndex(pool, section)];
+        for (int pool = 0; rowBounds != null && pool <= channels.size(); pool++) {
+            short[] tree = rowBounds.get(getPoolIndex(pool, section));
             if (tree != null) {
                 int row = layout.findRow(section, offset);
                 do {

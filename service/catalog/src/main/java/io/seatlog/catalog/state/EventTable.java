@@ -4,17 +4,21 @@ import io.seatlog.catalog.CatalogCommand.CreateEvent;
 import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.EventState;
+import io.seatlog.catalog.Section;
 import io.seatlog.catalog.state.Event.Field;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.RecordTable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,19 +34,28 @@ final class EventTable implements RecordTable {
     private static final int LAYOUT = 2;
     private static final int CHANNEL = 3;
     private static final int CHANNEL_PAGE = 4;
+    private static final int PAGE_WORDS = 64;
+
+    /** What remains of an archived event, with its share of the indexes and a limit group. */
+    private static final long BYTES_PER_EVENT = 400;
 
     private final LimitGroups groups;
-    private final List<Event> events = new ArrayList<>();
+    private final LongAdder allocatedBytes = new LongAdder();
     private final List<List<Event>> partitions = new ArrayList<>();
     private final SlotMarks statusMarks = new SlotMarks();
     private final SlotMarks definitionMarks = new SlotMarks();
-    private final BlockWriter blocks = new BlockWriter();
+    private final BlockWriter blocks = new BlockWriter(1);
     private final ByteWriter payload = new ByteWriter(64);
 
     /** During a restore: the channels of each event ID, by pool. */
     private final Map<Long, SortedMap<Integer, Channel>> restoredChannels = new HashMap<>();
 
     private IdIndex slots = new IdIndex();
+
+    // By slot, from 1.
+    private Event[] events = new Event[2];
+    private long[] eventIds = new long[2];
+    private int eventCount;
 
     EventTable(LimitGroups groups, int partitionCount) {
         this.groups = groups;
@@ -52,7 +65,20 @@ final class EventTable implements RecordTable {
     }
 
     List<Event> listEvents() {
-        return events;
+        return Arrays.asList(events).subList(1, eventCount + 1);
+    }
+
+    int getEventCount() {
+        return eventCount;
+    }
+
+    long getAllocatedBytes() {
+        return BYTES_PER_EVENT * eventCount + allocatedBytes.sum();
+    }
+
+    /** Returns an event's slot, or 0. */
+    int findSlot(long eventId) {
+        return slots.findSlot(eventId);
     }
 
     @Nullable
@@ -61,23 +87,66 @@ final class EventTable implements RecordTable {
         return slot == 0 ? null : getEvent(slot);
     }
 
+    boolean hasSlot(int slot) {
+        return slot > 0 && slot <= eventCount;
+    }
+
     Event getEvent(int slot) {
-        return events.get(slot - 1);
+        return events[slot];
+    }
+
+    /** Does not load the event. */
+    long getEventId(int slot) {
+        return Parity.getLong(eventIds, slot);
     }
 
     Event getItemEvent(long item) {
         return getEvent(PackedItem.getEventSlot(item));
     }
 
-    Event getOrCreateEvent(long eventId) {
+    /** The threads of a restore may call this concurrently. */
+    int getOrCreateSlot(long eventId) {
+        int slot = slots.findSlot(eventId);
+        return slot != 0 ? slot : getOrCreateEvent(eventId).getSlot();
+    }
+
+    synchronized Event getOrCreateEvent(long eventId) {
         Event event = findEvent(eventId);
         if (event == null) {
-            event = new Event(eventId, events.size() + 1);
-            events.add(event);
-            slots.addSlot(eventId, event.getSlot());
+            event = new Event(eventId, ++eventCount);
+            if (eventCount == events.length) {
+                events = Arrays.copyOf(events, 2 * eventCount);
+                eventIds = Arrays.copyOf(eventIds, 2 * eventCount);
+            }
+            events[eventCount] = event;
+            Parity.setLong(eventIds, eventCount, eventId);
+            slots.addSlot(eventId, eventCount);
             partitions.get(CatalogKeys.hashId(eventId) % partitions.size()).add(event);
         }
         return event;
+    }
+
+    /** Gives the event a layout in which all seats are free, or none. */
+    void setLayout(Event event, @Nullable List<Section> sections) {
+        if (event.seats != null) {
+            event.seats.releaseBytes();
+        }
+        event.seats = sections == null ? null : new EventSeats(new EventLayout(sections), allocatedBytes);
+    }
+
+    void setHolds(Event event, long[] holds) {
+        if (holds != event.holds) {
+            allocatedBytes.add((long) Long.BYTES * (holds.length - event.holds.length));
+            event.holds = holds;
+        }
+    }
+
+    void prefetchSlot(PrefetchList list, long eventId) {
+        slots.prefetchEntry(list, eventId);
+    }
+
+    void prefetchEventId(PrefetchList list, int slot) {
+        list.addWord(eventIds, slot);
     }
 
     void markStatus(Event event) {
@@ -99,7 +168,7 @@ final class EventTable implements RecordTable {
             writeStatus(event, sink);
             writeDefinition(event, sink);
         }
-        blocks.flushBlock(sink);
+        blocks.flushBlocks(sink);
     }
 
     @Override
@@ -111,12 +180,12 @@ final class EventTable implements RecordTable {
         while (!blocks.isFull() && (slot = statusMarks.pollSlot()) >= 0) {
             writeStatus(getEvent(slot), sink);
         }
-        blocks.flushBlock(sink);
+        blocks.flushBlocks(sink);
         return slot < 0;
     }
 
     private ByteWriter startRecord(int type, Event event, BlockSink sink) {
-        ByteWriter output = blocks.startRecord(sink);
+        ByteWriter output = blocks.startRecord(0, sink);
         output.writeByte(type);
         output.writeVarint(event.getId());
         return output;
@@ -159,21 +228,22 @@ final class EventTable implements RecordTable {
         for (int section = 0; section < channel.quotas.length; section++) {
             output.writeVarint(Parity.getLong(channel.quotas, section));
         }
-        SeatBitmap bitmap = channel.blockedSeats;
-        for (int start = 0; start < bitmap.getWordCount(); start += SeatBitmap.PAGE_WORDS) {
-            if (bitmap.hasPage(start)) {
+        long[] bitmap = channel.blockedSeats;
+        for (int start = 0; start < SeatBitmap.getWordCount(bitmap); start += PAGE_WORDS) {
+            if (IntStream.range(start, getPageEnd(bitmap, start))
+                    .anyMatch(index -> SeatBitmap.getWord(bitmap, index) != 0)) {
                 output = startRecord(CHANNEL_PAGE, event, sink);
                 output.writeByte(pool);
                 output.writeVarint(start);
                 for (int index = start; index < getPageEnd(bitmap, start); index++) {
-                    output.writeVarint(bitmap.getWord(index));
+                    output.writeVarint(SeatBitmap.getWord(bitmap, index));
                 }
             }
         }
     }
 
-    private static int getPageEnd(SeatBitmap bitmap, int start) {
-        return Math.min(bitmap.getWordCount(), start + SeatBitmap.PAGE_WORDS);
+    private static int getPageEnd(long[] bitmap, int start) {
+        return Math.min(SeatBitmap.getWordCount(bitmap), start + PAGE_WORDS);
     }
 
     @Override
@@ -185,7 +255,10 @@ final class EventTable implements RecordTable {
     @Override
     public void clearRecords() {
         discardChanges();
-        events.clear();
+        events = new Event[2];
+        eventIds = new long[2];
+        eventCount = 0;
+        allocatedBytes.reset();
         partitions.forEach(List::clear);
         restoredChannels.clear();
         slots = new IdIndex();
@@ -211,7 +284,7 @@ final class EventTable implements RecordTable {
                     event.setField(Field.MAX_CARTS, block.readVarint());
                     var create =
                             (CreateEvent) CommandCodec.readPayload(ByteReader.wrap(block.readBytes(block.readCount())));
-                    event.seats = new EventSeats(new EventLayout(create.sections()));
+                    setLayout(event, create.sections());
                 }
                 case CHANNEL -> restoreChannel(event, block);
                 case CHANNEL_PAGE -> restoreChannelPage(event, block);
@@ -228,8 +301,9 @@ final class EventTable implements RecordTable {
     private void restoreChannel(Event event, ByteReader block) {
         int pool = block.readByte();
         var name = new String(block.readBytes(block.readByte()), StandardCharsets.US_ASCII);
-        Channel channel =
-                getRestoredChannels(event).computeIfAbsent(pool, _ -> new Channel(name, event.getSeats().layout));
+        // Only the pages with a blocked seat follow.
+        var channel = new Channel(name, event.getSeats().layout);
+        getRestoredChannels(event).put(pool, channel);
         for (int section = 0; section < channel.quotas.length; section++) {
             Parity.setLong(channel.quotas, section, block.readVarint());
         }
@@ -242,18 +316,18 @@ final class EventTable implements RecordTable {
         }
         int start = (int) block.readVarint();
         for (int index = start; index < getPageEnd(channel.blockedSeats, start); index++) {
-            channel.blockedSeats.setWord(index, block.readVarint());
+            SeatBitmap.setWord(channel.blockedSeats, index, block.readVarint());
         }
     }
 
     /** Completes each event, with all its seats free. */
     void finishRestore() {
-        for (Event event : events) {
+        for (Event event : listEvents()) {
             if (event.getField(Field.VERSION) == 0) {
                 throw new IllegalArgumentException("event " + event.getId() + " has no status record");
             }
             if (event.getState(0) == EventState.ARCHIVED) {
-                event.seats = null;
+                setLayout(event, null);
                 continue;
             }
             SortedMap<Integer, Channel> channels = restoredChannels.get(event.getId());

@@ -3,76 +3,87 @@ package io.seatlog.catalog.state;
 import java.util.Arrays;
 
 /**
- * The deadlines of one event's holds, as a binary min-heap of (deadline, cart slot). An entry stays when its hold ends or
- * is extended, so each must be compared with its cart.
+ * The deadlines of one event's holds, as a binary min-heap of (deadline, cart slot) in a bare array whose first word is its size.
+ * An entry stays when its hold ends or is extended, so each must be compared with its cart.
  */
 final class HoldQueue {
-    interface EntryFilter {
-        boolean isCurrent(long deadlineMs, int cartSlot);
-    }
+    static final long[] EMPTY = {};
 
-    private long[] words = new long[2 * 4];
-    private int size;
+    /** An event keeps a queue of this length while it has no hold. */
+    static final int MIN_LENGTH = 1 + 2 * 4;
 
-    int getSize() {
-        return size;
+    private HoldQueue() {}
+
+    static int getSize(long[] queue) {
+        return queue.length == 0 ? 0 : (int) Parity.getLong(queue, 0);
     }
 
     /** The children of {@code index} are {@code 2 * index + 1} and the next one. Beyond the last entry, returns the maximum. */
-    long getDeadline(int index) {
-        return index < size ? Parity.getLong(words, 2 * index) : Long.MAX_VALUE;
+    static long getDeadline(long[] queue, int index) {
+        return index < getSize(queue) ? Parity.getLong(queue, 1 + 2 * index) : Long.MAX_VALUE;
     }
 
-    int getCartSlot(int index) {
-        return (int) Parity.getLong(words, 2 * index + 1);
+    static int getCartSlot(long[] queue, int index) {
+        return (int) Parity.getLong(queue, 2 + 2 * index);
     }
 
-    void addEntry(long deadlineMs, int cartSlot) {
-        if (2 * size == words.length) {
-            words = Arrays.copyOf(words, 4 * size);
+    /** Returns a queue with the same entries and a capacity for one more. */
+    static long[] ensureCapacity(long[] queue) {
+        return 1 + 2 * getSize(queue) < queue.length
+                ? queue
+                : Arrays.copyOf(queue, Math.max(MIN_LENGTH, 2 * queue.length - 1));
+    }
+
+    static void addEntry(long[] queue, long deadlineMs, int cartSlot) {
+        int index = getSize(queue);
+        Parity.setLong(queue, 0, index + 1);
+        insertEntry(queue, index, deadlineMs, cartSlot);
+    }
+
+    /** Adds an entry to the heap of the first {@code size} entries, and changes neither later ones nor the stored size. */
+    static void insertEntry(long[] queue, int size, long deadlineMs, int cartSlot) {
+        int index = size;
+        for (; index > 0 && Parity.getLong(queue, 1 + 2 * ((index - 1) / 2)) > deadlineMs; index = (index - 1) / 2) {
+            moveEntry(queue, (index - 1) / 2, index);
         }
-        int index = size++;
-        for (; index > 0 && getDeadline((index - 1) / 2) > deadlineMs; index = (index - 1) / 2) {
-            moveEntry((index - 1) / 2, index);
-        }
-        setEntry(index, deadlineMs, cartSlot);
+        setEntry(queue, index, deadlineMs, cartSlot);
     }
 
-    void removeFirst() {
-        long deadlineMs = getDeadline(size - 1);
-        int cartSlot = getCartSlot(--size);
+    static void truncateEntries(long[] queue, int size) {
+        Parity.setLong(queue, 0, size);
+    }
+
+    static void removeFirst(long[] queue) {
+        int size = getSize(queue) - 1;
+        long deadlineMs = getDeadline(queue, size);
+        int cartSlot = getCartSlot(queue, size);
+        truncateEntries(queue, size);
         int index = 0;
         while (true) {
-            int child = 2 * index + (getDeadline(2 * index + 2) < getDeadline(2 * index + 1) ? 2 : 1);
-            if (getDeadline(child) >= deadlineMs) {
+            int child = 2 * index + (getDeadline(queue, 2 * index + 2) < getDeadline(queue, 2 * index + 1) ? 2 : 1);
+            if (getDeadline(queue, child) >= deadlineMs) {
                 break;
             }
-            moveEntry(child, index);
+            moveEntry(queue, child, index);
             index = child;
         }
-        setEntry(index, deadlineMs, cartSlot);
+        setEntry(queue, index, deadlineMs, cartSlot);
     }
 
-    void retainEntries(EntryFilter filter) {
-        int oldSize = size;
-        size = 0;
-        // The new heap never grows beyond the entry that is being read.
-        for (int index = 0; index < oldSize; index++) {
-            long deadlineMs = Parity.getLong(words, 2 * index);
-            int cartSlot = getCartSlot(index);
-            if (filter.isCurrent(deadlineMs, cartSlot)) {
-                addEntry(deadlineMs, cartSlot);
-            }
-        }
+    /** Prefetches the next entry and its parent. */
+    static void prefetchTail(PrefetchList list, long[] queue) {
+        int size = getSize(queue);
+        list.addWord(queue, 2 + 2 * size);
+        list.addWord(queue, size);
     }
 
-    private void moveEntry(int source, int target) {
-        words[2 * target] = words[2 * source];
-        words[2 * target + 1] = words[2 * source + 1];
+    private static void moveEntry(long[] queue, int source, int target) {
+        queue[1 + 2 * target] = queue[1 + 2 * source];
+        queue[2 + 2 * target] = queue[2 + 2 * source];
     }
 
-    private void setEntry(int index, long deadlineMs, int cartSlot) {
-        Parity.setLong(words, 2 * index, deadlineMs);
-        Parity.setLong(words, 2 * index + 1, cartSlot);
+    private static void setEntry(long[] queue, int index, long deadlineMs, int cartSlot) {
+        Parity.setLong(queue, 1 + 2 * index, deadlineMs);
+        Parity.setLong(queue, 2 + 2 * index, cartSlot);
     }
 }

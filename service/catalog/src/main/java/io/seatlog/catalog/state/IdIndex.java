@@ -2,7 +2,10 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CatalogKeys;
 
-/** A map from positive IDs to positive slots, with parity bits and without removal. */
+/**
+ * A map from positive IDs to positive slots, with parity bits and without removal. While one thread adds, a lookup by another may
+ * miss an entry, but returns no wrong slot.
+ */
 final class IdIndex {
     /** Pairs of an ID and its slot. */
     private long[] entries = new long[2 * 16];
@@ -11,7 +14,14 @@ final class IdIndex {
 
     /** Returns the slot of {@code id}, or 0. */
     int findSlot(long id) {
-        return (int) Parity.getLong(entries, findPosition(id) + 1);
+        long[] table = entries;
+        int position = findPosition(table, id);
+        return Parity.getLong(table, position) == id ? (int) Parity.getLong(table, position + 1) : 0;
+    }
+
+    void prefetchEntry(PrefetchList list, long id) {
+        long[] table = entries;
+        list.addWord(table, computeHome(table, id));
     }
 
     void addSlot(long id, int slot) {
@@ -28,15 +38,18 @@ final class IdIndex {
     }
 
     private void putEntry(long id, long slot) {
-        int position = findPosition(id);
+        int position = findPosition(entries, id);
         Parity.setLong(entries, position, id);
         Parity.setLong(entries, position + 1, slot);
     }
 
-    private int findPosition(long id) {
-        int mask = entries.length - 1;
-        for (int position = (2 * CatalogKeys.hashId(id)) & mask; ; position = (position + 2) & mask) {
-            long storedId = Parity.getLong(entries, position);
+    private static int computeHome(long[] table, long id) {
+        return (2 * CatalogKeys.hashId(id)) & (table.length - 1);
+    }
+
+    private static int findPosition(long[] table, long id) {
+        for (int position = computeHome(table, id); ; position = (position + 2) & (table.length - 1)) {
+            long storedId = Parity.getLong(table, position);
             if (storedId == id || storedId == 0) {
                 return position;
             }

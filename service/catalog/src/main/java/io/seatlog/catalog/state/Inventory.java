@@ -3,6 +3,7 @@ package io.seatlog.catalog.state;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.ResultCodec;
+import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
@@ -91,9 +92,9 @@ public final class Inventory implements IncrementalStateMachine {
     }
 
     @Override
-    public void prefetchKeys(long[] keys, int keyCount) {
-        seats.prefetchKeys(keys, keyCount);
-        catalog.prefetchKeys(keys, keyCount);
+    public void prefetchCommands(BatchReader commands, int[] commandIndexes) {
+        seats.prefetchCommands(commands, commandIndexes);
+        catalog.prefetchCommands(commands, commandIndexes);
     }
 
     /** Makes every hold expire {@code millis} earlier. Only for a copy that is outside any cluster. */

@@ -5,12 +5,13 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.RecordTable;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The held and the bought seats of each (owner, limit group), under the owner's key. A record has the bought seats, since
  * they outlive transfers and archiving; the held ones follow from the carts.
  *
- * <p>Each partition is a hash table with linear probing. An entry is two words with parity bits: the owner, and then the
+ * <p>Each partition is one of the {@link Segments}, and starts with its size. An entry is two words with parity bits: the owner, and then the
  * group's slot, both counts and a change mark.
  */
 final class LimitCounts implements RecordTable {
@@ -18,29 +19,27 @@ final class LimitCounts implements RecordTable {
     private static final int COUNT_MASK = (1 << COUNT_BITS) - 1;
     private static final long MARK = 1L << (2 * COUNT_BITS);
     private static final int GROUP_SHIFT = 2 * COUNT_BITS + 1;
-    private static final long[] EMPTY_SEGMENT = new long[2];
+    private static final int HEADER_WORDS = 2;
+    private static final int MIN_CAPACITY = 4;
 
     private final LimitGroups groups;
     private final long[][] segments;
 
-    /** With parity bits, since a probe of a full segment would not end. */
-    private final long[] sizes;
-
     /** The owner and the group's slot of each marked entry. */
     private final LongStack changedKeys = new LongStack();
 
-    private final BlockWriter blocks = new BlockWriter();
-    private long allocatedBytes;
+    private final BlockWriter blocks = new BlockWriter(Segments.SHARD_COUNT);
+    private final LongAdder allocatedBytes = new LongAdder();
 
+    /** @param partitionCount a power of two */
     LimitCounts(LimitGroups groups, int partitionCount) {
         this.groups = groups;
         segments = new long[partitionCount][];
-        sizes = new long[partitionCount];
-        Arrays.fill(segments, EMPTY_SEGMENT);
+        clearRecords();
     }
 
     long getAllocatedBytes() {
-        return allocatedBytes;
+        return allocatedBytes.sum() + changedKeys.getAllocatedBytes();
     }
 
     /** Returns the bought and the held seats, including expired holds that were not credited yet. */
@@ -51,9 +50,16 @@ final class LimitCounts implements RecordTable {
     }
 
     /** @param ownerHash see {@link CatalogKeys#hashId} */
-    long prefetchEntry(int ownerHash, int groupSlot) {
-        long[] segment = segments[getHashPartition(ownerHash)];
-        return segment[combineHashes(ownerHash, groupSlot) & (segment.length - 1)];
+    void prefetchHeader(PrefetchList list, int ownerHash) {
+        list.addWord(segments[ownerHash & (segments.length - 1)], 0);
+    }
+
+    /** Needs the header. A probe often continues in the next line. */
+    void prefetchEntry(PrefetchList list, int ownerHash, int groupSlot) {
+        long[] segment = segments[ownerHash & (segments.length - 1)];
+        int position = computeHome(segment, ownerHash, groupSlot);
+        list.addWord(segment, position);
+        list.addWord(segment, position + PrefetchList.LINE_WORDS - 1);
     }
 
     void addCounts(long owner, int groupSlot, int heldDifference, int boughtDifference) {
@@ -64,10 +70,10 @@ final class LimitCounts implements RecordTable {
 
     private void changeEntry(long owner, int groupSlot, int heldDifference, int boughtDifference, boolean marks) {
         int partition = getPartition(owner);
-        if (8 * (Parity.getLong(sizes, partition) + 1) > 3L * segments[partition].length) {
-            rebuildSegment(partition, Math.max(16, 2 * segments[partition].length), false);
-        }
         long[] segment = segments[partition];
+        if (Segments.isFull(Parity.getLong(segment, 0), getCapacity(segment), partition)) {
+            segment = growSegment(partition);
+        }
         int position = findPosition(segment, owner, groupSlot);
         long value = Parity.getLong(segment, position + 1);
         long heldCount = getHeldCount(value) + (long) heldDifference;
@@ -80,24 +86,24 @@ final class LimitCounts implements RecordTable {
             changedKeys.pushValue(owner);
             changedKeys.pushValue(groupSlot);
         }
-        Parity.addLong(sizes, partition, value == 0 ? 1 : 0);
+        Parity.addLong(segment, 0, value == 0 ? 1 : 0);
         Parity.setLong(segment, position, owner);
         long mark = marks ? MARK : value & MARK;
-        setValue(partition, position, (long) groupSlot << GROUP_SHIFT | mark | heldCount << COUNT_BITS | boughtCount);
+        setValue(segment, position, (long) groupSlot << GROUP_SHIFT | mark | heldCount << COUNT_BITS | boughtCount);
     }
 
     /** Removes the entry if it has no count and no mark. */
-    private void setValue(int partition, int position, long value) {
-        long[] segment = segments[partition];
+    private void setValue(long[] segment, int position, long value) {
         if ((value & ((1L << GROUP_SHIFT) - 1)) != 0) {
             Parity.setLong(segment, position + 1, value);
             return;
         }
-        Parity.addLong(sizes, partition, -1);
-        int mask = segment.length - 1;
+        Parity.addLong(segment, 0, -1);
+        int mask = 2 * getCapacity(segment) - 1;
         int gap = position;
-        for (int next = (gap + 2) & mask; segment[next] != 0; next = (next + 2) & mask) {
-            int home = hashKey(Parity.getLong(segment, next), getGroupSlot(Parity.getLong(segment, next + 1)));
+        for (int next = getNextPosition(segment, gap); segment[next] != 0; next = getNextPosition(segment, next)) {
+            int ownerHash = CatalogKeys.hashId(Parity.getLong(segment, next));
+            int home = computeHome(segment, ownerHash, getGroupSlot(Parity.getLong(segment, next + 1)));
             if (((next - home) & mask) >= ((next - gap) & mask)) {
                 segment[gap] = segment[next];
                 segment[gap + 1] = segment[next + 1];
@@ -121,24 +127,25 @@ final class LimitCounts implements RecordTable {
     }
 
     private int getPartition(long owner) {
-        return getHashPartition(CatalogKeys.hashId(owner));
+        return CatalogKeys.hashId(owner) & (segments.length - 1);
     }
 
-    private int getHashPartition(int ownerHash) {
-        return (int) (((long) ownerHash * segments.length) >>> CatalogKeys.ID_HASH_BITS);
+    private static int getCapacity(long[] segment) {
+        return (segment.length - HEADER_WORDS) >>> 1;
     }
 
-    private static int hashKey(long owner, int groupSlot) {
-        return combineHashes(CatalogKeys.hashId(owner), groupSlot);
+    private static int computeHome(long[] segment, int ownerHash, int groupSlot) {
+        return HEADER_WORDS
+                + 2 * Segments.computeHome((long) groupSlot << Integer.SIZE | ownerHash, getCapacity(segment));
     }
 
-    private static int combineHashes(int ownerHash, int groupSlot) {
-        return 2 * (ownerHash + CatalogKeys.hashId(groupSlot));
+    private static int getNextPosition(long[] segment, int position) {
+        return position + 2 == segment.length ? HEADER_WORDS : position + 2;
     }
 
     private static int findPosition(long[] segment, long owner, int groupSlot) {
-        int mask = segment.length - 1;
-        for (int position = hashKey(owner, groupSlot) & mask; ; position = (position + 2) & mask) {
+        int position = computeHome(segment, CatalogKeys.hashId(owner), groupSlot);
+        for (; ; position = getNextPosition(segment, position)) {
             long storedOwner = Parity.getLong(segment, position);
             if (storedOwner == 0
                     || (storedOwner == owner && getGroupSlot(Parity.getLong(segment, position + 1)) == groupSlot)) {
@@ -149,25 +156,29 @@ final class LimitCounts implements RecordTable {
 
     /** Drops the counts of retired groups. They need no tombstones: after a restore, they are dropped again. */
     void removeRetiredCounts(int partition) {
-        if (Parity.getLong(sizes, partition) > 0) {
-            rebuildSegment(partition, segments[partition].length, true);
+        long[] segment = segments[partition];
+        for (int position = HEADER_WORDS; position < segment.length; position += 2) {
+            while (segment[position + 1] != 0
+                    && groups.isRetired(getGroupSlot(Parity.getLong(segment, position + 1)))) {
+                setValue(segment, position, 0);
+            }
         }
     }
 
-    private void rebuildSegment(int partition, int wordCount, boolean dropsRetiredGroups) {
+    private long[] growSegment(int partition) {
         long[] oldSegment = segments[partition];
-        long[] segment = new long[wordCount];
-        sizes[partition] = 0;
-        for (int oldPosition = 0; oldPosition < oldSegment.length; oldPosition += 2) {
+        long[] segment = new long[HEADER_WORDS + 4 * getCapacity(oldSegment)];
+        segment[0] = oldSegment[0];
+        for (int oldPosition = HEADER_WORDS; oldPosition < oldSegment.length; oldPosition += 2) {
             long owner = Parity.getLong(oldSegment, oldPosition);
-            int groupSlot = getGroupSlot(Parity.getLong(oldSegment, oldPosition + 1));
-            if (owner != 0 && !(dropsRetiredGroups && groups.isRetired(groupSlot))) {
+            if (owner != 0) {
+                int groupSlot = getGroupSlot(Parity.getLong(oldSegment, oldPosition + 1));
                 System.arraycopy(oldSegment, oldPosition, segment, findPosition(segment, owner, groupSlot), 2);
-                Parity.addLong(sizes, partition, 1);
             }
         }
         segments[partition] = segment;
-        allocatedBytes += (long) Long.BYTES * (segment.length - oldSegment.length);
+        allocatedBytes.add((long) Long.BYTES * (segment.length - oldSegment.length));
+        return segment;
     }
 
     @Override
@@ -178,16 +189,17 @@ final class LimitCounts implements RecordTable {
     @Override
     public void writePartition(int partition, BlockSink sink) {
         long[] segment = segments[partition];
-        for (int position = 0; position < segment.length; position += 2) {
+        for (int position = HEADER_WORDS; position < segment.length; position += 2) {
             long value = Parity.getLong(segment, position + 1);
             if (getBoughtCount(value) > 0 && !groups.isRetired(getGroupSlot(value))) {
-                writeRecord(blocks.startRecord(sink), Parity.getLong(segment, position), value);
+                writeRecord(sink, Parity.getLong(segment, position), value);
             }
         }
-        blocks.flushBlock(sink);
+        blocks.flushBlocks(sink);
     }
 
-    private void writeRecord(ByteWriter output, long owner, long value) {
+    private void writeRecord(BlockSink sink, long owner, long value) {
+        ByteWriter output = blocks.startRecord(Segments.getShard(CatalogKeys.hashId(owner)), sink);
         output.writeVarint(owner);
         output.writeSignedVarint(groups.getId(getGroupSlot(value)));
         output.writeVarint(getBoughtCount(value));
@@ -200,20 +212,20 @@ final class LimitCounts implements RecordTable {
             long owner = changedKeys.popValue();
             long value = clearMark(owner, groupSlot);
             if (value != 0) {
-                writeRecord(blocks.startRecord(sink), owner, value);
+                writeRecord(sink, owner, value);
             }
         }
-        blocks.flushBlock(sink);
+        blocks.flushBlocks(sink);
         return changedKeys.isEmpty();
     }
 
     /** Returns the entry's value, or 0 if it was dropped with its group. */
     private long clearMark(long owner, int groupSlot) {
-        int partition = getPartition(owner);
-        int position = findPosition(segments[partition], owner, groupSlot);
-        long value = Parity.getLong(segments[partition], position + 1);
+        long[] segment = segments[getPartition(owner)];
+        int position = findPosition(segment, owner, groupSlot);
+        long value = Parity.getLong(segment, position + 1);
         if (value != 0) {
-            setValue(partition, position, value & ~MARK);
+            setValue(segment, position, value & ~MARK);
         }
         return value;
     }
@@ -229,9 +241,8 @@ final class LimitCounts implements RecordTable {
     @Override
     public void clearRecords() {
         changedKeys.clearValues();
-        Arrays.fill(segments, EMPTY_SEGMENT);
-        Arrays.fill(sizes, 0);
-        allocatedBytes = 0;
+        Arrays.setAll(segments, _ -> new long[HEADER_WORDS + 2 * MIN_CAPACITY]);
+        allocatedBytes.reset();
     }
 
     @Override

@@ -17,7 +17,7 @@ final class LimitGroups implements RecordTable {
     private static final int FIELD_COUNT = 5;
 
     private final LongStack changedSlots = new LongStack();
-    private final BlockWriter blocks = new BlockWriter();
+    private final BlockWriter blocks = new BlockWriter(1);
     private IdIndex sharedSlots = new IdIndex();
     private IdIndex privateSlots = new IdIndex();
     private long[] fields = new long[4 * FIELD_COUNT];
@@ -28,7 +28,13 @@ final class LimitGroups implements RecordTable {
         return (groupId < 0 ? privateSlots : sharedSlots).findSlot(Math.abs(groupId));
     }
 
+    /** The threads of a restore may call this and {@link #setTicketLimit} concurrently. */
     int getOrCreateSlot(long groupId) {
+        int slot = findSlot(groupId);
+        return slot != 0 ? slot : createSlot(groupId);
+    }
+
+    private synchronized int createSlot(long groupId) {
         int slot = findSlot(groupId);
         if (slot == 0) {
             slot = ++lastSlot;
@@ -51,7 +57,7 @@ final class LimitGroups implements RecordTable {
         return (int) getField(slot, TICKET_LIMIT);
     }
 
-    void setTicketLimit(int slot, int ticketLimit) {
+    synchronized void setTicketLimit(int slot, int ticketLimit) {
         setField(slot, TICKET_LIMIT, ticketLimit);
     }
 
@@ -73,6 +79,10 @@ final class LimitGroups implements RecordTable {
         changedSlots.pushValue(slot);
     }
 
+    void prefetchGroup(PrefetchList list, int slot) {
+        list.addWord(fields, slot * FIELD_COUNT + TICKET_LIMIT);
+    }
+
     private long getField(int slot, int field) {
         return Parity.getLong(fields, slot * FIELD_COUNT + field);
     }
@@ -90,18 +100,18 @@ final class LimitGroups implements RecordTable {
     public void writePartition(int partition, BlockSink sink) {
         for (int slot = 1; slot <= lastSlot; slot++) {
             if (getField(slot, IS_RETIRED) != 0) {
-                blocks.startRecord(sink).writeVarint(getId(slot));
+                blocks.startRecord(0, sink).writeVarint(getId(slot));
             }
         }
-        blocks.flushBlock(sink);
+        blocks.flushBlocks(sink);
     }
 
     @Override
     public boolean writeChanges(BlockSink sink) {
         while (!changedSlots.isEmpty() && !blocks.isFull()) {
-            blocks.startRecord(sink).writeVarint(getId((int) changedSlots.popValue()));
+            blocks.startRecord(0, sink).writeVarint(getId((int) changedSlots.popValue()));
         }
-        blocks.flushBlock(sink);
+        blocks.flushBlocks(sink);
         return changedSlots.isEmpty();
     }
 
@@ -120,7 +130,7 @@ final class LimitGroups implements RecordTable {
     }
 
     @Override
-    public void restoreBlock(ByteReader block) {
+    public synchronized void restoreBlock(ByteReader block) {
         while (block.getRemaining() > 0) {
             setField(getOrCreateSlot(block.readVarint()), IS_RETIRED, 1);
         }

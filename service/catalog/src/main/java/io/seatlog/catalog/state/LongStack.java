@@ -13,6 +13,14 @@ final class LongStack {
         return size == 0;
     }
 
+    int getSize() {
+        return size;
+    }
+
+    long getAllocatedBytes() {
+        return (long) Long.BYTES * words.length;
+    }
+
     void pushValue(long value) {
         if (size == words.length) {
             words = Arrays.copyOf(words, 2 * size);
@@ -21,10 +29,15 @@ final class LongStack {
     }
 
     long popValue() {
-        if (words.length > 1024 * MIN_CAPACITY && size < words.length / 8) {
+        if (words.length > 4096 * MIN_CAPACITY && size < words.length / 8) {
             words = Arrays.copyOf(words, words.length / 4);
         }
         return Parity.getLong(words, --size);
+    }
+
+    /** Returns the value below {@code depth} others. */
+    long peekValue(int depth) {
+        return Parity.getLong(words, size - 1 - depth);
     }
 
     void clearValues() {

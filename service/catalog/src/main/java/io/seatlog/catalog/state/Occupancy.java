@@ -2,7 +2,9 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.state.Event.Field;
+import java.util.HashSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** Keeps what events derive from their carts: the taken seats, the cart counts and the deadlines. */
 final class Occupancy {
@@ -12,6 +14,7 @@ final class Occupancy {
     private final CartStore store;
     private final Consumer<Cart> onExpired;
     private final Cart otherCart = new Cart();
+    private final PrefetchList prefetchList = new PrefetchList();
 
     Occupancy(CatalogTables tables, Consumer<Cart> onExpired) {
         this.tables = tables;
@@ -28,9 +31,15 @@ final class Occupancy {
         }
         event.setField(Field.TIME_MS, nowMs);
         tables.events.markStatus(event);
-        for (HoldQueue holds = event.holds; holds != null && holds.getDeadline(0) <= nowMs; holds = event.holds) {
-            boolean isCurrent = loadHold(event, holds.getDeadline(0), holds.getCartSlot(0), otherCart);
-            holds.removeFirst();
+        if (HoldQueue.getDeadline(event.holds, 0) <= nowMs) {
+            reclaimExpiredHolds(event, nowMs);
+        }
+    }
+
+    private void reclaimExpiredHolds(Event event, long nowMs) {
+        for (long deadlineMs; (deadlineMs = HoldQueue.getDeadline(event.holds, 0)) <= nowMs; ) {
+            boolean isCurrent = loadHold(event, deadlineMs, HoldQueue.getCartSlot(event.holds, 0), otherCart);
+            HoldQueue.removeFirst(event.holds);
             if (isCurrent) {
                 reclaimItems(otherCart, event);
                 // The cart's record stays as it is, so this needs neither its key nor a change mark.
@@ -42,7 +51,7 @@ final class Occupancy {
 
     /** Loads the cart of an entry of the event's {@link HoldQueue}, and returns whether it still takes seats there. */
     boolean loadHold(Event event, long deadlineMs, int cartSlot, Cart cart) {
-        if (store.getDeadline(cartSlot) != deadlineMs) {
+        if (store.cells.getDeadline(cartSlot) != deadlineMs) {
             return false;
         }
         store.loadCart(cartSlot, cart);
@@ -81,12 +90,41 @@ final class Occupancy {
     }
 
     void addDeadline(Event event, Cart cart) {
-        HoldQueue holds = event.holds != null ? event.holds : new HoldQueue();
-        event.holds = holds;
-        if (holds.getSize() > 2 * event.getField(Field.HELD_CART_COUNT) + MIN_QUEUE_SLACK) {
-            holds.retainEntries((deadlineMs, cartSlot) -> loadHold(event, deadlineMs, cartSlot, otherCart));
+        if (HoldQueue.getSize(event.holds) > 2 * event.getField(Field.HELD_CART_COUNT) + MIN_QUEUE_SLACK) {
+            removeStaleDeadlines(event);
         }
-        holds.addEntry(cart.deadlineMs, cart.slot);
+        tables.events.setHolds(event, HoldQueue.ensureCapacity(event.holds));
+        HoldQueue.addEntry(event.holds, cart.deadlineMs, cart.slot);
+    }
+
+    private void removeStaleDeadlines(Event event) {
+        retainDeadlines(event, _ -> true);
+        // A cart that was exchanged out of the event and back has several equal entries.
+        if (HoldQueue.getSize(event.holds) > event.getField(Field.HELD_CART_COUNT) + MIN_QUEUE_SLACK / 2) {
+            retainDeadlines(event, new HashSet<Integer>()::add);
+        }
+    }
+
+    /** Keeps the current entries whose slot {@code filter} accepts. The new heap never reaches an entry that is unread. */
+    private void retainDeadlines(Event event, IntPredicate filter) {
+        long[] holds = event.holds;
+        int oldSize = HoldQueue.getSize(holds);
+        int size = 0;
+        for (int start = 0; start < oldSize; start += PrefetchList.WINDOW_SIZE) {
+            int end = Math.min(oldSize, start + PrefetchList.WINDOW_SIZE);
+            for (int index = start; index < end; index++) {
+                store.cells.prefetchCell(prefetchList, HoldQueue.getCartSlot(holds, index));
+            }
+            prefetchList.loadWords();
+            for (int index = start; index < end; index++) {
+                long deadlineMs = HoldQueue.getDeadline(holds, index);
+                int cartSlot = HoldQueue.getCartSlot(holds, index);
+                if (loadHold(event, deadlineMs, cartSlot, otherCart) && filter.test(cartSlot)) {
+                    HoldQueue.insertEntry(holds, size++, deadlineMs, cartSlot);
+                }
+            }
+        }
+        HoldQueue.truncateEntries(holds, size);
     }
 
     void removeCart(Event event, boolean isHeld) {
@@ -98,29 +136,35 @@ final class Occupancy {
 
     void endHold(Event event) {
         event.addToField(Field.HELD_CART_COUNT, -1);
-        if (event.getField(Field.HELD_CART_COUNT) == 0) {
-            event.holds = null;
+        if (event.getField(Field.HELD_CART_COUNT) > 0) {
+            return;
+        }
+        if (event.holds.length == HoldQueue.MIN_LENGTH) {
+            HoldQueue.truncateEntries(event.holds, 0);
+        } else {
+            tables.events.setHolds(event, HoldQueue.EMPTY);
         }
     }
 
-    /** Takes the seats of a restored cart, and marks the items of a hold that have expired in their event. */
-    void restoreCart(Cart cart) {
-        for (int index = 0; index < cart.itemCount; index++) {
-            long item = cart.items[index];
-            Event event = tables.events.getItemEvent(item);
-            if (event.isArchived() || cart.state == CartState.RELEASED) {
-                continue;
-            }
-            if (cart.state == CartState.HELD && cart.deadlineMs <= event.getTimeMs()) {
-                cart.items[index] |= PackedItem.RECLAIMED;
-                continue;
-            }
-            if (cart.state != CartState.REFUNDED || PackedItem.hasFlag(item, PackedItem.SCANNED)) {
-                event.getSeats().takeItem(item, cart.wasSold());
-            }
-            if (cart.isFirstOfEvent(index)) {
-                addCart(event, cart);
-            }
+    /**
+     * Takes the seats of a restored cart's item, or marks that its hold has expired in its event. Threads may restore the sold items of
+     * different events concurrently.
+     */
+    void restoreItem(Cart cart, int index) {
+        long item = cart.items[index];
+        Event event = tables.events.getItemEvent(item);
+        if (event.isArchived()) {
+            return;
+        }
+        if (cart.state == CartState.HELD && cart.deadlineMs <= event.getTimeMs()) {
+            cart.items[index] |= PackedItem.RECLAIMED;
+            return;
+        }
+        if (cart.state != CartState.REFUNDED || PackedItem.hasFlag(item, PackedItem.SCANNED)) {
+            event.getSeats().takeItem(item, cart.wasSold());
+        }
+        if (cart.isFirstOfEvent(index)) {
+            addCart(event, cart);
         }
     }
 }

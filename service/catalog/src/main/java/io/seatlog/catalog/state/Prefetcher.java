@@ -1,61 +1,201 @@
 package io.seatlog.catalog.state;
 
+import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogCommand.CartCommand;
+import io.seatlog.catalog.CatalogCommand.Exchange;
+import io.seatlog.catalog.CatalogCommand.Hold;
+import io.seatlog.catalog.CatalogCommand.ImportCarts;
+import io.seatlog.catalog.CatalogCommand.Release;
 import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CatalogOperation;
+import io.seatlog.catalog.Item;
+import io.seatlog.catalog.SoldCart;
+import java.util.List;
 
-/** Loads the memory that the keys of a batch lead to, so that the cache misses of its commands overlap. It changes nothing. */
+/**
+ * Loads the memory that the next commands will use, in stages whose cache misses overlap. It changes no state. See
+ * journal/catalog-executor.md.
+ */
 final class Prefetcher {
-    /** A whole batch would not fit the caches and the TLB until its commands execute. */
-    private static final int WINDOW_KEYS = 64;
+    private static final int CAPACITY = EventPrefetcher.CAPACITY;
+    private static final int STORED_ITEM = -1;
+
+    // What a command does with its cart.
+    private static final int CREATES = 1;
+    private static final int USES_HELD_INDEX = 2;
+    private static final int USES_SOLD_INDEX = 4;
 
     private final CatalogTables tables;
-    private long[] keys = {};
-    private int keyCount;
-    private int usedCount;
-    private int prefetchedCount;
+    private final CartStore store;
+    private final PrefetchList list = new PrefetchList();
+    private final EventPrefetcher eventPrefetcher;
 
-    @SuppressWarnings("UnusedVariable") // Java has no prefetch instruction; this store keeps the loads alive.
-    private long sink;
+    private final int[] cartHashes = new int[CAPACITY];
+    private final int[] ownerHashes = new int[CAPACITY];
+    private final int[] cartFlags = new int[CAPACITY];
+    private final int[] cartSlots = new int[CAPACITY];
+    private int cartCount;
+
+    // One element per item, or per event of a stored cart.
+    private final long[] eventIds = new long[CAPACITY];
+    private final int[] eventSlots = new int[CAPACITY];
+    private final int[] sections = new int[CAPACITY];
+    private final int[] firstSeats = new int[CAPACITY];
+    private final int[] cartIndexes = new int[CAPACITY];
+    private int itemCount;
 
     Prefetcher(CatalogTables tables) {
         this.tables = tables;
+        store = tables.carts.store;
+        eventPrefetcher = new EventPrefetcher(tables.events, list);
     }
 
-    /** Keeps {@code batchKeys}, whose content affects only the speed. */
-    void startBatch(long[] batchKeys, int batchKeyCount) {
-        keys = batchKeys;
-        keyCount = batchKeyCount;
-        usedCount = 0;
-        prefetchedCount = 0;
+    /** Returns how many carts the command has added to the window. */
+    int addCommand(CatalogCommand command) {
+        if (command instanceof Hold hold) {
+            addCart(hold.cartId(), hold.owner(), CREATES | USES_HELD_INDEX);
+            addItems(hold.items());
+        } else if (command instanceof Release release) {
+            addCart(release.cartId(), release.owner(), USES_HELD_INDEX);
+            addEvents(release.events());
+        } else if (command instanceof CartCommand cartCommand) {
+            addCart(cartCommand.cartId(), cartCommand.owner(), selectFlags(command.getOperation()));
+            addEvents(cartCommand.events());
+            if (command instanceof Exchange exchange) {
+                addItems(exchange.items());
+            }
+        } else if (command instanceof ImportCarts importCarts) {
+            for (SoldCart cart : importCarts.carts()) {
+                addCart(cart.cartId(), cart.owner(), CREATES | USES_SOLD_INDEX);
+                addItems(cart.items());
+            }
+            return importCarts.carts().size();
+        }
+        return 1;
     }
 
-    /** Called before each command of the batch. */
-    void prefetchCommand(int commandKeyCount) {
-        usedCount = Math.min(keyCount, usedCount + commandKeyCount);
-        while (prefetchedCount < usedCount) {
-            int start = prefetchedCount;
-            prefetchedCount = Math.min(keyCount, start + WINDOW_KEYS);
-            sink = tables.carts.store.prefetchKeys(keys, start, prefetchedCount)
-                    + prefetchEvents(start, prefetchedCount);
+    private static int selectFlags(CatalogOperation operation) {
+        return switch (operation) {
+            case PURCHASE -> USES_HELD_INDEX | USES_SOLD_INDEX;
+            case REFUND, TRANSFER -> USES_SOLD_INDEX;
+            default -> 0;
+        };
+    }
+
+    private void addCart(long cartId, long owner, int flags) {
+        if (cartCount == CAPACITY || itemCount > CAPACITY - 4) {
+            prefetchCommands();
+        }
+        cartHashes[cartCount] = CatalogKeys.hashId(cartId);
+        ownerHashes[cartCount] = CatalogKeys.hashId(owner);
+        cartFlags[cartCount++] = flags;
+    }
+
+    private void addItems(List<Item> items) {
+        for (int index = 0; index < items.size(); index++) {
+            Item item = items.get(index);
+            addItem(item.event(), item.section(), item.firstSeat());
         }
     }
 
-    /** An owner's key follows those of its command's events, which give the limit group. */
-    private long prefetchEvents(int start, int end) {
-        long sum = 0;
-        int groupSlot = 0;
-        for (int index = start; index < end; index++) {
-            int ownerHash = CatalogKeys.getOwnerHash(keys[index]);
-            if (ownerHash >= 0 && groupSlot != 0) {
-                sum += tables.counts.prefetchEntry(ownerHash, groupSlot);
-            } else if (CatalogKeys.isEventKey(keys[index])) {
-                Event event = tables.events.findEvent(CatalogKeys.guessEventId(keys[index]));
-                groupSlot = event == null ? 0 : event.getGroupSlot();
-                if (event != null && event.seats != null) {
-                    sum += event.getField(Event.Field.VERSION) + event.seats.prefetchArrays();
-                    sum += event.holds == null ? 0 : event.holds.getDeadline(0);
-                }
+    private void addEvents(List<Long> events) {
+        for (int index = 0; index < events.size(); index++) {
+            addItem(events.get(index), STORED_ITEM, 0);
+        }
+    }
+
+    /** Leaves out the last items of a large cart. */
+    private void addItem(long eventId, int section, int firstSeat) {
+        if (itemCount < CAPACITY) {
+            eventIds[itemCount] = eventId;
+            sections[itemCount] = section;
+            firstSeats[itemCount] = firstSeat;
+            cartIndexes[itemCount++] = cartCount - 1;
+        }
+    }
+
+    /** Prefetches for the commands since the last call. */
+    void prefetchCommands() {
+        prefetchRoots();
+        prefetchEntries();
+        prefetchCells();
+        prefetchEvents();
+        prefetchLimits();
+        cartCount = 0;
+        itemCount = 0;
+    }
+
+    private void prefetchRoots() {
+        for (int index = 0; index < cartCount; index++) {
+            store.cartsById.prefetchHeader(list, cartHashes[index]);
+            tables.counts.prefetchHeader(list, ownerHashes[index]);
+            if ((cartFlags[index] & USES_HELD_INDEX) != 0) {
+                store.heldByOwner.prefetchBucket(list, ownerHashes[index]);
+            }
+            if ((cartFlags[index] & USES_SOLD_INDEX) != 0) {
+                store.soldByOwner.prefetchBucket(list, ownerHashes[index]);
             }
         }
-        return sum;
+        for (int index = 0; index < itemCount; index++) {
+            tables.events.prefetchSlot(list, eventIds[index]);
+        }
+        list.loadWords();
+    }
+
+    private void prefetchEntries() {
+        int newCartCount = 0;
+        for (int index = 0; index < cartCount; index++) {
+            store.cartsById.prefetchEntries(list, cartHashes[index]);
+            newCartCount += cartFlags[index] & CREATES;
+        }
+        store.cells.prefetchFreeCells(list, store.freeSlots, newCartCount);
+        list.loadWords();
+    }
+
+    private void prefetchCells() {
+        for (int index = 0; index < cartCount; index++) {
+            int flags = cartFlags[index];
+            int slot = (flags & CREATES) != 0 ? 0 : CartIndex.getSlot(store.cartsById.findMatch(cartHashes[index], 0));
+            cartSlots[index] = slot;
+            store.cells.prefetchCell(list, slot);
+            if ((flags & USES_HELD_INDEX) != 0) {
+                store.cells.prefetchCell(list, store.heldByOwner.getRoot(ownerHashes[index]));
+            }
+            if ((flags & USES_SOLD_INDEX) != 0) {
+                store.cells.prefetchCell(list, store.soldByOwner.getRoot(ownerHashes[index]));
+            }
+        }
+        list.loadWords();
+    }
+
+    private void prefetchEvents() {
+        for (int index = 0; index < itemCount; index++) {
+            int eventSlot = tables.events.findSlot(eventIds[index]);
+            eventSlots[index] = eventSlot;
+            int cartSlot = cartSlots[cartIndexes[index]];
+            boolean isSale = (cartFlags[cartIndexes[index]] & USES_SOLD_INDEX) != 0;
+            if (sections[index] != STORED_ITEM) {
+                eventPrefetcher.addItem(eventSlot, sections[index], firstSeats[index], isSale);
+            } else if (cartSlot == 0) {
+                eventPrefetcher.addOffset(eventSlot, 0, false);
+            } else {
+                store.cells.prefetchExtension(list, cartSlot);
+                eventPrefetcher.addOffset(eventSlot, PackedItem.getOffset(store.cells.peekFirstItem(cartSlot)), isSale);
+            }
+        }
+        eventPrefetcher.prefetchEvents();
+    }
+
+    private void prefetchLimits() {
+        for (int index = 0; index < itemCount; index++) {
+            int groupSlot = eventSlots[index] == 0
+                    ? 0
+                    : tables.events.getEvent(eventSlots[index]).getGroupSlot();
+            if (groupSlot != 0) {
+                tables.groups.prefetchGroup(list, groupSlot);
+                tables.counts.prefetchEntry(list, ownerHashes[cartIndexes[index]], groupSlot);
+            }
+        }
+        list.loadWords();
     }
 }

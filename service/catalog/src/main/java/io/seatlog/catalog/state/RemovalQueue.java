@@ -29,18 +29,21 @@ final class RemovalQueue {
         return count;
     }
 
-    /** Returns a slot whose time is not after {@code timeMs}, or 0. */
-    int pollSlot(long timeMs) {
+    /** Moves slots whose time is not after {@code timeMs} to {@code slots}, and returns their count. */
+    int pollSlots(long timeMs, int[] slots) {
         Map.Entry<Long, LongStack> first = slotsByInterval.firstEntry();
         if (first == null || first.getKey() > timeMs >>> INTERVAL_SHIFT) {
             return 0;
         }
-        int slot = (int) first.getValue().popValue();
+        int count = 0;
+        while (count < slots.length && !first.getValue().isEmpty()) {
+            slots[count++] = (int) first.getValue().popValue();
+        }
         if (first.getValue().isEmpty()) {
             slotsByInterval.pollFirstEntry();
             lastInterval = -1;
         }
-        return slot;
+        return count;
     }
 
     void clearSlots() {

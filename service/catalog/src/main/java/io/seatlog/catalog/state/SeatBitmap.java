@@ -1,51 +1,35 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.command.CorruptedStateException;
-import org.jspecify.annotations.Nullable;
 
-/** One bit per seat of an event, in pages that are allocated at their first write. Each word is stored twice. */
+/** One bit per seat of an event, in a bare array that has each word twice. {@link #EMPTY} reads as zeros. */
 final class SeatBitmap {
-    static final int PAGE_WORDS = 64;
+    static final long[] EMPTY = {};
 
-    private final int wordCount;
-    private final long[] @Nullable [] pages;
+    private SeatBitmap() {}
 
-    SeatBitmap(int seatCount) {
-        wordCount = Math.ceilDiv(seatCount, Long.SIZE);
-        pages = new long[Math.ceilDiv(wordCount, PAGE_WORDS)][];
+    static long[] createBitmap(int seatCount) {
+        return new long[2 * Math.ceilDiv(seatCount, Long.SIZE)];
     }
 
-    int getWordCount() {
-        return wordCount;
+    static int getWordCount(long[] bitmap) {
+        return bitmap.length / 2;
     }
 
-    boolean hasPage(int firstWordIndex) {
-        return pages[firstWordIndex / PAGE_WORDS] != null;
-    }
-
-    long getWord(int wordIndex) {
-        long[] page = pages[wordIndex / PAGE_WORDS];
-        if (page == null) {
+    static long getWord(long[] bitmap, int wordIndex) {
+        if (bitmap.length == 0) {
             return 0;
         }
-        int offset = 2 * (wordIndex & (PAGE_WORDS - 1));
-        long word = page[offset];
-        if (word != page[offset + 1]) {
+        long word = bitmap[2 * wordIndex];
+        if (word != bitmap[2 * wordIndex + 1]) {
             throw new CorruptedStateException("an event's seat bitmap");
         }
         return word;
     }
 
-    void setWord(int wordIndex, long word) {
-        int pageIndex = wordIndex / PAGE_WORDS;
-        long[] page = pages[pageIndex];
-        if (page == null) {
-            page = new long[2 * Math.min(PAGE_WORDS, wordCount - pageIndex * PAGE_WORDS)];
-            pages[pageIndex] = page;
-        }
-        int offset = 2 * (wordIndex & (PAGE_WORDS - 1));
-        page[offset] = word;
-        page[offset + 1] = word;
+    static void setWord(long[] bitmap, int wordIndex, long word) {
+        bitmap[2 * wordIndex] = word;
+        bitmap[2 * wordIndex + 1] = word;
     }
 
     /** Returns the bits of a word that belong to the seats from {@code start} to {@code end}, exclusive. */
@@ -55,26 +39,30 @@ final class SeatBitmap {
     }
 
     /** Changes the bits of a range, and asserts that each had the other value: no seat is taken or freed twice. */
-    void changeRange(int start, int count, boolean value) {
+    static void changeRange(long[] bitmap, int start, int count, boolean value) {
         int end = start + count;
         for (int wordIndex = start >>> 6; wordIndex <= (end - 1) >>> 6; wordIndex++) {
             long mask = computeMask(wordIndex, start, end);
-            long word = getWord(wordIndex);
+            long word = getWord(bitmap, wordIndex);
             if ((word & mask) != (value ? 0 : mask)) {
                 throw new IllegalStateException(
                         "one of " + count + " seats from offset " + start + " has the bit " + value + " already");
             }
-            setWord(wordIndex, word ^ mask);
+            setWord(bitmap, wordIndex, word ^ mask);
         }
     }
 
-    boolean isRangeSet(int start, int count) {
+    static boolean isRangeSet(long[] bitmap, int start, int count) {
         int end = start + count;
         for (int wordIndex = start >>> 6; wordIndex <= (end - 1) >>> 6; wordIndex++) {
-            if ((~getWord(wordIndex) & computeMask(wordIndex, start, end)) != 0) {
+            if ((~getWord(bitmap, wordIndex) & computeMask(wordIndex, start, end)) != 0) {
                 return false;
             }
         }
         return true;
+    }
+
+    static void prefetchSeat(PrefetchList list, long[] bitmap, int offset) {
+        list.addWord(bitmap, 2 * (offset >>> 6));
     }
 }

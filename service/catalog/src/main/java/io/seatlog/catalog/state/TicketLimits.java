@@ -33,6 +33,9 @@ final class TicketLimits {
     private int[] demands = new int[4];
     private int groupCount;
 
+    /** Whether {@link #findExceededGroup} has counted on expired holds. */
+    private boolean needsCredit;
+
     TicketLimits(CatalogTables tables) {
         this.tables = tables;
     }
@@ -67,6 +70,7 @@ final class TicketLimits {
 
     void clearDemand() {
         groupCount = 0;
+        needsCredit = false;
     }
 
     void addDemand(Event event, int seatCount) {
@@ -89,11 +93,12 @@ final class TicketLimits {
         demands[index] += seatCount;
     }
 
-    /** Returns the first group whose limit the demand would exceed, or 0. Changes nothing. */
+    /** Returns the first group whose limit the demand would exceed, or 0. Changes no record. */
     int findExceededGroup(long owner, long nowMs) {
         for (int index = 0; index < groupCount; index++) {
             int excess = computeExcess(owner, index);
             if (excess > 0) {
+                needsCredit = true;
                 for (ExpiredHold hold : listExpiredHolds(owner, nowMs)) {
                     excess -= loadCharge(hold, groupSlots[index]);
                 }
@@ -105,9 +110,9 @@ final class TicketLimits {
         return 0;
     }
 
-    /** Credits the expired holds that a demand within the limits needs. */
+    /** Credits the expired holds that a demand needs which {@link #findExceededGroup} has accepted. */
     void creditExpiredHolds(long owner, long nowMs) {
-        for (int index = 0; index < groupCount; index++) {
+        for (int index = 0; needsCredit && index < groupCount; index++) {
             if (computeExcess(owner, index) > 0) {
                 for (ExpiredHold hold : listExpiredHolds(owner, nowMs)) {
                     if (computeExcess(owner, index) > 0 && loadCharge(hold, groupSlots[index]) > 0) {
@@ -131,12 +136,13 @@ final class TicketLimits {
     private List<ExpiredHold> listExpiredHolds(long owner, long nowMs) {
         List<ExpiredHold> holds = new ArrayList<>();
         CartStore store = tables.carts.store;
-        for (int slot = store.getFirstByOwner(owner, true); slot != 0; slot = store.getNextByOwner(slot)) {
+        store.heldByOwner.visitCarts(owner, 0, slot -> {
             store.loadCart(slot, otherCart);
-            if (otherCart.owner == owner && otherCart.deadlineMs <= nowMs && !otherCart.isCredited) {
+            if (otherCart.deadlineMs <= nowMs && !otherCart.isCredited) {
                 holds.add(new ExpiredHold(otherCart.deadlineMs, otherCart.cartId, otherCart.createdAtMs, slot));
             }
-        }
+            return true;
+        });
         holds.sort(CREDIT_ORDER);
         return holds;
     }

@@ -23,15 +23,23 @@ class CatalogDriver {
     static final long DAY_MS = 86_400_000;
     static final int GENERAL = 1;
 
-    final Catalog catalog = new Catalog(1_000);
+    final Catalog catalog;
     long nowMs = 1_800_000_000_000L;
+
+    CatalogDriver() {
+        this(1_000);
+    }
+
+    CatalogDriver(long capacitySeats) {
+        catalog = new Catalog(capacitySeats);
+    }
 
     CatalogResult execute(CatalogCommand command) {
         return catalog.executeCommand(command, nowMs, nowMs);
     }
 
     void expect(CatalogStatus status, CatalogCommand command) {
-        assertThat(execute(command).status()).as(command.toString()).isEqualTo(status);
+        assertThat(execute(command).status()).as(command::toString).isEqualTo(status);
     }
 
     CartResult executeOnCart(CatalogCommand command) {

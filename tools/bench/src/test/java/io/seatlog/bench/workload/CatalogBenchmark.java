@@ -1,101 +1,167 @@
 package io.seatlog.bench.workload;
 
+import com.google.common.collect.Lists;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
 import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CommandCodec;
-import io.seatlog.catalog.ResultCodec;
+import io.seatlog.catalog.SoldCart;
 import io.seatlog.catalog.state.Catalog;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.RecordChunks;
+import io.seatlog.server.heap.SoftHeapLimit;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Measures the catalog alone under the platform workload: its heap, and its CPU time per command with the cleanup.
+ * Measures the catalog alone under the platform workload: its heap, its CPU time per command with the cleanup and the checkpoints,
+ * and the time of a restore.
  *
- * <p>Arguments: the number of events, and the seconds of load at 600,000 commands/s. See journal/catalog-state.md.
+ * <p>Arguments: the number of events, and the seconds of load at 600,000 commands/s. See journal/catalog-executor.md.
  */
 final class CatalogBenchmark {
     private static final long START_MILLIS = 1_800_000_000_000L;
     private static final int BATCH_COMMANDS = 500;
+    private static final long CHECKPOINT_MICROS = 10_000_000;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    private CatalogBenchmark() {}
+    private final Catalog catalog;
+    private final RecordChunks chunks;
+    private int nextPartition;
+
+    private CatalogBenchmark(Catalog catalog) {
+        this.catalog = catalog;
+        chunks = new RecordChunks(catalog.getRecordTables());
+    }
 
     public static void main(String[] arguments) {
+        SoftHeapLimit.startAdjusting();
         var platform = new PlatformCatalog(Integer.parseInt(arguments[0]), 1);
         long emptyBytes = measureHeap();
         var catalog = new Catalog(Math.max(10_000_000, PlatformCatalog.computeNeededSeats(platform.getEventCount())));
-        long startNanos = readCpuNanos();
+        var benchmark = new CatalogBenchmark(catalog);
+        double loadNanos = (double) benchmark.loadCatalog(platform);
+        double seatCount = (double) catalog.getTotals().reservedSeats();
+        System.out.printf(
+                "loaded %s: %.0f ns per cart, %.1f bytes per seat%n",
+                catalog.getTotals(),
+                loadNanos / catalog.getTotals().cartCount(),
+                (measureHeap() - emptyBytes) / seatCount);
+        benchmark.runLoad(new PlatformWorkload(
+                platform,
+                1,
+                PlatformWorkload.REFERENCE_RATE,
+                Duration.ZERO,
+                Duration.ofSeconds(Long.parseLong(arguments[1])),
+                1));
+        System.out.printf(
+                "after the load, %.1f bytes per seat: %s%n",
+                (measureHeap() - emptyBytes) / seatCount, catalog.getTotals());
+        long startNanos = System.nanoTime();
+        List<byte[]> parts = catalog.captureSnapshot();
+        long capturedNanos = System.nanoTime();
+        catalog.restoreSnapshot(parts);
+        System.out.printf(
+                "captured %d MB in %.1f s, restored in %.1f s%n",
+                parts.stream().mapToLong(part -> part.length).sum() / 1_000_000,
+                (capturedNanos - startNanos) / 1e9,
+                (System.nanoTime() - capturedNanos) / 1e9);
+    }
+
+    /** Returns the CPU time of the imports. */
+    private long loadCatalog(PlatformCatalog platform) {
+        long cpuNanos = 0;
         for (int rank = 0; rank < platform.getEventCount(); rank++) {
+            int eventRank = rank;
             catalog.executeCommand(platform.createEvent(rank), START_MILLIS, 0);
-            for (int index = 0; index < platform.countSoldCarts(rank); index++) {
-                catalog.executeCommand(new ImportCarts(List.of(platform.createSoldCart(rank, index))), START_MILLIS, 0);
+            List<SoldCart> carts = IntStream.range(0, platform.countSoldCarts(rank))
+                    .mapToObj(index -> platform.createSoldCart(eventRank, index))
+                    .toList();
+            for (List<SoldCart> part : Lists.partition(carts, CatalogLimits.MAX_IMPORT_CARTS)) {
+                var builder = new BatchBuilder();
+                addCommand(builder, new ImportCarts(part), new CatalogKeys(), new ByteWriter(64));
+                cpuNanos +=
+                        executeBatch(new BatchReader().load(builder.build()), START_MILLIS * 1000, new ByteWriter(64));
             }
             if (rank % 1_000 == 0 || rank == platform.getEventCount() - 1) {
                 catalog.discardChanges();
             }
         }
-        double loadSeconds = (readCpuNanos() - startNanos) / 1e9;
-        double seatCount = catalog.getTotals().reservedSeats();
-        System.out.printf(
-                "loaded %s in %.1f s: %.1f bytes per seat%n",
-                catalog.getTotals(), loadSeconds, (measureHeap() - emptyBytes) / seatCount);
-        runLoad(
-                catalog,
-                new PlatformWorkload(
-                        platform,
-                        1,
-                        PlatformWorkload.REFERENCE_RATE,
-                        Duration.ZERO,
-                        Duration.ofSeconds(Long.parseLong(arguments[1])),
-                        1));
-        System.out.printf(
-                "after the load, %.1f bytes per seat: %s%n",
-                (measureHeap() - emptyBytes) / seatCount, catalog.getTotals());
+        return cpuNanos;
     }
 
-    private static void runLoad(Catalog catalog, PlatformWorkload workload) {
+    private void runLoad(PlatformWorkload workload) {
         Workload.Arrivals arrivals = workload.openArrivals(0);
         var reader = new BatchReader();
         var results = new ByteWriter(64);
-        long[] totals = new long[5];
-        long reportMicros = 5_000_000;
+        long cpuNanos = 0;
+        long commandCount = 0;
+        long checkpointMicros = CHECKPOINT_MICROS;
         for (Batch batch = takeBatch(workload, arrivals);
                 batch.commandCount() > 0;
                 batch = takeBatch(workload, arrivals)) {
-            long timestampMicros = START_MILLIS * 1000 + arrivals.getOffsetMicros();
-            reader.load(batch);
-            results.truncate(0);
-            long startNanos = readCpuNanos();
-            catalog.prefetchKeys(reader.getAllKeys(), reader.getTotalKeyCount());
-            for (int index = 0; index < batch.commandCount(); index++) {
-                int offset = results.getLength();
-                catalog.execute(reader.moveTo(index), timestampMicros, results);
-                totals[4] += ResultCodec.isSuccess(results.getArray()[offset]) ? 1 : 0;
-            }
-            catalog.onWatermarkAdvanced(timestampMicros);
-            totals[0] += readCpuNanos() - startNanos;
-            totals[1] += batch.commandCount();
-            totals[2] += batch.getByteCount();
-            totals[3] += results.getLength();
-            if (arrivals.getOffsetMicros() >= reportMicros) {
-                double count = (double) totals[1];
+            cpuNanos += executeBatch(reader.load(batch), START_MILLIS * 1000 + arrivals.getOffsetMicros(), results);
+            commandCount += batch.commandCount();
+            if (arrivals.getOffsetMicros() >= checkpointMicros) {
+                long startNanos = readCpuNanos();
+                long byteCount = writeCheckpoint();
                 System.out.printf(
-                        "%3d s: %.0f ns, %.1f bytes and a result of %.1f bytes per command; %.1f%% succeeded%n",
-                        reportMicros / 1_000_000,
-                        totals[0] / count,
-                        totals[2] / count,
-                        totals[3] / count,
-                        100 * totals[4] / count);
-                totals = new long[5];
-                reportMicros += 5_000_000;
-                catalog.discardChanges();
+                        "%3d s: %d ns per command, and %d ns and %d bytes for checkpoints%n",
+                        checkpointMicros / 1_000_000,
+                        cpuNanos / commandCount,
+                        (readCpuNanos() - startNanos) / commandCount,
+                        byteCount / commandCount);
+                cpuNanos = 0;
+                commandCount = 0;
+                checkpointMicros += CHECKPOINT_MICROS;
             }
         }
+    }
+
+    /** Returns the CPU time. */
+    private long executeBatch(BatchReader reader, long timestampMicros, ByteWriter results) {
+        int[] indexes = IntStream.range(0, reader.getBatch().commandCount()).toArray();
+        results.truncate(0);
+        long startNanos = readCpuNanos();
+        catalog.prefetchCommands(reader, indexes);
+        for (int index : indexes) {
+            catalog.execute(reader.moveTo(index), timestampMicros, results);
+        }
+        catalog.onWatermarkAdvanced(timestampMicros);
+        return readCpuNanos() - startNanos;
+    }
+
+    /** Writes the changes, and as many bytes of partitions, like a replica. Returns the size of both. */
+    private long writeCheckpoint() {
+        long changeBytes = 0;
+        for (boolean isComplete = false; !isComplete; ) {
+            isComplete = chunks.writeChanges();
+            changeBytes += discardChunks();
+        }
+        long imageBytes = 0;
+        for (int count = 0; count < chunks.getPartitionCount() && imageBytes < changeBytes; count++) {
+            chunks.writePartition(nextPartition++ % chunks.getPartitionCount());
+            imageBytes += discardChunks();
+        }
+        return changeBytes + imageBytes;
+    }
+
+    private long discardChunks() {
+        long byteCount = chunks.getByteCount();
+        chunks.takeChunks();
+        return byteCount;
+    }
+
+    private static void addCommand(BatchBuilder builder, CatalogCommand command, CatalogKeys keys, ByteWriter payload) {
+        CommandCodec.writePayload(payload, command);
+        builder.addCommand(0, 0, keys.load(command).getArray(), keys.getCount(), payload);
     }
 
     private static Batch takeBatch(PlatformWorkload workload, Workload.Arrivals arrivals) {
@@ -105,14 +171,13 @@ final class CatalogBenchmark {
         while (builder.getCommandCount() < BATCH_COMMANDS && arrivals.advanceCursor()) {
             CatalogCommand command =
                     workload.createCommand(arrivals.getIndex(), START_MILLIS + arrivals.getOffsetMicros() / 1000);
-            CommandCodec.writePayload(payload, command);
-            builder.addCommand(0, 0, keys.load(command).getArray(), keys.getCount(), payload);
+            addCommand(builder, command, keys, payload);
         }
         return builder.build();
     }
 
     private static long readCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     private static long measureHeap() {

@@ -1,0 +1,224 @@
+package io.seatlog.catalog.state;
+
+import io.seatlog.catalog.CartState;
+
+/** The memory of all carts: one cell each, and one more per seven items after the first. */
+final class CartCells {
+    /** The two links of a cart in its {@link OwnerIndex}. */
+    static final int LEFT = 1;
+
+    static final int RIGHT = 2;
+
+    private static final int CART_ID = 0;
+    private static final int OWNER = 1;
+    private static final int FIRST_ITEM = 2;
+    /** The creation time, and below it the difference to {@link Cart#keepUntilMs}. */
+    private static final int TIMES = 3;
+    /** The deadline, the item count, the credit flag and the state. */
+    private static final int STATUS = 4;
+    /** The version, and below it the slot of the first extension cell. */
+    private static final int VERSION = 5;
+
+    private static final int KEEP_BITS = 20;
+    private static final int DEADLINE_SHIFT = 16;
+    private static final int EXTENSION_ITEMS = CellPool.CELL_WORDS - 1;
+    private static final CartState[] STATES = CartState.values();
+
+    private final CellPool cells;
+    private final CellPool extensions;
+
+    /** The free slots of one thread. */
+    record FreeSlots(LongStack cells, LongStack extensions) {
+        FreeSlots() {
+            this(new LongStack(), new LongStack());
+        }
+
+        void moveSlots(FreeSlots target) {
+            while (!cells.isEmpty()) {
+                target.cells.pushValue(cells.popValue());
+            }
+            while (!extensions.isEmpty()) {
+                target.extensions.pushValue(extensions.popValue());
+            }
+        }
+    }
+
+    CartCells(int pageShift) {
+        cells = new CellPool(VERSION + 1, pageShift);
+        extensions = new CellPool(EXTENSION_ITEMS, pageShift);
+    }
+
+    int getLastSlot() {
+        return cells.getLastSlot();
+    }
+
+    long getAllocatedBytes() {
+        return CellPool.CELL_BYTES * ((long) cells.getLastSlot() + extensions.getLastSlot());
+    }
+
+    /** Returns the deadline of a held cart, and 0 for any other slot. */
+    long getDeadline(int slot) {
+        return cells.verifyCell(slot)[cells.getOffset(slot) + STATUS] >>> DEADLINE_SHIFT;
+    }
+
+    /** Compares a key with the stored cart's owner, and then with its ID. */
+    int compareKey(long owner, long cartId, int slot) {
+        long[] page = cells.verifyCell(slot);
+        int offset = cells.getOffset(slot);
+        return owner != page[offset + OWNER]
+                ? Long.compare(owner, page[offset + OWNER])
+                : Long.compare(cartId, page[offset + CART_ID]);
+    }
+
+    /** Returns false if the slot is free. */
+    boolean loadCart(int slot, Cart cart) {
+        long[] page = cells.verifyCell(slot);
+        int offset = cells.getOffset(slot);
+        long status = page[offset + STATUS];
+        cart.slot = slot;
+        cart.cartId = page[offset + CART_ID];
+        cart.owner = page[offset + OWNER];
+        cart.items[0] = page[offset + FIRST_ITEM];
+        cart.createdAtMs = page[offset + TIMES] >>> KEEP_BITS;
+        cart.keepUntilMs = cart.createdAtMs + (page[offset + TIMES] & ((1 << KEEP_BITS) - 1));
+        cart.deadlineMs = status >>> DEADLINE_SHIFT;
+        cart.itemCount = getItemCount(status);
+        cart.isCredited = (status & 8) != 0;
+        cart.state = STATES[(int) status & 7];
+        cart.version = page[offset + VERSION] >>> Integer.SIZE;
+        if (cart.itemCount > 1) {
+            loadExtensions((int) page[offset + VERSION], cart);
+        }
+        return cart.cartId != 0;
+    }
+
+    private void loadExtensions(int slot, Cart cart) {
+        for (int index = 1; index < cart.itemCount; index += EXTENSION_ITEMS) {
+            int count = Math.min(EXTENSION_ITEMS, cart.itemCount - index);
+            System.arraycopy(extensions.verifyCell(slot), extensions.getOffset(slot), cart.items, index, count);
+            slot = extensions.getLink(slot, 0);
+        }
+    }
+
+    private static int getItemCount(long status) {
+        return (int) (status >>> 4) & 0xFFF;
+    }
+
+    /** Gives the cart a slot, and writes it. */
+    void insertCart(Cart cart, FreeSlots freeSlots) {
+        cart.slot = cells.allocateCell(freeSlots.cells);
+        writeCell(cart, freeSlots);
+    }
+
+    /** Requires that the slot was just verified. Keeps its links. */
+    void replaceCart(Cart cart, FreeSlots freeSlots) {
+        freeExtensions(cart.slot, freeSlots);
+        writeCell(cart, freeSlots);
+    }
+
+    /** Requires that the slot was just verified. */
+    void freeCart(int slot, FreeSlots freeSlots) {
+        freeExtensions(slot, freeSlots);
+        cells.freeCell(slot, freeSlots.cells);
+    }
+
+    private void writeCell(Cart cart, FreeSlots freeSlots) {
+        long[] page = cells.getPage(cart.slot);
+        int offset = cells.getOffset(cart.slot);
+        page[offset + CART_ID] = cart.cartId;
+        page[offset + OWNER] = cart.owner;
+        page[offset + FIRST_ITEM] = cart.items[0];
+        page[offset + TIMES] = cart.createdAtMs << KEEP_BITS | (cart.keepUntilMs - cart.createdAtMs);
+        page[offset + STATUS] = cart.deadlineMs << DEADLINE_SHIFT
+                | (long) cart.itemCount << 4
+                | (cart.isCredited ? 8 : 0)
+                | cart.state.ordinal();
+        page[offset + VERSION] =
+                cart.version << Integer.SIZE | (cart.itemCount > 1 ? writeExtensions(cart, freeSlots) : 0);
+        cells.sealCell(cart.slot);
+    }
+
+    /** Writes the items after the first, backwards, and returns the first extension's slot. */
+    private int writeExtensions(Cart cart, FreeSlots freeSlots) {
+        int next = 0;
+        for (int cellIndex = Math.ceilDiv(cart.itemCount - 1, EXTENSION_ITEMS) - 1; cellIndex >= 0; cellIndex--) {
+            int index = 1 + cellIndex * EXTENSION_ITEMS;
+            int count = Math.min(EXTENSION_ITEMS, cart.itemCount - index);
+            int slot = extensions.allocateCell(freeSlots.extensions);
+            System.arraycopy(cart.items, index, extensions.getPage(slot), extensions.getOffset(slot), count);
+            extensions.sealCell(slot);
+            extensions.setLink(slot, 0, next);
+            next = slot;
+        }
+        return next;
+    }
+
+    private void freeExtensions(int cartSlot, FreeSlots freeSlots) {
+        int slot = (int) cells.peekWord(cartSlot, VERSION);
+        while (slot != 0) {
+            int next = extensions.getLink(slot, 0);
+            extensions.freeCell(slot, freeSlots.extensions);
+            slot = next;
+        }
+    }
+
+    int getLink(int slot, int link) {
+        return cells.getLink(slot, link);
+    }
+
+    void setLink(int slot, int link, int target) {
+        cells.setLink(slot, link, target);
+    }
+
+    /** Returns a stored cart's state, and makes the other {@code peek} methods reliable for this slot. */
+    CartState verifyState(int slot) {
+        return STATES[(int) cells.verifyCell(slot)[cells.getOffset(slot) + STATUS] & 7];
+    }
+
+    // The peek methods verify nothing, so they may only guide a prefetch or select a slot to load.
+
+    long peekCartId(int slot) {
+        return cells.peekWord(slot, CART_ID);
+    }
+
+    long peekOwner(int slot) {
+        return cells.peekWord(slot, OWNER);
+    }
+
+    long peekFirstItem(int slot) {
+        return cells.peekWord(slot, FIRST_ITEM);
+    }
+
+    int peekItemCount(int slot) {
+        return getItemCount(cells.peekWord(slot, STATUS));
+    }
+
+    boolean peekWasSold(int slot) {
+        long state = cells.peekWord(slot, STATUS) & 7;
+        return state == CartState.SOLD.ordinal() || state == CartState.REFUNDED.ordinal();
+    }
+
+    void prefetchCell(PrefetchList list, int slot) {
+        cells.prefetchCell(list, slot);
+    }
+
+    /** Needs the cart's cell. */
+    void prefetchExtension(PrefetchList list, int slot) {
+        extensions.prefetchCell(list, (int) cells.peekWord(slot, VERSION));
+    }
+
+    /** Prefetches the cells of the next {@code cartCount} new carts. */
+    void prefetchFreeCells(PrefetchList list, FreeSlots freeSlots, int cartCount) {
+        for (int depth = 0; depth < Math.min(cartCount, freeSlots.cells.getSize()); depth++) {
+            cells.prefetchCell(list, (int) freeSlots.cells.peekValue(depth));
+        }
+        for (int depth = 0; depth < Math.min(cartCount / 8, freeSlots.extensions.getSize()); depth++) {
+            extensions.prefetchCell(list, (int) freeSlots.extensions.peekValue(depth));
+        }
+    }
+
+    void clearCells() {
+        cells.clearCells();
+        extensions.clearCells();
+    }
+}

@@ -1,0 +1,145 @@
+package io.seatlog.catalog.state;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
+
+/**
+ * A multimap from the hashes of cart IDs to slots. An entry is one word with a parity bit and the whole hash, so that neither a
+ * lookup of a new ID nor a rehash reads a cart. The first word of a segment is its size.
+ */
+final class CartIndex {
+    private static final int SLOT_BITS = 31;
+    private static final int MIN_CAPACITY = 4;
+
+    private final long[][] segments;
+    private final LongAdder allocatedBytes = new LongAdder();
+
+    /** @param segmentCount a power of two */
+    CartIndex(int segmentCount) {
+        segments = new long[segmentCount][];
+        clearEntries();
+    }
+
+    long getAllocatedBytes() {
+        return allocatedBytes.sum();
+    }
+
+    private int getSegmentIndex(int hash) {
+        return hash & (segments.length - 1);
+    }
+
+    private static int getHash(long entry) {
+        return (int) (entry >>> SLOT_BITS);
+    }
+
+    /** @param match a result of {@link #findMatch} */
+    static int getSlot(long match) {
+        return (int) match & Integer.MAX_VALUE;
+    }
+
+    /**
+     * Returns the next match for {@code hash}, or 0.
+     *
+     * @param previousMatch 0 for the first
+     */
+    long findMatch(int hash, long previousMatch) {
+        long[] segment = segments[getSegmentIndex(hash)];
+        int mask = segment.length - 2;
+        int position = previousMatch == 0 ? Segments.computeHome(hash, mask + 1) : (int) (previousMatch >>> SLOT_BITS);
+        for (; ; position++) {
+            long entry = Parity.getLong(segment, 1 + (position & mask));
+            if (entry == 0) {
+                return 0;
+            }
+            if (getHash(entry) == hash) {
+                return (position + 1L) << SLOT_BITS | getSlot(entry);
+            }
+        }
+    }
+
+    void addEntry(int hash, int slot) {
+        int segmentIndex = getSegmentIndex(hash);
+        long[] segment = segments[segmentIndex];
+        if (Segments.isFull(Parity.getLong(segment, 0), segment.length - 1, segmentIndex)) {
+            segment = growSegment(segmentIndex);
+        }
+        Parity.addLong(segment, 0, 1);
+        Parity.setLong(segment, 1 + findPosition(segment, hash, 0), (long) hash << SLOT_BITS | slot);
+    }
+
+    /** Returns the position of {@code entry}, which must exist unless it is 0. */
+    private static int findPosition(long[] segment, int hash, long entry) {
+        int mask = segment.length - 2;
+        for (int position = Segments.computeHome(hash, mask + 1); ; position = (position + 1) & mask) {
+            long storedEntry = Parity.getLong(segment, 1 + position);
+            if (storedEntry == entry) {
+                return position;
+            }
+            if (storedEntry == 0) {
+                throw new IllegalStateException("the cart in slot " + getSlot(entry) + " is not in the index");
+            }
+        }
+    }
+
+    private long[] growSegment(int segmentIndex) {
+        long[] oldSegment = segments[segmentIndex];
+        long[] segment = new long[2 * oldSegment.length - 1];
+        segment[0] = oldSegment[0];
+        for (int index = 1; index < oldSegment.length; index++) {
+            if (oldSegment[index] != 0) {
+                segment[1 + findPosition(segment, getHash(Parity.getLong(oldSegment, index)), 0)] = oldSegment[index];
+            }
+        }
+        segments[segmentIndex] = segment;
+        allocatedBytes.add((long) Long.BYTES * (segment.length - oldSegment.length));
+        return segment;
+    }
+
+    void removeEntry(int hash, int slot) {
+        long[] segment = segments[getSegmentIndex(hash)];
+        int mask = segment.length - 2;
+        int gap = findPosition(segment, hash, (long) hash << SLOT_BITS | slot);
+        for (int next = (gap + 1) & mask; segment[1 + next] != 0; next = (next + 1) & mask) {
+            int home = Segments.computeHome(getHash(Parity.getLong(segment, 1 + next)), mask + 1);
+            // Without a branch: the word at the gap is overwritten again if the entry stays.
+            segment[1 + gap] = segment[1 + next];
+            gap += (next - gap) & ~((((next - home) & mask) - ((next - gap) & mask)) >> 31);
+        }
+        segment[1 + gap] = 0;
+        Parity.addLong(segment, 0, -1);
+    }
+
+    /** Visits the slots whose hash is {@code partition} modulo {@code partitionCount}, a power of two. */
+    void visitPartition(int partition, int partitionCount, IntConsumer visitor) {
+        for (int segmentIndex = getSegmentIndex(partition);
+                segmentIndex < segments.length;
+                segmentIndex += partitionCount) {
+            long[] segment = segments[segmentIndex];
+            for (int index = 1; index < segment.length; index++) {
+                long entry = Parity.getLong(segment, index);
+                // One comparison, since a branch on an empty entry is unpredictable.
+                if ((((getHash(entry) ^ partition) & (partitionCount - 1)) | ((entry - 1) >>> 63)) == 0) {
+                    visitor.accept(getSlot(entry));
+                }
+            }
+        }
+    }
+
+    void prefetchHeader(PrefetchList list, int hash) {
+        list.addWord(segments[getSegmentIndex(hash)], 0);
+    }
+
+    /** Needs the header. A probe often continues in the next line. */
+    void prefetchEntries(PrefetchList list, int hash) {
+        long[] segment = segments[getSegmentIndex(hash)];
+        int index = 1 + Segments.computeHome(hash, segment.length - 1);
+        list.addWord(segment, index);
+        list.addWord(segment, index + PrefetchList.LINE_WORDS - 2);
+    }
+
+    void clearEntries() {
+        Arrays.setAll(segments, _ -> new long[1 + MIN_CAPACITY]);
+        allocatedBytes.reset();
+    }
+}

@@ -1,0 +1,62 @@
+package io.seatlog.catalog.state;
+
+/** Prefetches events and the part of their seats that commands will use, one level of references at a time. */
+final class EventPrefetcher {
+    static final int CAPACITY = 2 * PrefetchList.WINDOW_SIZE;
+
+    private static final int NO_SECTION = -1;
+
+    private final EventTable table;
+    private final PrefetchList list;
+    private final int[] eventSlots = new int[CAPACITY];
+    private final int[] sections = new int[CAPACITY];
+
+    /** The first seat of an item in a section, or else an offset. */
+    private final int[] positions = new int[CAPACITY];
+
+    private final boolean[] areSales = new boolean[CAPACITY];
+    private int count;
+
+    EventPrefetcher(EventTable table, PrefetchList list) {
+        this.table = table;
+        this.list = list;
+    }
+
+    /** Adds the seats of a stored item. */
+    void addOffset(int eventSlot, int offset, boolean isSale) {
+        addItem(eventSlot, NO_SECTION, offset, isSale);
+    }
+
+    /** Ignores an unknown {@code eventSlot}. At most {@link #CAPACITY} calls may precede {@link #prefetchEvents}. */
+    void addItem(int eventSlot, int section, int firstSeat, boolean isSale) {
+        eventSlots[count] = eventSlot;
+        sections[count] = section;
+        positions[count] = firstSeat;
+        areSales[count] = isSale;
+        count += table.hasSlot(eventSlot) ? 1 : 0;
+    }
+
+    /** Also loads what the list has already. */
+    void prefetchEvents() {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += table.getEvent(eventSlots[index]).changeCount;
+        }
+        for (int index = 0; index < count; index++) {
+            sum += table.getEvent(eventSlots[index]).loadHeaders();
+        }
+        list.consumeSum(sum);
+        for (int index = 0; index < count; index++) {
+            Event event = table.getEvent(eventSlots[index]);
+            HoldQueue.prefetchTail(list, event.holds);
+            EventSeats seats = event.seats;
+            if (seats != null && sections[index] == NO_SECTION) {
+                seats.prefetchOffset(list, positions[index], areSales[index]);
+            } else if (seats != null) {
+                seats.prefetchItem(list, sections[index], positions[index], areSales[index]);
+            }
+        }
+        list.loadWords();
+        count = 0;
+    }
+}

@@ -1,0 +1,161 @@
+package io.seatlog.catalog.state;
+
+import static io.seatlog.catalog.state.CartCells.LEFT;
+import static io.seatlog.catalog.state.CartCells.RIGHT;
+
+import io.seatlog.catalog.CatalogKeys;
+import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntPredicate;
+
+/**
+ * Carts by owner and ID. Each hash bucket is the root of a treap through the carts' own cells, so a typical owner costs one bucket,
+ * and one with a million carts a logarithmic search. Threads may add carts concurrently if their {@link #getPageIndex} differs.
+ */
+final class OwnerIndex {
+    private static final int MAX_PAGE_BUCKETS = 1 << 17;
+    private static final long[] NO_PAGE = {};
+
+    private final CartCells cells;
+    private final int pageShift;
+
+    /** Two roots per word, each with a parity bit. A page is allocated at its first write. */
+    private final long[][] pages;
+
+    private final LongAdder allocatedBytes = new LongAdder();
+
+    /** @param bucketCount a power of two, at least 2 */
+    OwnerIndex(CartCells cells, int bucketCount) {
+        this.cells = cells;
+        pageShift = Integer.numberOfTrailingZeros(Math.min(bucketCount, MAX_PAGE_BUCKETS));
+        pages = new long[bucketCount >>> pageShift][];
+        clearRoots();
+    }
+
+    long getAllocatedBytes() {
+        return allocatedBytes.sum();
+    }
+
+    /** @param ownerHash see {@link CatalogKeys#hashId} */
+    int getPageIndex(int ownerHash) {
+        return (ownerHash >>> pageShift) & (pages.length - 1);
+    }
+
+    private int getWordIndex(int ownerHash) {
+        return (ownerHash & ((1 << pageShift) - 1)) >>> 1;
+    }
+
+    int getRoot(int ownerHash) {
+        long[] page = pages[getPageIndex(ownerHash)];
+        return page == NO_PAGE
+                ? 0
+                : Parity.decodeInt((int) (page[getWordIndex(ownerHash)] >>> ((ownerHash & 1) * Integer.SIZE)));
+    }
+
+    private void setRoot(int ownerHash, int slot) {
+        long[] page = pages[getPageIndex(ownerHash)];
+        if (page == NO_PAGE) {
+            page = new long[1 << (pageShift - 1)];
+            pages[getPageIndex(ownerHash)] = page;
+            allocatedBytes.add((long) Long.BYTES * page.length);
+        }
+        int index = getWordIndex(ownerHash);
+        int shift = (ownerHash & 1) * Integer.SIZE;
+        page[index] = (page[index] & ~(0xFFFFFFFFL << shift)) | Integer.toUnsignedLong(Parity.encodeInt(slot)) << shift;
+    }
+
+    /** Requires that the cart's links are 0. */
+    void addCart(long owner, long cartId, int slot) {
+        int ownerHash = CatalogKeys.hashId(owner);
+        int root = getRoot(ownerHash);
+        setRoot(ownerHash, root == 0 ? slot : insertNode(root, owner, cartId, slot));
+    }
+
+    /** Sets the cart's links to 0. */
+    void removeCart(long owner, long cartId, int slot) {
+        int ownerHash = CatalogKeys.hashId(owner);
+        int left = cells.getLink(slot, LEFT);
+        int right = cells.getLink(slot, RIGHT);
+        int replacement = left == 0 || right == 0 ? left | right : mergeTrees(left, right);
+        cells.setLink(slot, LEFT, 0);
+        cells.setLink(slot, RIGHT, 0);
+        int node = getRoot(ownerHash);
+        if (node == slot) {
+            setRoot(ownerHash, replacement);
+            return;
+        }
+        while (node != 0) {
+            int link = selectLink(node, owner, cartId, slot);
+            int child = cells.getLink(node, link);
+            if (child == slot) {
+                cells.setLink(node, link, replacement);
+                return;
+            }
+            node = child;
+        }
+        throw new IllegalStateException("cart " + cartId + " is not in the index of owner " + owner);
+    }
+
+    /** An ID can have two carts, which the slot then orders. */
+    private int selectLink(int node, long owner, long cartId, int slot) {
+        int order = cells.compareKey(owner, cartId, node);
+        return order < 0 || (order == 0 && slot < node) ? LEFT : RIGHT;
+    }
+
+    private static boolean hasHigherPriority(int slot, int otherSlot) {
+        return CatalogKeys.hashId(slot) > CatalogKeys.hashId(otherSlot);
+    }
+
+    /** Returns the new root of a subtree. */
+    private int insertNode(int root, long owner, long cartId, int slot) {
+        int link = selectLink(root, owner, cartId, slot);
+        int child = cells.getLink(root, link);
+        child = child == 0 ? slot : insertNode(child, owner, cartId, slot);
+        if (!hasHigherPriority(child, root)) {
+            cells.setLink(root, link, child);
+            return root;
+        }
+        int otherLink = LEFT + RIGHT - link;
+        cells.setLink(root, link, cells.getLink(child, otherLink));
+        cells.setLink(child, otherLink, root);
+        return child;
+    }
+
+    private int mergeTrees(int left, int right) {
+        if (left == 0 || right == 0) {
+            return left | right;
+        }
+        if (hasHigherPriority(left, right)) {
+            cells.setLink(left, RIGHT, mergeTrees(cells.getLink(left, RIGHT), right));
+            return left;
+        }
+        cells.setLink(right, LEFT, mergeTrees(left, cells.getLink(right, LEFT)));
+        return right;
+    }
+
+    /** Passes the slots of an owner's carts above {@code afterCartId} to {@code visitor} by ascending ID, until it returns false. */
+    void visitCarts(long owner, long afterCartId, IntPredicate visitor) {
+        visitTree(getRoot(CatalogKeys.hashId(owner)), owner, afterCartId, visitor);
+    }
+
+    private boolean visitTree(int node, long owner, long afterCartId, IntPredicate visitor) {
+        for (; node != 0; node = cells.getLink(node, RIGHT)) {
+            if (cells.compareKey(owner, afterCartId, node) < 0
+                    && !(visitTree(cells.getLink(node, LEFT), owner, afterCartId, visitor)
+                            && cells.peekOwner(node) == owner
+                            && visitor.test(node))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    void prefetchBucket(PrefetchList list, int ownerHash) {
+        list.addWord(pages[getPageIndex(ownerHash)], getWordIndex(ownerHash));
+    }
+
+    void clearRoots() {
+        Arrays.fill(pages, NO_PAGE);
+        allocatedBytes.reset();
+    }
+}
