@@ -1,11 +1,16 @@
 // Checks the replies to commands on events and carts against docs/catalog.md. One client at a time used each cart.
+import { CLOCK_TOLERANCE_MS } from './history.js';
 
 /** @import {Violation} from './history.js' */
 /** @typedef {{event: number, section: number, count: number, firstSeat?: number}} Item */
 /** @typedef {{operation: string, body: Record<string, any>, requestMs: number, atMs: number, reply?: Record<string, any>, expectedStatus?: string}} Step */
 /**
  * @typedef {{events: number[], ticketLimit: number, capacities: number[], carts: Step[][], eventSteps: Step[],
- *   finalEvents: Step[]}} CatalogHistory
+ *   finalEvents: Step[], sectionMaps?: SectionMap[]}} CatalogHistory
+ */
+/**
+ * A read replica's map of section 0. It has no `states` if the reader says that the event does not exist.
+ * @typedef {{replica: string, event: number, sentMs: number, endedMs: number, asOfMs: number, stalenessMs: number, states?: string}} SectionMap
  */
 /** An item of a cart from `startMs` until `endMs`. It counts against its buyer for good once it was transferred. */
 /** @typedef {{item: Item, buyer: number, startMs: number, endMs: number, isScanned?: boolean, isTransferred?: boolean}} Ticket */
@@ -102,6 +107,25 @@ function* checkFinalCounts({ finalEvents }, tickets, isComplete) {
   }
 }
 
+/** A map may show each seat at any time from its `asOfMs` until its answer. @param {SectionMap[]} maps @param {Ticket[]} tickets @param {boolean} isComplete */
+function* checkSectionMaps(maps, tickets, isComplete) {
+  for (const map of maps) {
+    const { event, sentMs, endedMs, asOfMs, stalenessMs, states = '' } = map;
+    const [earliestMs, latestMs] = [asOfMs - CLOCK_TOLERANCE_MS, asOfMs + stalenessMs + CLOCK_TOLERANCE_MS];
+    const possible = tickets.filter(
+      ({ item, startMs, endMs }) => item.event === event && item.section === 0 && startMs <= latestMs && endMs >= earliestMs,
+    );
+    const isWrong = (/** @type {string} */ state, /** @type {number} */ seat) => {
+      const holders = possible.filter(({ item }) => seat >= Number(item.firstSeat) && seat < Number(item.firstSeat) + item.count);
+      return state === 'F'
+        ? holders.some(({ startMs, endMs }) => startMs < earliestMs && endMs > latestMs)
+        : isComplete && holders.length === 0;
+    };
+    if (!states || latestMs < sentMs || [...states].some(isWrong))
+      yield { kind: 'WRONG_SECTION_MAP', atMs: endedMs, message: `the replies do not explain ${JSON.stringify(map)}` };
+  }
+}
+
 /** @param {CatalogHistory} history @returns {Generator<Violation>} */
 export function* checkCatalog(history) {
   const reportStep = (/** @type {Step} */ step, /** @type {string} */ problem) => ({
@@ -131,5 +155,7 @@ export function* checkCatalog(history) {
     }
   }
   yield* checkOccupancy(history, tickets);
-  yield* checkFinalCounts(history, tickets, history.carts.flat().every(({ reply }) => reply));
+  const isComplete = history.carts.flat().every(({ reply }) => reply);
+  yield* checkFinalCounts(history, tickets, isComplete);
+  yield* checkSectionMaps(history.sectionMaps ?? [], tickets, isComplete);
 }

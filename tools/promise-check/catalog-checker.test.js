@@ -80,3 +80,16 @@ test('a lost sale is found', () =>
 
 test('a wrong status of an event command is found', () =>
   assert.deepEqual(listKinds(({ eventSteps }) => (eventSteps[0].expectedStatus = 'EVENT_CANCELLED')), ['CATALOG_RESULT']));
+
+/** @type {[string, string[], string | undefined, number][]} */
+const SECTION_MAP_CASES = [
+  ['a current section map passes', [], 'FFFFSSFFFF', 5000],
+  ['a section map without a sale is found', ['WRONG_SECTION_MAP'], 'FFFFSFFFFF', 5000],
+  ['a section map with a hold that has long ended is found', ['WRONG_SECTION_MAP'], 'HHFFSSFFFF', 5000],
+  ['a section map that hides its age is found', ['WRONG_SECTION_MAP'], 'FFFFSSFFFF', 9000],
+  ['an event that a reader lacks is found', ['WRONG_SECTION_MAP'], undefined, 5000],
+];
+for (const [name, expectedKinds, states, sentMs] of SECTION_MAP_CASES) {
+  const map = { replica: 'reader-1', event: 1, sentMs, endedMs: sentMs + 1, asOfMs: 4800, stalenessMs: 200, states };
+  test(name, () => assert.deepEqual(listKinds((history) => (history.sectionMaps = [map])), expectedKinds));
+}

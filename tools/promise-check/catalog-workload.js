@@ -1,13 +1,14 @@
 // Sells a small tour over HTTP while the faults go on, and records each command with its final reply.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { createRequestId, RETRY_TIMEOUT_MS, sendHttpRequest } from './client.js';
-import { getTimeMs } from './history.js';
+import { CLOCK_TOLERANCE_MS, getTimeMs, MAX_READER_AGE_MS } from './history.js';
 import { Random } from './random.js';
 
 /** @import {Endpoint} from './client.js' */
-/** @import {CatalogHistory, Item, Step} from './catalog-checker.js' */
+/** @import {CatalogHistory, Item, SectionMap, Step} from './catalog-checker.js' */
 
 const FANS_PER_REGION = 2;
+const MAP_INTERVAL_MS = 100;
 const OWNER_COUNT = 12;
 const TOUR = { events: [1, 2], ticketLimit: 6, capacities: [60, 20] };
 const SECTIONS = [
@@ -121,25 +122,46 @@ async function runEvent(endpoints, eventId) {
   return steps;
 }
 
-/** Returns a function that stops the load and reads the final counts. @param {Endpoint[]} endpoints @param {string} seed */
-export async function startCatalogWorkload(endpoints, seed) {
+/** Returns nothing for a refusal. @param {Endpoint} reader @param {number} event @returns {Promise<SectionMap[]>} */
+async function readSectionMap(reader, event) {
+  const sentMs = getTimeMs();
+  const { httpStatus, text } = await sendHttpRequest(reader, `/v1/events/${event}/sections/0`);
+  if (httpStatus !== 200 && httpStatus !== 404) return [];
+  const { asOfMs = 0, stalenessMs = 0, states } = JSON.parse(text);
+  return [{ replica: reader.name, event, sentMs, endedMs: getTimeMs(), asOfMs, stalenessMs, states }];
+}
+
+/**
+ * Returns a function that stops the load and reads the final counts.
+ * @param {Endpoint[]} endpoints The voters. @param {Endpoint[]} readers @param {string} seed
+ */
+export async function startCatalogWorkload(endpoints, readers, seed) {
+  const sectionMaps = /** @type {SectionMap[]} */ ([]);
   /** @type {CatalogHistory} */
-  const history = { ...TOUR, carts: [], eventSteps: [], finalEvents: [] };
+  const history = { ...TOUR, carts: [], eventSteps: [], finalEvents: [], sectionMaps };
   for (const eventId of TOUR.events) {
     const body = { eventId, state: 'OPEN', limitGroup: 1, ticketLimit: TOUR.ticketLimit, sections: SECTIONS };
     history.eventSteps.push({ ...(await executeStep(endpoints, 'events', '/v1/events', body)), expectedStatus: 'OK' });
   }
   let [isRunning, lastCartId] = [true, 0];
+  const gateways = [...readers, ...endpoints];
   const runFan = async (/** @type {number} */ index) => {
-    const home = index % endpoints.length;
+    const home = index % gateways.length;
     const random = new Random(`${seed}/catalog/${index}`);
     while (isRunning)
-      history.carts.push(await runCart([...endpoints.slice(home), ...endpoints.slice(0, home)], random, ++lastCartId));
+      history.carts.push(await runCart([...gateways.slice(home), ...gateways.slice(0, home)], random, ++lastCartId));
   };
   const runOperator = async () => {
     for (let eventId = 100; isRunning; eventId++) history.eventSteps.push(...(await runEvent(endpoints, eventId)));
   };
-  const tasks = [runOperator(), ...Array.from({ length: FANS_PER_REGION * endpoints.length }, (_, i) => runFan(i))];
+  const pollReader = async (/** @type {Endpoint} */ reader) => {
+    // From then on, even the oldest state that a reader may serve has the events.
+    await sleep(MAX_READER_AGE_MS + CLOCK_TOLERANCE_MS);
+    for (; isRunning; await sleep(MAP_INTERVAL_MS))
+      for (const event of TOUR.events) sectionMaps.push(...(await readSectionMap(reader, event)));
+  };
+  const fans = Array.from({ length: FANS_PER_REGION * gateways.length }, (_, index) => runFan(index));
+  const tasks = [runOperator(), ...fans, ...readers.map(pollReader)];
   return async () => {
     isRunning = false;
     await Promise.all(tasks);

@@ -67,6 +67,8 @@
  * @property {number} stalenessMs
  * @property {string} states The packed states from seat 0, in base64.
  *
+ * @typedef {{reader: string, name: string, startMs: number, recoveredMs?: number}} ReaderFault
+ *
  * @typedef {object} Backup
  * @property {string} file
  * @property {boolean} [isRestored] The seats were read from a cluster that started from `file`.
@@ -100,6 +102,7 @@
  * @property {Interval[]} intervals
  * @property {FeedSegment[]} [feedSegments]
  * @property {SeatMap[]} [seatMaps]
+ * @property {ReaderFault[]} [readerFaults]
  * @property {Backup[]} [backups]
  * @property {BackgroundSecond[]} [backgroundSeconds]
  * @property {CliCall[]} [cliCalls]
@@ -125,6 +128,8 @@ export const RETRY_WINDOW_MS = 60_000;
 export const MAX_ID_LEAD_MS = 10_000;
 /** How far a replica's timestamp may lie outside the time from a request to its response. */
 export const CLOCK_TOLERANCE_MS = 500;
+/** The default of `seatlog reader --max-staleness`. */
+export const MAX_READER_AGE_MS = 5000;
 
 /** A clock error within the retry window, which can lengthen holds. */
 export const FAST_CLOCK_LEAD_MS = 2500;

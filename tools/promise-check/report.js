@@ -14,6 +14,8 @@ export function printReport(
     intervals,
     feedSegments = [],
     seatMaps = [],
+    readerFaults = [],
+    catalog,
     backups = [],
     backgroundSeconds = [],
     samples = [],
@@ -68,6 +70,11 @@ export function printReport(
   }
   for (const { startMs } of intervals.filter(({ name }) => name === 'operator'))
     console.log(`all replicas waited for the operator during ${findFault(startMs)?.name}`);
+  for (const [name, group] of groupByKeys(readerFaults, (fault) => [fault.name])) {
+    const slowestMs = Math.max(...group.map(({ startMs, recoveredMs = Infinity }) => recoveredMs - startMs));
+    console.log(`reader fault ${name}: ${group.length} times, current again at most ${Math.round(slowestMs)} ms after its start`);
+  }
+  if (catalog?.sectionMaps?.length) console.log(`${catalog.sectionMaps.length} section maps from readers`);
   console.log(`${seatMaps.length} seat maps, ${backups.length} backups or restored copies`);
   for (const [key, group] of groupByKeys(violations, ({ kind, atMs }) => [
     `${kind} during ${findFault(atMs)?.name ?? 'start-up'}`,

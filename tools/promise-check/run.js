@@ -20,6 +20,8 @@ import { startSubscribers } from './feed.js';
 import { getTimeMs } from './history.js';
 import { getResourceLimits } from './operations-checker.js';
 import { Random } from './random.js';
+import { checkReaders } from './reader-checker.js';
+import { startReaders } from './readers.js';
 import { printReport } from './report.js';
 import { startSamplers } from './sampler.js';
 import { startSeatMapReaders } from './seat-map.js';
@@ -33,6 +35,7 @@ const USAGE = `Usage: tools/promise-check/run.js [OPTION]...
   --seed TEXT           Fixes the selection, order and targets of the faults, and the clients' choices (default 1)
   --background-rate N   Additional commands per second, on other seats (default 0)
   --catalog             Also sells a tour through events and carts
+  --readers N           Also runs read replicas, and kills, pauses, wipes, corrupts and cuts them off (default 0)
   --lookahead MODE      auto, on or off (default auto)
   --faults A,B          Only these faults, in this order: ${Object.keys(FAULTS).join(', ')}
   --faults all          All but the last two of those, in a random order (default: ${DEFAULT_FAULT_COUNT} of them)
@@ -62,6 +65,7 @@ function parseOptions() {
         'background-rate': { type: 'string', default: '0' },
         lookahead: { type: 'string', default: 'auto' },
         catalog: { type: 'boolean' },
+        readers: { type: 'string', default: '0' },
         faults: { type: 'string' },
         'heap-mib': { type: 'string', default: '4096' },
         launcher: { type: 'string', default: path.join(import.meta.dirname, '../../bin/seatlog') },
@@ -77,6 +81,7 @@ function parseOptions() {
     for (const [name, minimum, maximum] of /** @type {const} */ ([
       ['background-rate', 0, MAX_RATE_PER_SECOND],
       ['time-limit-s', 0, 1500],
+      ['readers', 0, 10],
       ['heap-mib', 256, 32_768],
     ])) {
       if (!/^\d+$/.test(values[name]) || Number(values[name]) < minimum || Number(values[name]) > maximum)
@@ -104,6 +109,7 @@ async function recordHistory(
     lookahead,
     faults,
     catalog: hasCatalog,
+    readers: readerCount,
     'background-rate': backgroundRate,
     'time-limit-s': timeLimitSeconds,
     'base-port': basePort,
@@ -120,13 +126,15 @@ async function recordHistory(
   const [intervals, backups, cliCalls] = /** @type {[Interval[], Backup[], CliCall[]]} */ ([[], [], []]);
   const stopSamplers = startSamplers(cluster);
   const stopSubscribers = await startSubscribers(cluster.endpoints, Number(backgroundRate));
+  const { readers, stopFaults: stopReaderFaults } = await startReaders(cluster, Number(readerCount), seed);
   const workload = new Workload(client, seed);
-  const stopSeatMapReaders = startSeatMapReaders(cluster.endpoints, () => workload.getSeatCount());
+  for (const reader of readers) workload.startReaderProbes(reader, new Random(`${seed}/${reader.name}/probes`));
+  const stopSeatMapReaders = startSeatMapReaders([...cluster.endpoints, ...readers], () => workload.getSeatCount());
   const { concentrateLoad, stopLoad: stopBackgroundLoad } = startBackgroundLoad(
     cluster.endpoints,
     Number(backgroundRate),
   );
-  const stopCatalog = hasCatalog ? await startCatalogWorkload(cluster.endpoints, seed) : async () => undefined;
+  const stopCatalog = hasCatalog ? await startCatalogWorkload(cluster.endpoints, readers, seed) : async () => undefined;
   const recordAbort = (/** @type {Error} */ { message }) =>
     violations.push({ kind: 'RUN_ABORTED', atMs: getTimeMs(), message });
   try {
@@ -143,6 +151,7 @@ async function recordHistory(
   } catch (error) {
     recordAbort(/** @type {Error} */ (error));
   }
+  const readerFaults = await stopReaderFaults();
   const [background, catalog] = await Promise.all([stopBackgroundLoad(), stopCatalog(), workload.stopLoad()]);
   const seatMaps = await stopSeatMapReaders();
   let lastRequestId;
@@ -169,6 +178,7 @@ async function recordHistory(
     intervals,
     feedSegments,
     seatMaps,
+    readerFaults,
     backups,
     backgroundSeconds,
     cliCalls,
@@ -180,7 +190,11 @@ async function recordHistory(
 }
 
 /** @param {History} history */
-const listViolations = (history) => [...checkHistory(history), ...(history.catalog ? checkCatalog(history.catalog) : [])];
+const listViolations = (history) => [
+  ...checkHistory(history),
+  ...checkReaders(history),
+  ...(history.catalog ? checkCatalog(history.catalog) : []),
+];
 
 /** @param {ReturnType<typeof parseOptions>} options */
 async function runCheck(options) {

@@ -14,6 +14,7 @@ export const FIRST_PROBE_SEAT = CONTENDED_GROUP_COUNT * GROUP_SIZE;
 /** The recorded seats are below this one. */
 export const RECORDED_SEAT_LIMIT = 900_000;
 const PROBE_INTERVAL_MS = 80;
+const READER_PROBE_INTERVAL_MS = 250;
 const WINDOW_PROBE_INTERVAL_MS = 500;
 const CONTESTED_SALE_COUNT = 40;
 const HEDGE_DELAYS_MS = [0, 50, 150, 300];
@@ -65,6 +66,26 @@ export class Workload {
         );
       }
     }
+  }
+
+  /** Buys new seats through `reader`, with reads and a retry at a voter in between. @param {Endpoint} reader @param {Random} random */
+  startReaderProbes(reader, random) {
+    const { client } = this;
+    const buySeat = async () => {
+      const [hold, requestId, voter] = [this.#createHoldOnNewSeat(), createRequestId(), random.drawItem(client.endpoints)];
+      const { seats, owner } = hold;
+      const { outcome } = await client.submitOnce(hold, reader, requestId);
+      // Without a retry, a later read shows whether a refused command has executed.
+      if (outcome !== 'refused') await client.submitOnce(hold, voter, requestId);
+      await client.submitOnce({ operation: 'purchase', seats, owner }, random.drawItem([reader, voter]));
+      await client.submitOnce({ operation: 'get', seats }, reader);
+    };
+    const runProbes = async () => {
+      const probes = [];
+      for (; this.#isRunning; await sleep(READER_PROBE_INTERVAL_MS)) probes.push(buySeat());
+      await Promise.all(probes);
+    };
+    this.#tasks.push(runProbes());
   }
 
   async stopLoad() {
