@@ -13,6 +13,7 @@ import io.seatlog.bench.fault.FaultKind;
 import io.seatlog.bench.fault.FaultSource;
 import io.seatlog.bench.fault.RandomFaults;
 import io.seatlog.bench.load.HeapReservation;
+import io.seatlog.bench.read.ReaderSetup;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.Requirement;
 import io.seatlog.bench.report.RequirementResult;
@@ -212,6 +213,20 @@ final class BenchCommand implements Callable<Integer> {
                     "Send on N connections in all, without retries. Default: the client library for stream, else 10.")
     private @Nullable Integer connectionCount;
 
+    @Option(
+            names = "--readers",
+            paramLabel = "N",
+            description =
+                    "Use the local read replicas reader-1 to reader-N, and start them if necessary. Faults can name them, and"
+                            + " --connections go to them. Default: 1 with --read-rate, else 0.")
+    private @Nullable Integer readerCount;
+
+    @Option(
+            names = "--read-rate",
+            paramLabel = "R",
+            description = "For platform: HTTP reads of section maps per second, at all readers together.")
+    private double readRate;
+
     /** Prints the phases of a run, and a line per second. */
     record ProgressPrinter(PrintWriter output) implements BenchListener {
         @Override
@@ -359,7 +374,8 @@ final class BenchCommand implements Callable<Integer> {
                 faults,
                 Objects.requireNonNullElse(warmup, isPlatform ? PLATFORM_WARMUP : Duration.ZERO),
                 seed,
-                clients);
+                clients,
+                new ReaderSetup(Objects.requireNonNullElse(readerCount, readRate > 0 ? 1 : 0), readRate));
     }
 
     private ClusterSource selectCluster(Scenario scenario) {

@@ -110,7 +110,7 @@ final class ClusterCommand implements Callable<Integer> {
             if (!wasReady && stoppedNames.isEmpty()) {
                 try {
                     cluster.awaitWarmup();
-                    printAddresses(cluster, cluster.startReaders(readerCount));
+                    printAddresses(cluster, cluster.getReaders().startReaders(readerCount));
                     wasReady = true;
                 } catch (ReplicaExitException exception) {
                     if (!exception.isCausedBySignal()) {

@@ -2,6 +2,8 @@ package io.seatlog.bench;
 
 import io.seatlog.bench.client.ClientSetup;
 import io.seatlog.bench.fault.FaultSource;
+import io.seatlog.bench.read.ReaderSetup;
+import io.seatlog.bench.workload.WorkloadProfile;
 import io.seatlog.cluster.FaultSchedule;
 import io.seatlog.cluster.LocalClusterOptions;
 import java.time.Duration;
@@ -15,11 +17,33 @@ import org.jspecify.annotations.Nullable;
  * @param seed determines the arrivals and commands of a generated workload, and random faults
  */
 public record BenchOptions(
-        LoadSource load, ClusterSource cluster, FaultSource faults, Duration warmup, long seed, ClientSetup clients) {
+        LoadSource load,
+        ClusterSource cluster,
+        FaultSource faults,
+        Duration warmup,
+        long seed,
+        ClientSetup clients,
+        ReaderSetup readers) {
     public BenchOptions {
+        if (readers.readRate() > 0
+                && !(load instanceof LoadSource.Generated generated
+                        && generated.profile() == WorkloadProfile.PLATFORM)) {
+            throw new IllegalArgumentException("--read-rate requires --workload platform");
+        }
         if (warmup.isNegative() || warmup.compareTo(Duration.ofDays(1)) > 0) {
             throw new IllegalArgumentException("warmup is " + warmup.toMillis() + " ms; expected 0 to 24 h");
         }
+    }
+
+    /** Creates the options for a run without read replicas. */
+    public BenchOptions(
+            LoadSource load,
+            ClusterSource cluster,
+            FaultSource faults,
+            Duration warmup,
+            long seed,
+            ClientSetup clients) {
+        this(load, cluster, faults, warmup, seed, clients, ReaderSetup.NONE);
     }
 
     /** Creates the options for load through the client library. */
@@ -40,10 +64,10 @@ public record BenchOptions(
     }
 
     public BenchOptions withCluster(ClusterSource newCluster) {
-        return new BenchOptions(load, newCluster, faults, warmup, seed, clients);
+        return new BenchOptions(load, newCluster, faults, warmup, seed, clients, readers);
     }
 
     public BenchOptions withFaults(FaultSchedule newFaults) {
-        return new BenchOptions(load, cluster, new FaultSource.Fixed(newFaults), warmup, seed, clients);
+        return new BenchOptions(load, cluster, new FaultSource.Fixed(newFaults), warmup, seed, clients, readers);
     }
 }

@@ -17,10 +17,12 @@ import io.seatlog.bench.load.GeneratorWarmup;
 import io.seatlog.bench.load.HeapReservation;
 import io.seatlog.bench.load.RegionLoad;
 import io.seatlog.bench.load.RunClock;
+import io.seatlog.bench.read.ReadLoad;
 import io.seatlog.bench.report.BenchReport;
 import io.seatlog.bench.report.Breakdown;
 import io.seatlog.bench.report.Disturbance;
 import io.seatlog.bench.report.Measurement;
+import io.seatlog.bench.report.ReadReport;
 import io.seatlog.bench.workload.GeneratedWorkload;
 import io.seatlog.bench.workload.PlatformCatalog;
 import io.seatlog.bench.workload.PlatformTraffic;
@@ -64,6 +66,8 @@ final class BenchRun {
     /** Within this time after the load, the commands of the other generators have their answers. */
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final Duration READER_RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
     private static final long SECOND_MICROS = 1_000_000;
     private static final long POLL_INTERVAL_MICROS = 50_000;
     private static final double TRACE_WARMUP_RATE = 200_000;
@@ -77,6 +81,7 @@ final class BenchRun {
     private final Breakdown breakdown;
     private final ClientNetwork clientNetwork;
     private final FaultInjector faultInjector;
+    private final List<Connector> readers = new ArrayList<>();
     private final boolean ownsCluster;
     private final @Nullable RegionShare share;
     private final int historyCount;
@@ -104,14 +109,57 @@ final class BenchRun {
                         .limit(historyCount)
                         .toList();
         workload = createWorkload();
+        startReaders();
         Duration loadDuration =
                 Duration.of(workload.getDurationMicros(), ChronoUnit.MICROS).minus(options.warmup());
         faults = options.faults().createSchedule(config.getReplicaNames(), loadDuration, options.seed());
         cluster.checkSchedule(faults);
-        breakdown = Breakdown.fromFaults(faults.getFaults(), options.warmup().toNanos() / 1_000);
+        breakdown = Breakdown.fromFaults(
+                faults.getFaults().stream()
+                        .filter(fault -> !cluster.getReaders().isReaderFault(fault))
+                        .toList(),
+                options.warmup().toNanos() / 1_000);
         clientNetwork = new ClientNetwork(
                 cluster, faults.getFaults().stream().anyMatch(fault -> fault.action() == Fault.Action.ISOLATE));
         faultInjector = new FaultInjector(cluster, clientNetwork, faults.getFaults());
+    }
+
+    private void startReaders() throws IOException, InterruptedException {
+        if (options.readers().readerCount() > 0) {
+            listener.onPhase("Waiting for the read replicas");
+        }
+        for (ReplicaConfig reader :
+                cluster.getReaders().startReaders(options.readers().readerCount())) {
+            readers.add(new Connector(
+                    reader,
+                    ClusterCredentials.loadCredentials(config),
+                    config.security().orElse(null)));
+        }
+    }
+
+    private @Nullable ReadLoad createReadLoad(RegionLoad.Plan plan, OnlineChecker checker) {
+        return options.readers().readRate() > 0 && workload instanceof PlatformWorkload platform
+                ? new ReadLoad(
+                        platform.getCatalog(),
+                        checker.startReadCheck(platform.getCatalog()),
+                        readers,
+                        options.readers().readRate(),
+                        plan.warmupMicros(),
+                        workload.getDurationMicros())
+                : null;
+    }
+
+    /** Every reader that the faults have left running must become current unaided. */
+    private void checkReaderRecovery(OnlineChecker checker) throws InterruptedException {
+        for (String name : cluster.getReaders().listNames()) {
+            try {
+                if (!faultInjector.isStopped(name)) {
+                    cluster.getReaders().awaitCurrent(name, READER_RECOVERY_TIMEOUT);
+                }
+            } catch (IOException exception) {
+                checker.addUnchecked("the final state of a reader: " + exception.getMessage());
+            }
+        }
     }
 
     BenchReport executeRun() throws IOException, InterruptedException {
@@ -164,7 +212,9 @@ final class BenchRun {
                         generated.rate() * generated.traffic().peakFactor());
             }
             checker.loadInitialState(awaitReadyReplicas(loads));
-            return runLoad(plan, loads, checker, threads);
+            try (ReadLoad reads = createReadLoad(plan, checker)) {
+                return runLoad(plan, loads, reads, checker, threads);
+            }
         } finally {
             threads.shutdownNow();
             threads.close();
@@ -257,7 +307,8 @@ final class BenchRun {
         ClientSetup clients = options.clients();
         int connectionCount = clients.countConnections(region, config.replicas().size());
         if (connectionCount > 0) {
-            var connector = new Connector(config, region);
+            Connector connector =
+                    readers.isEmpty() ? new Connector(config, region) : readers.get(region % readers.size());
             return handler -> new DirectSender(connector, clients.listInterfaces(region), connectionCount, handler);
         }
         List<Endpoint> endpoints = share == null
@@ -291,7 +342,11 @@ final class BenchRun {
     }
 
     private BenchReport runLoad(
-            RegionLoad.Plan plan, List<RegionLoad> loads, OnlineChecker checker, ExecutorService threads)
+            RegionLoad.Plan plan,
+            List<RegionLoad> loads,
+            @Nullable ReadLoad reads,
+            OnlineChecker checker,
+            ExecutorService threads)
             throws IOException, InterruptedException {
         listener.onPhase(
                 plan.warmupMicros() > 0 ? "Sending the warm-up load, then the measured load" : "Sending the load");
@@ -301,6 +356,12 @@ final class BenchRun {
         for (RegionLoad load : loads) {
             tasks.add(threads.submit(() -> {
                 load.runLoad(clock);
+                return null;
+            }));
+        }
+        if (reads != null) {
+            tasks.add(threads.submit(() -> {
+                reads.runLoad(clock, options.seed());
                 return null;
             }));
         }
@@ -328,6 +389,11 @@ final class BenchRun {
             }
             listener.onPhase("Checking the final state and the replies");
             faultInjector.endFaults();
+            checkReaderRecovery(checker);
+            ReadReport readReport = reads == null ? null : reads.finishLoad();
+            if (readReport != null && readReport.answered() == 0) {
+                checker.addUnchecked("the readers, which answered no read after the warm-up");
+            }
             if (share != null) {
                 clock.sleepUntil(workload.getDurationMicros() + ANSWER_TIMEOUT.toNanos() / 1_000);
             }
@@ -340,6 +406,7 @@ final class BenchRun {
                     options.seed(),
                     options.faults().dependsOnSeed() ? faults.formatCsv() : null,
                     plan,
+                    readReport,
                     checker.finishCheck(listLiveReplicas(checker)));
         }
     }

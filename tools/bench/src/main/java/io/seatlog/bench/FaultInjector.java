@@ -78,7 +78,7 @@ final class FaultInjector {
     /** Ends pauses, cuts, loss and bandwidth limits, so that every running replica can reach its final state. */
     void endFaults() throws IOException, InterruptedException {
         for (String name : pausedReplicas) {
-            if (cluster.isRunning(name)) {
+            if (cluster.getReaders().listNames().contains(name) || cluster.isRunning(name)) {
                 cluster.applyFault(Fault.of(Fault.Action.RESUME, name));
             }
         }

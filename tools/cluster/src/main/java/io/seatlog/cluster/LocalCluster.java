@@ -8,7 +8,6 @@ import io.seatlog.api.ReplicaStatus;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
-import io.seatlog.config.ReplicaConfig;
 import io.seatlog.config.Setting;
 import io.seatlog.replica.MarkerFile;
 import java.io.Closeable;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +49,7 @@ public final class LocalCluster implements AutoCloseable {
     private final @Nullable Closeable ownerLock;
 
     private final List<Member> members;
-    private final LocalReaders readers = new LocalReaders();
+    private final LocalReaders readers;
     private final FaultState faultState;
     private final Thread sampler = Thread.ofPlatform().daemon().name("usage").unstarted(this::sampleUntilInterrupted);
     private final Thread shutdownHook = new Thread(this::close, "cluster-shutdown");
@@ -61,6 +61,7 @@ public final class LocalCluster implements AutoCloseable {
         this.directory = new ClusterDirectory(this.configFile.resolveSibling("."));
         this.config = config;
         this.launcher = new ReplicaLauncher(directory, options, lock != null);
+        this.readers = new LocalReaders(config, this.configFile, directory, launcher);
         this.ownerLock = lock;
         this.faultState = new FaultState(config.getReplicaNames());
         ClientCredentials credentials = ClusterCredentials.loadCredentials(config);
@@ -167,9 +168,9 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Starts read replicas, which end with {@link #close}, and returns their addresses once all are ready. */
-    public List<ReplicaConfig> startReaders(int count) throws IOException, InterruptedException {
-        return readers.startReaders(getConfig(), configFile, launcher, count);
+    /** The readers that it starts end with {@link #close}. */
+    public LocalReaders getReaders() {
+        return readers;
     }
 
     public synchronized boolean isClosed() {
@@ -228,8 +229,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Throws an {@link IllegalArgumentException} if any of the schedule's faults is impossible on this cluster. */
     public void checkSchedule(FaultSchedule schedule) {
-        schedule.checkTargets(config.getReplicaNames());
-        schedule.getFaults().forEach(this::checkFault);
+        schedule.checkTargets(Stream.concat(config.getReplicaNames().stream(), readers.listNames().stream())
+                .toList());
+        schedule.getFaults().stream()
+                .filter(fault -> !readers.isReaderFault(fault))
+                .forEach(this::checkFault);
     }
 
     private void checkFault(Fault fault) {
@@ -255,6 +259,10 @@ public final class LocalCluster implements AutoCloseable {
      * {@link #awaitFaultsDelivered}.
      */
     public void applyFault(Fault fault) throws IOException, InterruptedException {
+        if (readers.isReaderFault(fault)) {
+            readers.applyFault(fault);
+            return;
+        }
         checkFault(fault);
         switch (fault.action()) {
             case ROLLING_RESTART -> {

@@ -35,7 +35,11 @@ final class ReplicaProcess {
     }
 
     void start(ReplicaLauncher launcher, Path configFile) throws IOException {
-        child = launcher.startReplica(name, configFile);
+        adoptChild(launcher.startReplica(name, configFile));
+    }
+
+    void adoptChild(Child started) throws IOException {
+        child = started;
         pidFile.write(child.process().pid());
     }
 

@@ -1,6 +1,7 @@
 package io.seatlog.bench.check;
 
 import io.grpc.StatusException;
+import io.seatlog.bench.workload.PlatformCatalog;
 import io.seatlog.client.ClientCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a run while it goes on, from the history streams of the replicas. */
 public final class OnlineChecker implements AutoCloseable {
@@ -25,6 +27,7 @@ public final class OnlineChecker implements AutoCloseable {
     private final CheckedRun run;
     private final HistoryChecker checker;
     private final List<HistoryFollower> followers;
+    private @Nullable SectionReadChecker readChecker;
 
     /**
      * @param addresses the gRPC address of each replica
@@ -48,6 +51,13 @@ public final class OnlineChecker implements AutoCloseable {
 
     public RequestLedger getLedger() {
         return checker.ledger;
+    }
+
+    /** Returns the checker of the readers' answers. Call at most once, before the first submission. */
+    public SectionReadChecker startReadCheck(PlatformCatalog catalog) {
+        readChecker = new SectionReadChecker(catalog, checker.findings);
+        checker.replay.setReadChecker(readChecker);
+        return readChecker;
     }
 
     /** Copies the state of the first of {@code readyReplicas} into the model. Call before the first submission. */
@@ -111,6 +121,9 @@ public final class OnlineChecker implements AutoCloseable {
             if (!follower.history.isStateCompared()) {
                 addUnchecked("the final state of " + follower.history.getName() + "; " + follower.describeStall());
             }
+        }
+        if (readChecker != null && liveFollowers.stream().anyMatch(follower -> follower.history.isStateCompared())) {
+            readChecker.checkReads();
         }
         return checker.createReport();
     }

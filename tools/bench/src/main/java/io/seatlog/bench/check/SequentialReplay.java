@@ -7,6 +7,7 @@ import io.seatlog.bench.workload.RequestIds;
 import io.seatlog.bench.workload.SeatRequest;
 import io.seatlog.bench.workload.Workload;
 import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogResult;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
@@ -34,6 +35,8 @@ final class SequentialReplay {
     private final Long2LongHashMap countsByInterval = new Long2LongHashMap(0);
     private final SeatRequest executedRequest = new SeatRequest();
     private final SeatRequest submittedRequest = new SeatRequest();
+    private @Nullable SectionReadChecker readChecker;
+    private long maxTimestampMicros;
     private int position;
     private long foreignCount;
     private long startUnixMillis;
@@ -53,6 +56,10 @@ final class SequentialReplay {
 
     synchronized void setStartUnixMillis(long unixMillis) {
         startUnixMillis = unixMillis;
+    }
+
+    synchronized void setReadChecker(SectionReadChecker checker) {
+        readChecker = checker;
     }
 
     synchronized void loadInitialState(StatePage page) {
@@ -150,6 +157,7 @@ final class SequentialReplay {
     /** The serial part of the check. {@link SubmissionChecker} does the rest for these commands. */
     synchronized void executePendingCommands(DecodedInstance instance) {
         int previousPosition = position;
+        maxTimestampMicros = Math.max(maxTimestampMicros, instance.getTimestampMicros());
         for (int entry = 0; entry < instance.getEntryCount(); entry++) {
             if (isPending(instance, entry)) {
                 executeCommand(instance, entry);
@@ -214,8 +222,12 @@ final class SequentialReplay {
             instance.setPredecessorMillis(
                     entry,
                     platformModel.recordSubmission(instance.getCommand(entry), submissionMillis) - startUnixMillis);
-            return RequestLedger.encodeResult(platformModel.executeCommand(
-                    command, instance.getTimestampMicros() / 1000, computeStartMillis(instance, entry)));
+            CatalogResult result = platformModel.executeCommand(
+                    command, instance.getTimestampMicros() / 1000, computeStartMillis(instance, entry));
+            if (readChecker != null) {
+                readChecker.addResult(command, result, maxTimestampMicros);
+            }
+            return RequestLedger.encodeResult(result);
         }
         foreignCount++;
         if (run.isExclusive() || instance.isOwnRequest(entry)) {

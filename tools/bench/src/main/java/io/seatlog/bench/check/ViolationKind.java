@@ -10,6 +10,8 @@ public enum ViolationKind {
     DIVERGENT_STATE,
     /** A command executed after one that shares a seat and was submitted after its acknowledgement. */
     REAL_TIME_ORDER,
+    /** A read replica gave a section map that the history does not explain, too low an age, or an error such as 404. */
+    WRONG_READ,
     DUPLICATE_EXECUTION,
     /** An acknowledged command never executed, or a replica skipped a command that another executed. */
     MISSING_COMMAND,

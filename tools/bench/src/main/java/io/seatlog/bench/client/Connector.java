@@ -56,7 +56,11 @@ public final class Connector {
                 security == null ? null : "Bearer " + security.readTokens().getFirst();
     }
 
-    static EventLoopGroup createEventLoops(int threadCount) {
+    public String getName() {
+        return replica.name();
+    }
+
+    public static EventLoopGroup createEventLoops(int threadCount) {
         return new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("direct-client", true), NioIoHandler.newFactory());
     }
@@ -73,7 +77,7 @@ public final class Connector {
                 .disableRetry();
     }
 
-    ChannelFuture connectHttp(EventLoop loop, ChannelHandler... handlers) {
+    public ChannelFuture connectHttp(EventLoop loop, ChannelHandler... handlers) {
         return new Bootstrap()
                 .group(loop)
                 .channel(NioSocketChannel.class)
@@ -95,7 +99,17 @@ public final class Connector {
         byte[] body = command.formatJson();
         var request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/commands", Unpooled.wrappedBuffer(body));
-        request.headers().add(HttpHeaderNames.HOST, replica.host()).addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        request.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+        return addHeaders(request);
+    }
+
+    public FullHttpRequest createGetRequest(String path) {
+        return addHeaders(
+                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER));
+    }
+
+    private FullHttpRequest addHeaders(FullHttpRequest request) {
+        request.headers().add(HttpHeaderNames.HOST, replica.host());
         if (authorization != null) {
             request.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
         }

@@ -31,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param afterHeal the requests that were scheduled after the last {@code heal}
  * @param peakRssMib of the largest replica; like {@code replicaCpuSeconds}, 0 for replicas on other machines
  * @param generatorCpuSeconds during the load, checker included
+ * @param reads only with a read rate
  * @param timeline by the second in which replies arrived
  * @param scheduledTimeline by the second in which requests were scheduled
  */
@@ -72,6 +73,7 @@ public record BenchReport(
         double replicaCpuSeconds,
         double generatorCpuSeconds,
         Map<String, Replica> replicas,
+        @Nullable ReadReport reads,
         CheckReport check,
         List<TimelineSecond> timeline,
         List<ScheduledCounters.Second> scheduledTimeline) {

@@ -95,7 +95,12 @@ public final class Measurement implements AutoCloseable {
     }
 
     public BenchReport createReport(
-            String workloadName, long seed, @Nullable String drawnFaults, RegionLoad.Plan plan, CheckReport check) {
+            String workloadName,
+            long seed,
+            @Nullable String drawnFaults,
+            RegionLoad.Plan plan,
+            @Nullable ReadReport reads,
+            CheckReport check) {
         Histogram submitDelays = RegionCounters.createHistogram();
         loads.forEach(load -> submitDelays.add(load.getSubmitDelays()));
         long endMicros = Math.max(
@@ -152,6 +157,7 @@ public final class Measurement implements AutoCloseable {
                         .sum(),
                 cpuTime.toMillis() / 1e3,
                 replicas,
+                reads,
                 check,
                 List.copyOf(timeline),
                 ScheduledCounters.mergeRegions(

@@ -62,6 +62,19 @@ public final class TextReport {
                     report.outsideHotEventLatencyMs().p99(),
                     report.successfulHoldLatencyMs().p99());
         }
+        ReadReport reads = report.reads();
+        if (reads != null) {
+            output.appendText(
+                    "Reads: %,.0f/s answered, %,d refused, %,d failed, %,d compared; p99 latency %.1f ms; age p50 %.0f, p99 %.0f, max %.0f ms%n%n",
+                    reads.answeredPerSecond(),
+                    reads.refused(),
+                    reads.failed(),
+                    reads.compared(),
+                    reads.latencyMs().p99(),
+                    reads.ageMs().p50(),
+                    reads.ageMs().p99(),
+                    reads.ageMs().max());
+        }
         if (report.drawnFaults() != null) {
             output.appendText(
                     "Faults drawn from seed %d, as a file for --faults:%n%s%n", report.seed(), report.drawnFaults());

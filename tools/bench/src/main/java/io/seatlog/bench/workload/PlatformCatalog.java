@@ -137,17 +137,17 @@ public final class PlatformCatalog {
         return capacities[rank] - getGeneralCapacity(rank);
     }
 
-    int getSeatedSectionCount(int rank) {
+    public int getSeatedSectionCount(int rank) {
         return Math.ceilDiv(getSeatedCapacity(rank), SECTION_SEATS);
     }
 
-    int getSectionCapacity(int rank, int section) {
+    public int getSectionCapacity(int rank, int section) {
         return section == getSeatedSectionCount(rank)
                 ? getGeneralCapacity(rank)
                 : Math.min(SECTION_SEATS, getSeatedCapacity(rank) - section * SECTION_SEATS);
     }
 
-    int countSoldSeats(int rank, int section) {
+    public int countSoldSeats(int rank, int section) {
         return getSectionCapacity(rank, section) / CAPACITY_PER_GROUP * CART_STARTS[CARTS_PER_GROUP];
     }
 
