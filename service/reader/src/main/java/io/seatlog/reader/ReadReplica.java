@@ -31,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A process that serves stale reads from its own copy of the state, and forwards everything else. It never votes. */
 public final class ReadReplica implements AutoCloseable {
+    /** Reads must not starve the follower. With more cores it has a spare one, and otherwise the higher priority. */
+    private static final int MAX_CORES_WITHOUT_SPARE = 4;
+
+    private static final int MAX_EVENT_LOOP_COUNT = 16;
+
     private final Closer resources;
     private final FrontEnd frontEnd;
     private final FeedFollower follower;
@@ -98,7 +103,7 @@ public final class ReadReplica implements AutoCloseable {
                 services.addAll(feed.getServices().listServices());
                 routes.addAll(feed.getServices().listRoutes());
             }
-            FrontEnd frontEnd = FrontEnd.start(log, createFrontEndOptions(config, options, services), routes);
+            FrontEnd frontEnd = startFrontEnd(log, createFrontEndOptions(config, options, services), routes);
             resources.register(() -> {
                 log.close();
                 if (feed != null) {
@@ -134,6 +139,17 @@ public final class ReadReplica implements AutoCloseable {
             resources.close();
             throw exception;
         }
+    }
+
+    private static FrontEnd startFrontEnd(ForwardingLog log, FrontEndOptions options, List<Route> routes)
+            throws IOException {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        if (coreCount > MAX_CORES_WITHOUT_SPARE) {
+            return FrontEnd.start(log, options, routes, Math.min(coreCount - 1, MAX_EVENT_LOOP_COUNT));
+        }
+        FrontEnd frontEnd = FrontEnd.start(log, options, routes, coreCount);
+        frontEnd.lowerEventLoopPriority();
+        return frontEnd;
     }
 
     private static FrontEndOptions createFrontEndOptions(

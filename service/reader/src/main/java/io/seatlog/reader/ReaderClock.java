@@ -19,6 +19,9 @@ final class ReaderClock implements StateClock {
     /** The estimate runs slower by 1/1000, which is more than a clock drifts, so that no error accumulates. */
     private static final int DRIFT_DIVISOR = 1000;
 
+    /** It adds to the age, and bounds the work for a section that changes all the time. */
+    private static final long MIN_REUSE_MILLIS = 100;
+
     private record Sample(long clusterMicros, long arrivalNanos) {
         long estimateMicros(long nowNanos) {
             long elapsedMicros = (nowNanos - arrivalNanos) / 1000;
@@ -106,6 +109,11 @@ final class ReaderClock implements StateClock {
     @Override
     public long getDefaultMaxStalenessMillis() {
         return defaultMaxStalenessMillis;
+    }
+
+    @Override
+    public long getMinReuseMillis() {
+        return MIN_REUSE_MILLIS;
     }
 
     LogStatus getStatus() {

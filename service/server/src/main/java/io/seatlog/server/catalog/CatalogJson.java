@@ -23,8 +23,8 @@ import tools.jackson.databind.JsonNode;
  * string only if a JavaScript number would round it, and its errors name the field and the value.
  */
 public final class CatalogJson {
-    private static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
-    private static final String SEAT_LETTERS = "FHSB";
+    static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
+    static final String SEAT_LETTERS = "FHSB";
 
     /** Other lists are left out while they are empty. */
     private static final Set<String> PERMANENT_LISTS = Set.of("carts", "sections");

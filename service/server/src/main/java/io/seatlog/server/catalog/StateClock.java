@@ -20,6 +20,11 @@ public interface StateClock {
         return Long.MAX_VALUE;
     }
 
+    /** Returns for how long an answer is shared without a look at the state, which would delay the thread that changes it. */
+    default long getMinReuseMillis() {
+        return 0;
+    }
+
     /** Returns the age of a state of the time {@code asOfMillis}, or fails with UNAVAILABLE if that exceeds the bound. */
     default long checkStaleness(long asOfMillis, long maxStalenessMillis) throws StatusException {
         long stalenessMillis = Math.max(0, readCurrentMillis() - asOfMillis);

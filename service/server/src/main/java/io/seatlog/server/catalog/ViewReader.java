@@ -62,7 +62,11 @@ public final class ViewReader {
 
     private static final long MAX_REUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** No check value covers an entry, so a flipped bit must not stay. */
+    private static final long MAX_ENTRY_AGE_MILLIS = 10_000;
+
     private final CatalogView view;
+    private final long minReuseNanos;
     private final StateClock clock;
     private final LongSupplier readNanos;
     private final Cache<Long, Entry<EventInfo>> events = createCache();
@@ -76,6 +80,7 @@ public final class ViewReader {
         this.readNanos = readNanos;
         this.view = view;
         this.clock = clock;
+        minReuseNanos = TimeUnit.MILLISECONDS.toNanos(clock.getMinReuseMillis());
     }
 
     private static <K, M extends Message> Cache<K, Entry<M>> createCache() {
@@ -141,23 +146,40 @@ public final class ViewReader {
             throws InvalidInputException, StatusException {
         // In this order, the content is at least as new as the time and the count that are stored with it.
         long asOfMillis = startRead(maxStalenessMillis);
-        long changeCount = callView(() -> view.getChangeCount(eventId));
         Entry<M> entry = cache.getIfPresent(key);
+        long startNanos = readNanos.getAsLong();
+        if (entry != null && minReuseNanos > 0 && isReusable(entry, startNanos, maxStalenessMillis)) {
+            return createAnswer(entry.content, entry.asOfMillis, maxStalenessMillis);
+        }
+        long changeCount = callView(() -> view.getChangeCount(eventId));
         if (entry != null && entry.changeCount == changeCount && asOfMillis < entry.validUntilMillis) {
+            if (minReuseNanos > 0) {
+                cache.put(
+                        key,
+                        new Entry<>(
+                                entry.content,
+                                changeCount,
+                                asOfMillis,
+                                entry.validUntilMillis,
+                                startNanos + minReuseNanos));
+            }
             return createAnswer(entry.content, asOfMillis, maxStalenessMillis);
         }
-        long startNanos = readNanos.getAsLong();
-        if (entry != null
-                && startNanos - entry.reuseEndNanos < 0
-                && clock.readCurrentMillis() - entry.asOfMillis < maxStalenessMillis) {
+        if (entry != null && isReusable(entry, startNanos, maxStalenessMillis)) {
             return createAnswer(entry.content, entry.asOfMillis, maxStalenessMillis);
         }
         Reading<M> reading = source.readView(asOfMillis);
         var content = new Content<>(reading.message);
         long endNanos = readNanos.getAsLong();
-        long reuseNanos = Math.min(REUSE_PER_BUILD_TIME * (endNanos - startNanos), MAX_REUSE_NANOS);
-        cache.put(key, new Entry<>(content, changeCount, asOfMillis, reading.validUntilMillis, endNanos + reuseNanos));
+        long reuseNanos =
+                Math.max(minReuseNanos, Math.min(REUSE_PER_BUILD_TIME * (endNanos - startNanos), MAX_REUSE_NANOS));
+        long validUntilMillis = Math.min(reading.validUntilMillis, asOfMillis + MAX_ENTRY_AGE_MILLIS);
+        cache.put(key, new Entry<>(content, changeCount, asOfMillis, validUntilMillis, endNanos + reuseNanos));
         return createAnswer(content, asOfMillis, maxStalenessMillis);
+    }
+
+    private boolean isReusable(Entry<?> entry, long nowNanos, long maxStalenessMillis) {
+        return nowNanos - entry.reuseEndNanos < 0 && clock.readCurrentMillis() - entry.asOfMillis < maxStalenessMillis;
     }
 
     private static <T> T callView(Supplier<T> read) throws StatusException {

@@ -7,17 +7,12 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -30,6 +25,8 @@ import io.seatlog.server.submission.InvalidInputException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -45,6 +42,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     /** A user event that closes the connection after its pending responses. */
     public static final Object DRAIN_EVENT = new Object();
 
+    static final String CLOSE_HEADER = "connection: close";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
     // At a latency of 200 ms this allows 40,000 commands/s, about what one event loop can serve.
     public static final int MAX_PIPELINED_COMMANDS = 8192;
@@ -58,7 +57,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     private static final class PendingResponse {
         private int weight;
-        private @Nullable FullHttpResponse response;
+        private @Nullable OutgoingResponse response;
         private TransferLimiter.@Nullable Permit permit;
 
         private void releasePermit() {
@@ -99,7 +98,6 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
                         new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
                         new IdleStateHandler(/* observeOutput= */ true, 0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
                         new BoundedRequestDecoder(),
-                        new HttpResponseEncoder(),
                         new HttpConnection(channel, router, security));
     }
 
@@ -155,8 +153,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         }
         request = match;
         if (HttpUtil.is100ContinueExpected(head)) {
-            completeResponse(
-                    reserveResponse(), new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            completeResponse(reserveResponse(), OutgoingResponse.CONTINUE);
         }
     }
 
@@ -187,20 +184,13 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
 
     private void dispatchRequest(Router.Match match, byte[] bodyBytes) {
         HttpRequest head = match.head();
-        boolean keepAlive = HttpUtil.isKeepAlive(head);
-        boolean omitBody = isHeadRequest;
-        acceptingRequests = keepAlive;
+        acceptingRequests = HttpUtil.isKeepAlive(head);
         PendingResponse pending = reserveResponse();
         pending.weight = head.method().equals(HttpMethod.POST) ? 1 : OTHER_REQUEST_WEIGHT;
         pendingWeight += pending.weight;
         var _ = Router.handleRequest(
                         match, bodyBytes, caller, connection.socketOutput, permit -> pending.permit = permit)
-                .thenAcceptAsync(
-                        response -> {
-                            HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
-                            completeResponse(pending, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response);
-                        },
-                        this::runOnEventLoop);
+                .thenAcceptAsync(response -> completeResponse(pending, response), this::runOnEventLoop);
         updateReading();
     }
 
@@ -224,12 +214,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         request = null;
         acceptingRequests = false;
         lingerRequired = true;
-        FullHttpResponse response = Response.createError(status, message).createMessage(CachePolicy.NO_STORE);
+        List<String> headers = new ArrayList<>(List.of(CLOSE_HEADER));
         if (status.equals(HttpResponseStatus.UNAUTHORIZED)) {
-            response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, ClientSecurity.HTTP_CHALLENGES);
+            ClientSecurity.HTTP_CHALLENGES.forEach(challenge -> headers.add("www-authenticate: " + challenge));
         }
-        HttpUtil.setKeepAlive(response, false);
-        completeResponse(reserveResponse(), isHeadRequest ? response.replace(Unpooled.EMPTY_BUFFER) : response);
+        completeResponse(
+                reserveResponse(),
+                OutgoingResponse.encodeResponse(
+                        Response.createError(status, message), CachePolicy.NO_STORE, headers, isHeadRequest));
     }
 
     private PendingResponse reserveResponse() {
@@ -239,15 +231,15 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
         return pending;
     }
 
-    private void completeResponse(PendingResponse pending, FullHttpResponse response) {
+    private void completeResponse(PendingResponse pending, OutgoingResponse response) {
         pending.response = response;
         connection.requestMemory.addBytes(-MESSAGE_OVERHEAD_BYTES);
         connection.responseMemory.addBytes(estimateBytes(response));
         writeResponses();
     }
 
-    private static long estimateBytes(FullHttpResponse response) {
-        return MESSAGE_OVERHEAD_BYTES + response.content().readableBytes();
+    private static long estimateBytes(OutgoingResponse response) {
+        return MESSAGE_OVERHEAD_BYTES + response.body().size();
     }
 
     private void writeResponses() {
@@ -259,7 +251,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             pendingResponses.remove();
             pendingWeight -= next.weight;
             connection.responseMemory.addBytes(-estimateBytes(next.response));
-            ChannelFuture write = channel.writeAndFlush(next.response);
+            ChannelFuture write = channel.writeAndFlush(next.response.createBuffer(channel.alloc()));
             if (next.permit != null) {
                 write.addListener(_ -> next.releasePermit());
             }
@@ -299,7 +291,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (channel.isWritable()) {
-            // This event can fire in the middle of a write, and Netty's encoder is not re-entrant.
+            // This event can fire in the middle of a write, which is not re-entrant.
             channel.eventLoop().execute(this::writeResponses);
         }
     }

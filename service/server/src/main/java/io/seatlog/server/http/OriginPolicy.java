@@ -7,22 +7,31 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.AsciiString;
 import io.seatlog.server.submission.InvalidInputException;
 import java.net.InetAddress;
 
 /** Refuses the HTTP requests that another web page makes a browser send. No page can set the headers that it reads. */
 final class OriginPolicy {
+    private static final AsciiString FETCH_SITE = AsciiString.cached("sec-fetch-site");
+
+    /** Nearly all requests have the same, and parsing it takes a noticeable part of a stale read. */
+    private static volatile String lastLoopbackHost = "localhost";
+
     private OriginPolicy() {}
 
     static void checkRequest(HttpRequest request, boolean usesTls) throws InvalidInputException {
         HttpHeaders headers = request.headers();
         String host = headers.get(HttpHeaderNames.HOST);
         // After DNS rebinding, a foreign name is the same origin. With TLS, the certificate prevents that.
-        if (!usesTls && host != null && !isLoopbackHost(host)) {
-            throw new InvalidInputException(
-                    "Host", quoteText(host), "localhost or a loopback address, because the cluster has no TLS");
+        if (!usesTls && host != null && !host.equals(lastLoopbackHost)) {
+            if (!isLoopbackHost(host)) {
+                throw new InvalidInputException(
+                        "Host", quoteText(host), "localhost or a loopback address, because the cluster has no TLS");
+            }
+            lastLoopbackHost = host;
         }
-        String site = headers.get("sec-fetch-site");
+        String site = headers.get(FETCH_SITE);
         String origin = headers.get(HttpHeaderNames.ORIGIN);
         // Sec-Fetch-Site takes precedence, since it stays valid behind a proxy that rewrites Host.
         if (site != null) {

@@ -19,6 +19,9 @@ final class RequestTarget {
         if (hostCount > 1 || (hostCount == 0 && request.protocolVersion().equals(HttpVersion.HTTP_1_1))) {
             throw new InvalidInputException("request", "has " + hostCount + " Host headers; expected 1");
         }
+        if (request.uri().startsWith("/")) {
+            return;
+        }
         Matcher target = ABSOLUTE_TARGET.matcher(request.uri());
         if (target.matches()) {
             request.setUri("/" + target.group(2)).headers().set(HttpHeaderNames.HOST, target.group(1));

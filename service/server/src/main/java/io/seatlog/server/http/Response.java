@@ -1,20 +1,12 @@
 package io.seatlog.server.http;
 
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.util.AsciiString;
-import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.Status;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 
 /**
@@ -25,8 +17,7 @@ import java.util.Map;
 public record Response(HttpResponseStatus status, String contentType, ByteString body, Map<String, String> headers) {
     static final String ENTITY_TAG_HEADER = "etag";
 
-    private static final AsciiString MARKER_NAME = AsciiString.of(ResponseMarker.NAME);
-    private static final int ENTITY_TAG_DIGITS = 32;
+    private static final int ENTITY_TAG_BYTES = 16;
 
     public Response {
         headers = Map.copyOf(headers);
@@ -67,32 +58,7 @@ public record Response(HttpResponseStatus status, String contentType, ByteString
 
     /** The tag depends on the content alone, so it stays valid when a cache revalidates at another replica. */
     public static String computeEntityTag(ByteString body) {
-        Hasher hasher = Hashing.sha256().newHasher();
-        body.asReadOnlyByteBufferList().forEach(hasher::putBytes);
-        return '"' + hasher.hash().toString().substring(0, ENTITY_TAG_DIGITS) + '"';
-    }
-
-    FullHttpResponse createMessage(CachePolicy cachePolicy) {
-        // Wrapping copies nothing, so pipelined responses share their memory.
-        var message = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1,
-                status,
-                status.equals(HttpResponseStatus.NOT_MODIFIED)
-                        ? Unpooled.EMPTY_BUFFER
-                        : Unpooled.wrappedBuffer(body.asReadOnlyByteBufferList().toArray(ByteBuffer[]::new)));
-        headers.forEach(message.headers()::set);
-        message.headers()
-                .set(HttpHeaderNames.CACHE_CONTROL, cachePolicy.getDirective())
-                .set(MARKER_NAME, ResponseMarker.VALUE);
-        if (cachePolicy != CachePolicy.NO_STORE) {
-            // Some caches ignore the rule against sharing the response to an authorized request.
-            message.headers().set(HttpHeaderNames.VARY, HttpHeaderNames.AUTHORIZATION);
-        }
-        if (!status.equals(HttpResponseStatus.NOT_MODIFIED)) {
-            message.headers()
-                    .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                    .setInt(HttpHeaderNames.CONTENT_LENGTH, body.size());
-        }
-        return message;
+        byte[] hash = Hashing.sha256().hashBytes(body.toByteArray()).asBytes();
+        return '"' + HexFormat.of().formatHex(hash, 0, ENTITY_TAG_BYTES) + '"';
     }
 }

@@ -4,11 +4,11 @@ import static io.seatlog.server.submission.InvalidInputException.quoteText;
 
 import com.google.common.base.Splitter;
 import io.grpc.StatusException;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Caller;
@@ -31,20 +31,29 @@ public final class Router {
     private static final Splitter SEGMENT_SPLITTER = Splitter.on('/');
     private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults();
 
-    private record Template(Route route, List<String> segments) {
-        /** Returns the path parameters, or null if {@code path} does not match. */
+    /** @param parameterNames by segment; null for a literal one */
+    private record Template(Route route, List<String> segments, List<@Nullable String> parameterNames) {
+        static Template parseRoute(Route route) {
+            List<String> segments = SEGMENT_SPLITTER.splitToList(route.pathTemplate());
+            List<@Nullable String> names = new ArrayList<>();
+            segments.forEach(
+                    segment -> names.add(segment.startsWith("{") ? segment.substring(1, segment.length() - 1) : null));
+            return new Template(route, segments, names);
+        }
+
+        /** Returns the path parameters, or null if {@code path}, which has as many segments, does not match. */
         @Nullable
-        Map<String, String> matchPath(List<String> path) {
-            if (path.size() != segments.size()) {
-                return null;
+        Map<String, String> matchPath(String[] path) {
+            for (int index = path.length - 1; index >= 0; index--) {
+                if (parameterNames.get(index) == null && !segments.get(index).equals(path[index])) {
+                    return null;
+                }
             }
             Map<String, String> parameters = HashMap.newHashMap(2);
-            for (int index = 0; index < path.size(); index++) {
-                String segment = segments.get(index);
-                if (segment.startsWith("{")) {
-                    parameters.put(segment.substring(1, segment.length() - 1), path.get(index));
-                } else if (!segment.equals(path.get(index))) {
-                    return null;
+            for (int index = 0; index < path.length; index++) {
+                String name = parameterNames.get(index);
+                if (name != null) {
+                    parameters.put(name, path[index]);
                 }
             }
             return parameters;
@@ -55,6 +64,7 @@ public final class Router {
     record Match(HttpRequest head, Route route, Map<String, String> pathParameters) {}
 
     private final List<Template> templates = new ArrayList<>();
+    private final Map<Integer, List<Template>> templatesBySegmentCount;
 
     public Router(List<Route> routes) {
         Set<String> signatures = new HashSet<>();
@@ -63,8 +73,10 @@ public final class Router {
                 throw new IllegalArgumentException(
                         "routes has " + route.method() + " " + route.pathTemplate() + " twice");
             }
-            templates.add(new Template(route, SEGMENT_SPLITTER.splitToList(route.pathTemplate())));
+            templates.add(Template.parseRoute(route));
         }
+        templatesBySegmentCount =
+                templates.stream().collect(Collectors.groupingBy(template -> template.segments.size()));
     }
 
     public List<Route> listRoutes() {
@@ -73,10 +85,10 @@ public final class Router {
 
     Match matchRequest(HttpRequest head) {
         String path = new QueryStringDecoder(head.uri()).rawPath();
-        List<String> segments = SEGMENT_SPLITTER.splitToList(path);
+        String[] segments = path.split("/", -1);
         HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
         List<String> allowedMethods = new ArrayList<>();
-        for (Template template : templates) {
+        for (Template template : templatesBySegmentCount.getOrDefault(segments.length, List.of())) {
             Map<String, String> parameters = template.matchPath(segments);
             if (parameters != null) {
                 if (template.route().method().equals(method)) {
@@ -109,7 +121,7 @@ public final class Router {
     }
 
     /** The future never fails, and completes on the thread that completes the handler's. */
-    static CompletableFuture<FullHttpResponse> handleRequest(
+    static CompletableFuture<OutgoingResponse> handleRequest(
             Match match,
             byte[] body,
             Caller caller,
@@ -125,7 +137,7 @@ public final class Router {
         } catch (InvalidInputException | StatusException exception) {
             result = CompletableFuture.failedFuture(exception);
         }
-        return result.handle((response, failure) -> applyCachePolicy(
+        return result.handle((response, failure) -> encodeResponse(
                 match, failure == null ? response : ErrorResponses.convertFailure(match.head(), failure)));
     }
 
@@ -161,19 +173,34 @@ public final class Router {
         return parameters;
     }
 
-    private static FullHttpResponse applyCachePolicy(Match match, Response response) {
-        CachePolicy policy = match.route().cachePolicy();
-        if (policy == CachePolicy.NO_STORE || !response.status().equals(HttpResponseStatus.OK)) {
-            return response.createMessage(CachePolicy.NO_STORE);
+    private static OutgoingResponse encodeResponse(Match match, Response response) {
+        HttpRequest head = match.head();
+        CachePolicy policy =
+                response.status().equals(HttpResponseStatus.OK) ? match.route().cachePolicy() : CachePolicy.NO_STORE;
+        boolean keepAlive = HttpUtil.isKeepAlive(head);
+        return OutgoingResponse.encodeResponse(
+                policy == CachePolicy.NO_STORE ? response : applyEntityTag(head, response),
+                policy,
+                keepAlive == head.protocolVersion().isKeepAliveDefault()
+                        ? List.of()
+                        : List.of(keepAlive ? "connection: keep-alive" : HttpConnection.CLOSE_HEADER),
+                head.method().equals(HttpMethod.HEAD));
+    }
+
+    private static Response applyEntityTag(HttpRequest head, Response response) {
+        String entityTag = response.headers().get(Response.ENTITY_TAG_HEADER);
+        if (entityTag == null) {
+            return applyEntityTag(
+                    head, response.withHeader(Response.ENTITY_TAG_HEADER, Response.computeEntityTag(response.body())));
         }
-        Map<String, String> headers = new HashMap<>(response.headers());
-        String entityTag =
-                headers.computeIfAbsent(Response.ENTITY_TAG_HEADER, _ -> Response.computeEntityTag(response.body()));
         // A proxy that compresses the body makes the tag weak.
-        boolean isUnchanged = match.head().headers().getAll(HttpHeaderNames.IF_NONE_MATCH).stream()
-                .flatMap(LIST_SPLITTER::splitToStream)
-                .anyMatch(tag -> tag.equals("*") || tag.equals(entityTag) || tag.equals("W/" + entityTag));
-        HttpResponseStatus status = isUnchanged ? HttpResponseStatus.NOT_MODIFIED : HttpResponseStatus.OK;
-        return new Response(status, response.contentType(), response.body(), headers).createMessage(policy);
+        boolean isUnchanged = head.headers().contains(HttpHeaderNames.IF_NONE_MATCH)
+                && head.headers().getAll(HttpHeaderNames.IF_NONE_MATCH).stream()
+                        .flatMap(LIST_SPLITTER::splitToStream)
+                        .anyMatch(tag -> tag.equals("*") || tag.equals(entityTag) || tag.equals("W/" + entityTag));
+        return isUnchanged
+                ? new Response(
+                        HttpResponseStatus.NOT_MODIFIED, response.contentType(), response.body(), response.headers())
+                : response;
     }
 }

@@ -13,10 +13,13 @@ import io.seatlog.api.ListCartsRequest;
 import io.seatlog.api.SectionMapInfo;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogStatus;
+import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.Section;
 import io.seatlog.catalog.state.Catalog;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +27,8 @@ class ViewReaderTest implements StateClock {
     private final Catalog catalog = new Catalog(100_000);
     private long nanos;
     private long buildNanos;
-    private final ViewReader reader = new ViewReader(catalog, this, () -> nanos += buildNanos);
+    private long minReuseMillis;
+    private ViewReader reader = createReader();
     private long stateMillis = 1_800_000_000_000L;
     private long lagMillis = 200;
     private boolean isAvailable = true;
@@ -40,6 +44,15 @@ class ViewReaderTest implements StateClock {
     @Override
     public long readCurrentMillis() {
         return stateMillis + lagMillis;
+    }
+
+    @Override
+    public long getMinReuseMillis() {
+        return minReuseMillis;
+    }
+
+    private ViewReader createReader() {
+        return new ViewReader(catalog, this, () -> nanos += buildNanos);
     }
 
     @BeforeEach
@@ -90,6 +103,55 @@ class ViewReaderTest implements StateClock {
         lagMillis = 0;
         isAvailable = false;
         assertThatThrownBy(() -> reader.readEvent(request)).hasMessage("UNAVAILABLE");
+    }
+
+    @Test
+    void readReplicaSharesEveryMapBrieflyUnlessItIsTooOldForTheCaller() throws Exception {
+        minReuseMillis = 100;
+        reader = createReader();
+        long firstMillis = readMap().asOfMillis();
+        stateMillis += 50;
+        nanos += 99_000_000;
+        holdSeat(9);
+
+        assertThat(readLetters()).isEqualTo("FFFFFF");
+        assertThat(readMap().asOfMillis()).isEqualTo(firstMillis);
+        GetSectionMapRequest strict = GetSectionMapRequest.newBuilder()
+                .setEventId(7)
+                .setMaxStalenessMs(210)
+                .build();
+        assertThat(reader.readSectionMap(strict).asOfMillis()).isEqualTo(stateMillis);
+        assertThat(readLetters()).isEqualTo("HFFFFF");
+
+        holdSeat(10);
+        nanos += 100_000_000;
+        assertThat(readLetters()).isEqualTo("HHFFFF");
+    }
+
+    @Test
+    void unchangedMapIsBuiltAgainAfterTenSeconds() throws Exception {
+        ViewReader.Answer<SectionMapInfo> first = readMap();
+        stateMillis += 10_000;
+
+        assertThat(readMap().content()).isNotSameAs(first.content());
+    }
+
+    @Test
+    void directEncodingOfAMapEqualsTheGenericOne() {
+        var random = new Random(1);
+        for (int capacity = 1; capacity < 300; capacity++) {
+            byte[] states = new byte[Math.ceilDiv(capacity, 4)];
+            random.nextBytes(states);
+            var summary = new CatalogView.SectionSummary(
+                    Section.createSeated(capacity, 1), random.nextInt(9), 0, capacity, random.nextInt(2));
+            SectionMapInfo map = ViewMessages.convertMap(
+                    1 + (random.nextLong() >>> (2 + random.nextInt(62))),
+                    capacity % 3,
+                    new CatalogView.SectionMap(summary, states, 0));
+
+            assertThat(ViewJson.encodeMessage(map).prefix().toStringUtf8() + "}\n")
+                    .isEqualTo(new String(CatalogJson.formatMessage(map), StandardCharsets.UTF_8));
+        }
     }
 
     @Test
