@@ -3,16 +3,19 @@ package io.seatlog.client;
 import io.seatlog.api.GetOwnershipRequest;
 import io.seatlog.api.GetSeatMapRequest;
 import io.seatlog.api.GetSeatRequest;
+import io.seatlog.api.GetSeatsRequest;
 import io.seatlog.api.Operation;
 import io.seatlog.api.Ownership;
 import io.seatlog.api.Seat;
 import io.seatlog.api.SeatHistoryGrpc;
+import io.seatlog.api.SeatList;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.SeatMapsGrpc;
 import io.seatlog.api.Status;
 import io.seatlog.client.internal.PendingBatch;
 import io.seatlog.client.internal.ReplicaSet;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
@@ -34,6 +37,8 @@ import java.util.concurrent.TimeUnit;
  * io.grpc.StatusRuntimeException} with the code UNAUTHENTICATED. Cancelling a future does not stop its command.
  */
 public final class SeatClient implements AutoCloseable {
+    public static final int MAX_SEATS_PER_READ = 1024;
+
     private record Answer(Status status, long detail) {}
 
     private final CallTable<BatchClient, Answer> calls;
@@ -119,6 +124,14 @@ public final class SeatClient implements AutoCloseable {
         return calls.startRead(
                 SeatLogGrpc.getGetSeatMethod(),
                 GetSeatRequest.newBuilder().setSeat(seat).build());
+    }
+
+    /** Reads up to {@link #MAX_SEATS_PER_READ} seats in one call, each like {@link #getSeat}, and returns them in that order. */
+    public CompletableFuture<List<Seat>> getSeats(List<Integer> seats) {
+        return calls.startRead(
+                        SeatLogGrpc.getGetSeatsMethod(),
+                        GetSeatsRequest.newBuilder().addAllSeats(seats).build())
+                .thenApply(SeatList::getSeatsList);
     }
 
     /**

@@ -30,7 +30,7 @@ final class SeatReader {
             Status.Code.UNIMPLEMENTED,
             Status.Code.NOT_FOUND);
     private static final Set<MethodDescriptor<?, ?>> SMALL_READS =
-            Set.of(SeatLogGrpc.getGetSeatMethod(), CatalogGrpc.getGetCartMethod());
+            Set.of(SeatLogGrpc.getGetSeatMethod(), SeatLogGrpc.getGetSeatsMethod(), CatalogGrpc.getGetCartMethod());
 
     private final ClientOptions options;
     private final ClientCore<?> core;

@@ -21,10 +21,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +47,9 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
     /** Enough for a failover. The caller retries too, and the two counts multiply. */
     private static final int MAX_ATTEMPTS = 3;
 
+    /** A message costs a voter as much as about 20 commands in it. */
+    private static final Duration MIN_SEND_INTERVAL = Duration.ofMillis(1);
+
     private static final Duration RECONNECT_INTERVAL = Duration.ofSeconds(1);
     private static final long MAX_PENDING_BYTES = Runtime.getRuntime().maxMemory() / 16;
     private static final int HEAP_BYTES_PER_COMMAND = 200;
@@ -62,12 +63,15 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
     private final ReaderClock clock;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("forwarder").factory());
-    private final Queue<Submission> unsentSubmissions = new ConcurrentLinkedQueue<>();
     private final Map<Integer, Submission> submissionsById = new ConcurrentHashMap<>();
     private final AtomicInteger lastSubmissionId = new AtomicInteger();
     private final AtomicLong pendingBytes = new AtomicLong();
     private final BatchReader batchReader = new BatchReader();
     private volatile boolean isAccessDenied;
+
+    // This object's lock guards these.
+    private List<Submission> unsentSubmissions = new ArrayList<>();
+    private long nextSendNanos = System.nanoTime();
     private boolean isClosed;
 
     // Only the executor uses these.
@@ -117,7 +121,10 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
                 pendingBytes.addAndGet(submission.computeHeapBytes());
                 submissionsById.put(submission.id, submission);
                 unsentSubmissions.add(submission);
-                executor.execute(this::sendSubmissions);
+                if (unsentSubmissions.size() == 1) {
+                    var _ = executor.schedule(
+                            this::sendSubmissions, nextSendNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                }
                 return;
             }
             refusal = isClosed ? Outcome.NO_QUORUM : Outcome.OVERLOADED;
@@ -139,9 +146,13 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
         if (isAccessDenied && System.nanoTime() - connectNanos > RECONNECT_INTERVAL.toNanos()) {
             reconnectClients();
         }
-        // A bounded count, so that the flush is not delayed by further arrivals.
-        for (int count = unsentSubmissions.size(); count > 0; count--) {
-            Submission submission = unsentSubmissions.remove();
+        List<Submission> submissions;
+        synchronized (this) {
+            submissions = unsentSubmissions;
+            unsentSubmissions = new ArrayList<>();
+            nextSendNanos = System.nanoTime() + MIN_SEND_INTERVAL.toNanos();
+        }
+        for (Submission submission : submissions) {
             batchReader.load(submission.commands);
             for (int index = 0; index < submission.commands.commandCount(); index++) {
                 clients.submitCommand((long) submission.id << Integer.SIZE | index, batchReader.moveTo(index));
@@ -181,6 +192,7 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
             }
             isClosed = true;
             executor.execute(() -> {
+                sendSubmissions();
                 clients.close();
                 List.copyOf(retiredClients).forEach(this::closeRetiredClients);
             });

@@ -24,8 +24,9 @@ import io.seatlog.seats.SeatPayload;
 import io.seatlog.seats.SeatResult;
 import io.seatlog.seats.SeatState;
 import io.seatlog.seats.SeatStatus;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Sends encoded commands through the client library, and encodes its answers as a log would. One thread submits. */
 final class VoterClients implements AutoCloseable {
@@ -46,6 +47,8 @@ final class VoterClients implements AutoCloseable {
     /** A stream carries no reads of numbered seats. */
     private final SeatClient seatReads;
 
+    private final List<Long> readTags = new ArrayList<>();
+    private final List<Integer> readSeats = new ArrayList<>();
     private final SeatPayload payload = new SeatPayload();
     private final int[] seats = new int[BatchClient.MAX_SEATS_PER_COMMAND];
 
@@ -67,9 +70,11 @@ final class VoterClients implements AutoCloseable {
         } else if (!payload.decode(command.readPayload())) {
             throw new IllegalArgumentException("the payload of a validated command is malformed");
         } else if (payload.getOperation() == SeatOperation.READ) {
-            var _ = seatReads
-                    .getSeat((int) command.getKey(0))
-                    .whenComplete((seat, failure) -> completeRead(tag, seat, failure));
+            readTags.add(tag);
+            readSeats.add((int) command.getKey(0));
+            if (readSeats.size() == SeatClient.MAX_SEATS_PER_READ) {
+                flushReads();
+            }
         } else {
             for (int index = 0; index < command.getKeyCount(); index++) {
                 seats[index] = (int) command.getKey(index);
@@ -90,17 +95,33 @@ final class VoterClients implements AutoCloseable {
     void flushCommands() {
         seatCommands.flush();
         catalogCommands.flush();
+        if (!readSeats.isEmpty()) {
+            flushReads();
+        }
     }
 
-    private void completeRead(long tag, Seat seat, @Nullable Throwable failure) {
-        if (failure == null) {
-            SeatState state = SeatState.valueOf(seat.getState().name());
-            reportStatus(
-                    tag,
-                    Status.OK,
-                    result -> SeatResult.writeSeat(result, state, seat.getOwner(), seat.getExpiresAtMs()));
-            return;
-        }
+    private void flushReads() {
+        List<Long> tags = List.copyOf(readTags);
+        var _ = seatReads.getSeats(readSeats).whenComplete((results, failure) -> {
+            for (int index = 0; index < tags.size(); index++) {
+                if (failure == null) {
+                    completeRead(tags.get(index), results.get(index));
+                } else {
+                    failRead(tags.get(index), failure);
+                }
+            }
+        });
+        readTags.clear();
+        readSeats.clear();
+    }
+
+    private void completeRead(long tag, Seat seat) {
+        SeatState state = SeatState.valueOf(seat.getState().name());
+        reportStatus(
+                tag, Status.OK, result -> SeatResult.writeSeat(result, state, seat.getOwner(), seat.getExpiresAtMs()));
+    }
+
+    private void failRead(long tag, Throwable failure) {
         io.grpc.Status status = io.grpc.Status.fromThrowable(failure);
         if (ClientCredentials.isCredentialFailure(status) || status.getCode() == Code.PERMISSION_DENIED) {
             listener.onInvalid(tag, status.toString(), 0);

@@ -1,9 +1,11 @@
 package io.seatlog.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.seatlog.api.CatalogResponse;
+import io.seatlog.api.Seat;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.client.CatalogBatchClient;
 import io.seatlog.client.Change;
@@ -12,6 +14,7 @@ import io.seatlog.client.Endpoint;
 import io.seatlog.client.FeedQuery;
 import io.seatlog.client.FeedSubscription;
 import io.seatlog.client.RequestIds;
+import io.seatlog.client.SeatClient;
 import io.seatlog.client.Statuses;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.mapping.RequestMapper;
@@ -31,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -193,6 +197,18 @@ class ReadReplicaTest {
             assertThat(cluster.sendGet(port, "/v1/seats/5").body())
                     .contains("HELD")
                     .isEqualTo(cluster.sendGet(voterPort, "/v1/seats/5").body());
+
+            try (var client = new SeatClient(ReaderFixture.createClientOptions(reader.getGrpcPort()))) {
+                List<Integer> seats = IntStream.range(0, SeatClient.MAX_SEATS_PER_READ)
+                        .map(index -> index * 5 % 11)
+                        .boxed()
+                        .toList();
+                List<Seat> results = client.getSeats(seats).join();
+                assertThat(results).map(Seat::getSeat).isEqualTo(seats);
+                assertThat(results).allMatch(seat -> seat.getOwner() == (seat.getSeat() == 5 ? 9 : 0));
+                assertThatThrownBy(client.getSeats(List.of())::join).hasMessageContaining("expected 1 to 1024");
+                assertThatThrownBy(client.getSeats(List.of(1, 1000))::join).hasMessageContaining("1000");
+            }
 
             UUID current = RequestIds.createRequestId();
             var future =

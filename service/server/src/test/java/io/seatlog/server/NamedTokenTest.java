@@ -161,6 +161,7 @@ class NamedTokenTest {
                 SeatLogGrpc.getSubmitMethod(), Set.of(Scope.SELL, Scope.REFUND),
                 SeatLogGrpc.getSubmitStreamMethod(), Set.of(Scope.SELL, Scope.REFUND, Scope.READ),
                 SeatLogGrpc.getGetSeatMethod(), Set.of(Scope.READ),
+                SeatLogGrpc.getGetSeatsMethod(), Set.of(Scope.READ),
                 SeatMapsGrpc.getGetSeatMapMethod(), Set.of(Scope.READ),
                 CatalogGrpc.getSubmitStreamMethod(), Set.of(Scope.SELL, Scope.REFUND, Scope.READ, Scope.CATALOG),
                 CatalogGrpc.getGetCartMethod(), Set.of(Scope.READ),

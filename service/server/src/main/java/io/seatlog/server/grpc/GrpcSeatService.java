@@ -7,10 +7,12 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.seatlog.api.Command;
 import io.seatlog.api.GetSeatRequest;
+import io.seatlog.api.GetSeatsRequest;
 import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.Result;
 import io.seatlog.api.Seat;
+import io.seatlog.api.SeatList;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.command.CommandLog;
 import io.seatlog.command.LogStatus;
@@ -54,6 +56,8 @@ public final class GrpcSeatService {
                         Access.allowScopes(Scope.SELL, Scope.REFUND, Scope.READ),
                         "GetSeat",
                         Access.allowScopes(Scope.READ),
+                        "GetSeats",
+                        Access.allowScopes(Scope.READ),
                         "GetStatus",
                         Access.ANY_TOKEN));
     }
@@ -65,6 +69,7 @@ public final class GrpcSeatService {
                         dispatcher -> dispatcher.seatFormat)
                 .addMethod(SeatLogGrpc.getSubmitMethod(), ServerCalls.asyncUnaryCall(this::submitCommand))
                 .addMethod(SeatLogGrpc.getGetSeatMethod(), ServerCalls.asyncUnaryCall(this::getSeat))
+                .addMethod(SeatLogGrpc.getGetSeatsMethod(), ServerCalls.asyncUnaryCall(this::getSeats))
                 .addMethod(SeatLogGrpc.getGetStatusMethod(), ServerCalls.asyncUnaryCall(this::getStatus))
                 .build();
     }
@@ -97,6 +102,10 @@ public final class GrpcSeatService {
         } catch (InvalidInputException exception) {
             observer.onError(exception.createGrpcError());
         }
+    }
+
+    private void getSeats(GetSeatsRequest request, StreamObserver<SeatList> observer) {
+        UnaryCalls.answerCall(observer, () -> SeatListReader.readSeats(currentDispatcher.get(), request));
     }
 
     private void getStatus(GetStatusRequest unusedRequest, StreamObserver<ReplicaStatus> observer) {

@@ -47,8 +47,10 @@ final class UnaryShedder extends Http2FrameListenerDecorator {
     // Both types of command, and their results, have the same field numbers for a request ID and a refusal.
     private static final List<AsciiString> COMMAND_PATHS =
             List.of(createPath(SeatLogGrpc.getSubmitMethod()), createPath(CatalogGrpc.getSubmitMethod()));
-    private static final List<AsciiString> READ_PATHS =
-            List.of(createPath(SeatLogGrpc.getGetSeatMethod()), createPath(CatalogGrpc.getGetCartMethod()));
+    private static final List<AsciiString> READ_PATHS = List.of(
+            createPath(SeatLogGrpc.getGetSeatMethod()),
+            createPath(SeatLogGrpc.getGetSeatsMethod()),
+            createPath(CatalogGrpc.getGetCartMethod()));
     private static final Http2Headers HEADERS = createHeaders();
     private static final Http2Headers TRAILERS = addStatus(new DefaultHttp2Headers(), Code.OK);
     private static final Http2Headers CALL_REFUSAL = addStatus(createHeaders(), Code.RESOURCE_EXHAUSTED)
