@@ -190,6 +190,10 @@ public final class Executor {
                 accumulator.getSums()));
     }
 
+    public boolean isCapturing() {
+        return capture != null;
+    }
+
     /** Whether {@link #continueCapture} can do anything without further input. */
     public boolean canContinueCapture() {
         return capture != null && capture.hasCredit();

@@ -19,13 +19,16 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     private static final long CAPTURE_PAUSE_MICROS = 500;
 
     /**
-     * A step captures for this long, or for the time that its commands took divided by {@link #CAPTURE_SHARE_DIVISOR}. Time is
+     * A step captures for this long, or for {@link #computeCaptureMicros}. Time is
      * the only usable measure: a sparse partition takes as long as a full one, for a fraction of the bytes.
      */
     private static final long MIN_CAPTURE_MICROS = 500;
 
     private static final long MAX_CAPTURE_MICROS = 20_000;
-    private static final int CAPTURE_SHARE_DIVISOR = 3;
+    private static final int MIN_CAPTURE_SHARE_DIVISOR = 3;
+
+    /** A capture of this age has its full share. */
+    private static final long CAPTURE_RAMP_MICROS = 10_000_000;
 
     private final Environment environment;
     private final Executor executor;
@@ -34,6 +37,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     private final AtomicInteger pendingRestoreCount = new AtomicInteger();
     private final AtomicLong restoreBacklogBytes = new AtomicLong();
     private final MonitoredStage<QueuedInputs> queue;
+    private long captureStartedAt;
 
     /** @param maxRestoreBacklogBytes what may wait for a restore without counting towards {@code backlogBytes} */
     ExecutorStage(Environment environment, Executor executor, AtomicLong backlogBytes, long maxRestoreBacklogBytes) {
@@ -86,6 +90,7 @@ final class ExecutorStage implements Stage<QueuedInputs> {
     @Override
     public long step(List<QueuedInputs> items) {
         long startedAt = environment.readMonotonicMicros();
+        captureStartedAt = executor.isCapturing() ? captureStartedAt : startedAt;
         for (QueuedInputs item : items) {
             item.inputs().forEach(executor::addInput);
             backlogBytes.addAndGet(-item.backlogBytes());
@@ -107,10 +112,19 @@ final class ExecutorStage implements Stage<QueuedInputs> {
         }
     }
 
+    /**
+     * A young capture takes little more than the idle time, since a fixed share would overload an executor that is nearly saturated.
+     * The share grows, so that a capture also ends on a saturated one.
+     */
+    static long computeCaptureMicros(long executionMicros, long captureAgeMicros) {
+        long fullMicros = Math.min(executionMicros / MIN_CAPTURE_SHARE_DIVISOR, MAX_CAPTURE_MICROS);
+        return fullMicros * Math.min(captureAgeMicros, CAPTURE_RAMP_MICROS) / CAPTURE_RAMP_MICROS;
+    }
+
     /** The minimum time ends early with a complete part, which bounds a step in virtual time too. */
     private void continueCapture(long stepStartedAt) {
         long startedAt = environment.readMonotonicMicros();
-        long shareMicros = Math.min((startedAt - stepStartedAt) / CAPTURE_SHARE_DIVISOR, MAX_CAPTURE_MICROS);
+        long shareMicros = computeCaptureMicros(startedAt - stepStartedAt, startedAt - captureStartedAt);
         long elapsedMicros;
         boolean hasOpenPart;
         do {

@@ -14,6 +14,14 @@ import org.junit.jupiter.api.Test;
 
 class ExecutorStageTest {
     @Test
+    void shareOfACaptureGrowsWithItsAgeToAThirdOfTheExecution() {
+        assertThat(ExecutorStage.computeCaptureMicros(30_000, 0)).isZero();
+        assertThat(ExecutorStage.computeCaptureMicros(30_000, 1_000_000)).isEqualTo(1_000);
+        assertThat(ExecutorStage.computeCaptureMicros(30_000, 60_000_000)).isEqualTo(10_000);
+        assertThat(ExecutorStage.computeCaptureMicros(3_000_000, 60_000_000)).isEqualTo(20_000);
+    }
+
+    @Test
     void backlogExcludesInputsThatFollowRestoredSnapshot() {
         var proposed = new ExecutorInput.Proposed(
                 new Proposal(new InstanceId(0, 1), 0, TimestampVector.createZero(1), new Batch(new byte[1_000], 1)));
