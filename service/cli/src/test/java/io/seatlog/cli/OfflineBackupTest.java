@@ -66,7 +66,11 @@ class OfflineBackupTest {
             restored.close();
 
             CliResult foreign = exportSnapshot(restored, directory.resolve("source/tokyo"));
-            assertThat(foreign.errors()).contains("belongs to another cluster");
+            assertThat(foreign.errors())
+                    .contains(
+                            "belongs to another cluster",
+                            "source/tokyo was created with cluster_id = ",
+                            "but --config has cluster_id = ");
             assertThat(foreign.output()).isEmpty();
 
             Path damaged = restored.directory.resolve("tokyo");

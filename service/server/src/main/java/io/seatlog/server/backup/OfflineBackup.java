@@ -5,10 +5,12 @@ import io.seatlog.command.UndeterminedCommand;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.SavedState;
 import io.seatlog.replica.SavedState.ReplayedState;
+import io.seatlog.server.FixedKeysFile;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** A backup from the directories of stopped replicas; see {@link SavedState#replayLogs}. */
 public record OfflineBackup(BackupFile file, List<UndeterminedCommand> undeterminedCommands) {
@@ -36,12 +38,20 @@ public record OfflineBackup(BackupFile file, List<UndeterminedCommand> undetermi
     }
 
     static ReplayedState replayLogs(ClusterConfig config, List<Path> dataDirectories, boolean assumesIdlePeers) {
-        return SavedState.replayLogs(
-                SeatServer.createReplicaOptions(
-                        config, config.getReplicaNames().getFirst(), dataDirectories.getFirst()),
-                dataDirectories,
-                new Inventory(config.getSeatCount(), config.getCatalogSeats()),
-                assumesIdlePeers);
+        try {
+            return SavedState.replayLogs(
+                    SeatServer.createReplicaOptions(
+                            config, config.getReplicaNames().getFirst(), dataDirectories.getFirst()),
+                    dataDirectories,
+                    new Inventory(config.getSeatCount(), config.getCatalogSeats()),
+                    assumesIdlePeers);
+        } catch (IllegalArgumentException exception) {
+            String differences = dataDirectories.stream()
+                    .flatMap(directory -> FixedKeysFile.describeDifference(config, directory).stream())
+                    .map(difference -> ". " + difference)
+                    .collect(Collectors.joining());
+            throw new IllegalArgumentException(exception.getMessage() + differences, exception);
+        }
     }
 
     /** Returns one line per undetermined command, for a backup that has assumed idle peers. */
