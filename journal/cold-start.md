@@ -39,6 +39,19 @@ seconds of refusals. `-Xlog:deoptimization` and per-thread system time showed tw
 Together they took the first second at 400,000/s to 211 to 243 ms (four runs on a busy host). They were not measured
 apart. `-XX:PerMethodTrapLimit=0`, which disables speculation, was tried once; that run failed for another reason.
 
+## The demo
+
+At up to 10,000 commands/s the demo skips the warm-up, so five optimizing compilers ran during its 20 s. Its replicas now use only the first compiler then.
+Runs at 7,200/s on 12 reserved cores of a busy virtual machine, all with a clean check:
+
+| Optimizing compiler | Replicas' cores | p99, ms | Refused of 143,766 |
+|---|---|---|---|
+| Everywhere | 8.6, 9.0, 9.0 | 2,057, 2,824, 2,386 | 0, 8,398, 986 |
+| **Only in the load's process** | 6.4, 6.1 | 1,057, 1,079 | 0, 0 |
+| Nowhere | 7.6 | 576 | 0 |
+
+The last needs the rate before that JVM starts, and is one run.
+
 ## Wrong guesses
 
 - **A fixed time is enough.** What matters is compiler time, which a busy machine does not grant.

@@ -111,13 +111,14 @@ final class DemoCommand implements Callable<Integer> {
 
     private static LocalClusterOptions chooseClusterOptions(long rate, int coreCount, long memoryMib) {
         LocalClusterOptions options =
-                LocalClusterOptions.DEFAULTS.withJvmOptions(chooseJvmOptions(coreCount, memoryMib));
+                LocalClusterOptions.DEFAULTS.withJvmOptions(chooseJvmOptions(rate, coreCount, memoryMib));
         return rate <= MAX_RATE_WITHOUT_JIT_WARMUP ? options.withSetting(Setting.WARMUP_MS, 0) : options;
     }
 
-    private static List<String> chooseJvmOptions(int coreCount, long memoryMib) {
+    private static List<String> chooseJvmOptions(long rate, int coreCount, long memoryMib) {
         List<String> options = new ArrayList<>();
-        if (coreCount < MIN_CORES_FOR_OPTIMIZING_COMPILER) {
+        // Without a JIT warm-up, the optimizing compilers of five replicas would saturate the cores during the sale.
+        if (coreCount < MIN_CORES_FOR_OPTIMIZING_COMPILER || rate <= MAX_RATE_WITHOUT_JIT_WARMUP) {
             options.add("-XX:TieredStopAtLevel=1");
         }
         long softHeapMib = memoryMib / MEMORY_PER_SOFT_HEAP;
