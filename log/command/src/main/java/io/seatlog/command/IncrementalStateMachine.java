@@ -8,7 +8,7 @@ import java.util.List;
  * between commands, and reserves {@link #getMaxStateBytes} once. See docs/storage.md.
  */
 public interface IncrementalStateMachine extends StateMachine {
-    /** Returns the same tables at each call. Checkpoints store their indexes, so a later release may only append tables. */
+    /** Returns the same tables at each call within an epoch. Checkpoints store their indexes, so a later cluster version may only append tables. */
     List<RecordTable> getRecordTables();
 
     /** Ends a restore, after the last block of all tables. Rebuild here whatever is derived from the records. */

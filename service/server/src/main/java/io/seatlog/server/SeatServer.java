@@ -129,7 +129,7 @@ public final class SeatServer implements AutoCloseable {
 
     /** Like {@link #start}, and runs the {@link Warmup} in the background. */
     public static SeatServer startWithWarmup(ClusterConfig config, String name, Path dataDirectory) throws IOException {
-        return startWithWarmup(config, name, dataDirectory, ServerEpochSupport.MAX_CLUSTER_VERSION);
+        return startWithWarmup(config, name, dataDirectory, Release.getMaxClusterVersion());
     }
 
     private static SeatServer startWithWarmup(
@@ -152,7 +152,7 @@ public final class SeatServer implements AutoCloseable {
         try {
             replica = Replica.start(
                     createReplicaOptions(config, name, dataDirectory).withEpochSupport(epochSupport),
-                    inventory,
+                    Release.createStateMachine(inventory),
                     PeerTransports.createTransport(config, name, network),
                     ExecutionListener.combineListeners(history, readSide.getListener()));
         } catch (IOException | RuntimeException exception) {
@@ -213,7 +213,7 @@ public final class SeatServer implements AutoCloseable {
                 config.getRetryWindow(),
                 config.getMaxBatchCommands(),
                 Lookahead.valueOf(config.getLookahead().toUpperCase(Locale.ROOT)),
-                new ServerEpochSupport(config, ServerEpochSupport.MAX_CLUSTER_VERSION, () -> 0));
+                new ServerEpochSupport(config, Release.getMaxClusterVersion(), () -> 0));
     }
 
     /**

@@ -22,6 +22,12 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         RESTART,
         /** For one target after another: sends SIGTERM, starts it after its exit, and waits until it is ready. */
         ROLLING_RESTART,
+        /** A rolling restart into a second build, which supports the next cluster version. */
+        UPGRADE,
+        /** A rolling restart into the first build. */
+        DOWNGRADE,
+        /** Raises the cluster version to the highest that every member supports. */
+        FINALIZE_UPGRADE,
         /** Changes the epoch to one without the targets, and stops them. */
         REMOVE_MEMBER,
         /** Adds the targets as newcomers, and waits until they are ready. One that is a member is killed and replaced. */
@@ -57,7 +63,7 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
         boolean isProcessFault() {
             return switch (this) {
                 case KILL, POWER_LOSS, RESTART, ROLLING_RESTART, WIPE, PAUSE, RESUME -> true;
-                case REMOVE_MEMBER, ADD_MEMBER -> true;
+                case UPGRADE, DOWNGRADE, FINALIZE_UPGRADE, REMOVE_MEMBER, ADD_MEMBER -> true;
                 case PARTITION, ISOLATE, CUT, HEAL, LOSS, BANDWIDTH, DISK_DELAY, DISK_BANDWIDTH, CLOCK_OFFSET -> false;
             };
         }
@@ -79,6 +85,8 @@ public record Fault(long offsetMs, Action action, List<String> targets, double v
                             : "two different replica names, as sender;receiver";
                 case KILL, POWER_LOSS, RESTART, WIPE, PAUSE, RESUME, PARTITION, ISOLATE, REMOVE_MEMBER, ADD_MEMBER ->
                     targets.isEmpty() ? "one or more replica names, joined by ;" : "";
+                case FINALIZE_UPGRADE -> targets.isEmpty() ? "" : "none";
+                case UPGRADE, DOWNGRADE -> "";
                 case ROLLING_RESTART, HEAL, LOSS, BANDWIDTH, DISK_DELAY, DISK_BANDWIDTH, CLOCK_OFFSET -> "";
             };
         }

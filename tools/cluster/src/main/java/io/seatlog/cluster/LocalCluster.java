@@ -12,6 +12,7 @@ import io.seatlog.config.Setting;
 import io.seatlog.replica.MarkerFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -234,6 +235,13 @@ public final class LocalCluster implements AutoCloseable {
         schedule.getFaults().stream()
                 .filter(fault -> !readers.isReaderFault(fault))
                 .forEach(this::checkFault);
+        if (schedule.getFaults().stream().anyMatch(fault -> fault.action() == Fault.Action.UPGRADE)) {
+            try {
+                launcher.prepareNextRelease();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
     }
 
     private void checkFault(Fault fault) {
@@ -265,8 +273,12 @@ public final class LocalCluster implements AutoCloseable {
         }
         checkFault(fault);
         switch (fault.action()) {
-            case ROLLING_RESTART -> {
+            case FINALIZE_UPGRADE -> new LocalMemberChanges(configFile, config).finalizeUpgrade();
+            case ROLLING_RESTART, UPGRADE, DOWNGRADE -> {
                 for (String name : fault.resolveTargets(config.getReplicaNames())) {
+                    if (fault.action() != Fault.Action.ROLLING_RESTART) {
+                        launcher.setUpgraded(name, fault.action() == Fault.Action.UPGRADE);
+                    }
                     stopGracefully(name);
                     applyImmediateFault(Fault.of(Fault.Action.RESTART, name));
                     awaitReady(List.of(name));
@@ -281,7 +293,6 @@ public final class LocalCluster implements AutoCloseable {
             case ADD_MEMBER -> {
                 applyImmediateFault(new Fault(0, Fault.Action.WIPE, fault.targets(), 0));
                 new LocalMemberChanges(configFile, config).addMembers(fault.targets());
-
                 applyImmediateFault(new Fault(0, Fault.Action.RESTART, fault.targets(), 0));
                 awaitReady(fault.targets());
             }

@@ -1,5 +1,7 @@
 package io.seatlog.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.grpc.StatusRuntimeException;
 import io.seatlog.api.members.Epoch;
 import io.seatlog.config.ClusterConfig;
@@ -15,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Changes the members of a local cluster, and its configuration file. A newcomer takes the name, ports and region of a replica
+ * Changes the members or the version of a local cluster, and its configuration file. A newcomer takes the name, ports and region of a replica
  * with which the cluster was opened.
  */
 record LocalMemberChanges(Path configFile, ClusterConfig openedConfig) {
@@ -26,6 +28,17 @@ record LocalMemberChanges(Path configFile, ClusterConfig openedConfig) {
 
     void removeMembers(List<String> names) throws IOException, InterruptedException {
         changeEpoch(view -> view.planRemoval(names));
+    }
+
+    void finalizeUpgrade() throws IOException, InterruptedException {
+        changeEpoch(view -> {
+            int version = view.epoch().getClusterVersion();
+            checkArgument(
+                    view.findCommonVersion().orElse(version) > version,
+                    "not every member supports a cluster version above %s",
+                    version);
+            return view.planVersion(view.findCommonVersion().orElseThrow());
+        });
     }
 
     /** Replaces those of {@code names} that are members. */
@@ -66,10 +79,10 @@ record LocalMemberChanges(Path configFile, ClusterConfig openedConfig) {
             } catch (StatusRuntimeException exception) {
                 if (!EpochAdmin.isRefusal(exception.getStatus())
                         || System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
-                    throw new IOException("the change of members has failed: " + exception.getMessage(), exception);
+                    throw new IOException("the change of the epoch has failed: " + exception.getMessage(), exception);
                 }
                 LOG.info(
-                        "Repeating a refused change of members: {}",
+                        "Repeating a refused change of the epoch: {}",
                         exception.getStatus().getDescription());
                 Thread.sleep(RETRY_DELAY);
             }

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Starts the JVMs of a local cluster, with their output appended to the replicas' logs. */
 final class ReplicaLauncher {
@@ -37,6 +40,8 @@ final class ReplicaLauncher {
     private final ClusterDirectory directory;
     private final ReplicaProgram program;
     private final List<String> javaCommand = new ArrayList<>();
+    private final Set<String> upgradedNames = ConcurrentHashMap.newKeySet();
+    private boolean hasNextRelease;
 
     /** @param isOwner whether the replicas are to exit with this process */
     ReplicaLauncher(ClusterDirectory directory, LocalClusterOptions options, boolean isOwner) throws IOException {
@@ -88,6 +93,29 @@ final class ReplicaLauncher {
         }
     }
 
+    /** Builds the {@link NextRelease}, unless that has been done. */
+    synchronized void prepareNextRelease() throws IOException {
+        if (!hasNextRelease) {
+            NextRelease.compileClasses(getNextReleaseDirectory());
+            hasNextRelease = true;
+        }
+    }
+
+    /** Selects the build for the later starts of a replica. */
+    void setUpgraded(String name, boolean isUpgraded) throws IOException {
+        if (isUpgraded) {
+            prepareNextRelease();
+            upgradedNames.add(name);
+        } else {
+            upgradedNames.remove(name);
+        }
+    }
+
+    /** No replica's name has a dot. */
+    private Path getNextReleaseDirectory() {
+        return directory.path().resolve("next.release");
+    }
+
     Child startReplica(String name, Path configFile) throws IOException {
         return startChild(name, program.startArguments(), configFile);
     }
@@ -105,7 +133,8 @@ final class ReplicaLauncher {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
         // PidFile needs the end of the command line, and ProcessHandle reads only its first 4 KiB.
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        String nextRelease = upgradedNames.contains(name) ? getNextReleaseDirectory() + File.pathSeparator : "";
+        builder.environment().put("CLASSPATH", nextRelease + System.getProperty("java.class.path"));
         return new Child(name, builder.start(), logFile, logOffset);
     }
 }

@@ -14,9 +14,6 @@ import java.util.function.LongSupplier;
 public record ServerEpochSupport(ClusterConfig config, int maxClusterVersion, LongSupplier readFeedMicros)
         implements EpochSupport {
 
-    /** Raise it with the first command or format that the previous release lacks, and use that only from this version on. */
-    public static final int MAX_CLUSTER_VERSION = 1;
-
     @Override
     public int getMaxClusterVersion() {
         return maxClusterVersion;

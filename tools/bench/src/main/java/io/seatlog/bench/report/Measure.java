@@ -45,6 +45,8 @@ public enum Measure {
     DISK_GROWTH_MIB,
     LAG_GROWTH_MS,
     GRAPH_GROWTH_INSTANCES,
+    /** Rows of the schedule that began after the load, because earlier ones took too long. */
+    LATE_FAULTS,
     OPEN_CONNECTIONS,
     DISCONNECTED_READERS;
 
@@ -106,6 +108,12 @@ public enum Measure {
             case DISK_GROWTH_MIB -> measureGrowth(report.timeline(), TimelineSecond::diskMib);
             case LAG_GROWTH_MS -> measureGrowth(report.timeline(), TimelineSecond::executionLagMs);
             case GRAPH_GROWTH_INSTANCES -> measureGrowth(report.timeline(), TimelineSecond::graphInstances);
+            case LATE_FAULTS ->
+                sumValues(
+                        report.timeline(),
+                        second -> second.second() > report.durationSeconds()
+                                ? second.faults().size()
+                                : 0);
             case OPEN_CONNECTIONS -> report.openConnections();
             case DISCONNECTED_READERS -> report.disconnectedReaders();
         };

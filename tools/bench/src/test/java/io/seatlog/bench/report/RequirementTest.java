@@ -162,6 +162,7 @@ class RequirementTest {
             case LAG_GROWTH_MS -> 30;
             case GRAPH_GROWTH_INSTANCES -> 60;
             case PEAK_RETAINED_MIB -> 225;
+            case LATE_FAULTS -> 0;
             case OPEN_CONNECTIONS -> 12;
             case DISCONNECTED_READERS -> 3;
         };

@@ -1,0 +1,18 @@
+package io.seatlog.server;
+
+import io.seatlog.catalog.state.Inventory;
+import io.seatlog.command.StateMachine;
+
+/** What this build can execute and store. The scenario rolling-upgrade makes a second build by replacing this class. */
+final class Release {
+    private Release() {}
+
+    /** Raise it with the first command or format that the previous release lacks, and use that only from this version on. */
+    static int getMaxClusterVersion() {
+        return 1;
+    }
+
+    static StateMachine createStateMachine(Inventory inventory) {
+        return inventory;
+    }
+}
