@@ -79,10 +79,14 @@ public record EpochAdmin(ClientCredentials credentials, Duration queryTimeout) {
         };
     }
 
-    /** Returns whether a member has started {@code successor} in time. The votes of the earlier epoch are then no longer needed. */
+    /** Returns whether f+1 members have started {@code successor} in time. No lost disk can then make the earlier epoch necessary again. */
     public boolean waitUntilStarted(EpochView view, Epoch successor, Duration timeout) throws InterruptedException {
         return waitForMembers(
-                view, successor, 1, status -> status.getEpoch().getNumber() >= successor.getNumber(), timeout);
+                view,
+                successor,
+                successor.getF() + 1,
+                status -> status.getEpoch().getNumber() >= successor.getNumber(),
+                timeout);
     }
 
     /** Returns whether f+1 members have had the change feed of all earlier epochs in time. Removed members' disks are then no longer needed. */

@@ -22,6 +22,7 @@ final class EpochChecker {
         final ConsensusChecker consensus;
         int votedMask;
         int reachedMask;
+        int startedMask;
         long lastExecutedTimestamp;
 
         /** Known once a member has reached it. */
@@ -67,6 +68,16 @@ final class EpochChecker {
 
     Epoch getLatestEpoch() {
         return started.getLast().epoch;
+    }
+
+    /** Returns the latest epoch that f+1 of its members have started. Only then does the operator act on it. */
+    Epoch getConfirmedEpoch() {
+        return started.reversed().stream()
+                .filter(observations -> Integer.bitCount(observations.startedMask & getMemberMask(observations.epoch))
+                        > observations.epoch.maxFailures())
+                .findFirst()
+                .orElse(started.getFirst())
+                .epoch;
     }
 
     /** Returns the seal that opened the latest epoch, or null in the first. */
@@ -167,6 +178,7 @@ final class EpochChecker {
         checkWinner(previous, successor);
         previous.endMicros = successor.startMicros();
         if (successor.number() <= started.size()) {
+            getObservations(successor.number()).startedMask |= 1 << memberId;
             return;
         }
         int holderMask = (previous.reachedMask | 1 << memberId) & getMemberMask(successor);
@@ -180,6 +192,7 @@ final class EpochChecker {
                     successor);
         }
         started.add(new Observations(successor));
+        started.getLast().startedMask = 1 << memberId;
     }
 
     private static void checkWinner(Observations sealed, Epoch successor) {

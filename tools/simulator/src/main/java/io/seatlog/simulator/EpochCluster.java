@@ -40,9 +40,9 @@ final class EpochCluster {
                 .toList();
     }
 
-    /** Returns the hosts that the latest epoch can no longer have as members. */
+    /** Returns the hosts whose removal the operator knows of. */
     int getRemovedMask() {
-        Epoch epoch = epochs.getLatestEpoch();
+        Epoch epoch = epochs.getConfirmedEpoch();
         return ((1 << epoch.nextMemberId()) - 1) & ~EpochChecker.getMask(epoch.listReplicas());
     }
 

@@ -84,7 +84,7 @@ final class EpochFaults {
         int removedMask = cluster.getRemovedMask();
         List<Epoch> epochs = new ArrayList<>(cluster.epochs.listEpochs());
         epochs.addAll(operator.listPossibleSuccessors());
-        Epoch latest = cluster.epochs.getLatestEpoch();
+        Epoch latest = cluster.epochs.getConfirmedEpoch();
         epochs.addAll(epochs.stream()
                 .filter(epoch -> epoch.number() >= latest.number())
                 .map(Epoch::promoteLearners)

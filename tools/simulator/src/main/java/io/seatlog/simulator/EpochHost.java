@@ -20,6 +20,9 @@ final class EpochHost extends Machine {
     /** The removed members that its configuration file no longer lists, and so has no connection to. */
     int unlistedMask;
 
+    /** See {@link EpochSupport#getHistoryMicros}. */
+    long historyMicros = Long.MAX_VALUE;
+
     /** The epoch of its configuration file. */
     long configuredEpochNumber = Epoch.FIRST_NUMBER;
 
@@ -53,6 +56,11 @@ final class EpochHost extends Machine {
             @Override
             public long getMinEpochNumber() {
                 return minEpochNumber;
+            }
+
+            @Override
+            public long getHistoryMicros() {
+                return historyMicros;
             }
         };
         return context.scenario()

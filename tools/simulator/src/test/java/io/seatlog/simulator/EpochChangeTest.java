@@ -237,6 +237,66 @@ class EpochChangeTest {
     }
 
     @Test
+    void memberLearnsTheEpochFromNewcomersAfterAllItsPeersWereRemoved() {
+        runScript(3, () -> {
+            changeEpoch(getEpoch().createSuccessor());
+            getHost(2).stopProcess();
+            requestChange(0, planMembers(0, 1, 2, 3, 4));
+            getHost(3).startProcess();
+            getHost(4).startProcess();
+            waitUntil(() -> getEpoch().number() == 4);
+            advanceTime(2 * SECOND);
+            assertThat(requestChange(3, planMembers(2, 3, 4))).isInstanceOf(ChangeResult.Committed.class);
+            advanceTime(3 * SECOND);
+            getHost(0).stopProcess();
+            getHost(1).stopProcess();
+
+            getHost(2).startProcess();
+            waitUntil(simulation::areAllMembersServing);
+        });
+    }
+
+    @Test
+    void learnerInstallsASnapshotFromTheFirstSecondOfAnEpoch() {
+        runScript(3, () -> {
+            getHost(2).stopProcess();
+            advanceTime(SECOND);
+            requestChange(0, planMembers(0, 1, 2, 3));
+            waitUntil(() -> getProcess(0).pipeline.getEpoch().number() == 2
+                    && getProcess(1).pipeline.getEpoch().number() == 2);
+            advanceTime(20 * MILLISECOND);
+            getHost(1).stopProcess();
+            getHost(3).startProcess();
+
+            waitUntil(() -> getProcess(3).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) > 0);
+
+            cluster.hosts.forEach(EpochHost::startProcess);
+            waitUntil(simulation::areAllMembersServing);
+        });
+    }
+
+    @Test
+    void memberLeavesOnlyWhenMoreThanFOfTheOthersHaveTheHistory() {
+        runScript(3, () -> {
+            getHost(1).historyMicros = 0;
+            assertThat(requestChange(0, planMembers(0, 1, 3))).isInstanceOf(ChangeResult.Committed.class);
+            getHost(3).historyMicros = 0;
+            getHost(3).startProcess();
+            advanceTime(10 * SECOND);
+
+            assertThat(getEpoch().hasMember(2)).isTrue();
+            assertThat(getProcess(0).getStatus().notices())
+                    .singleElement()
+                    .asString()
+                    .contains(
+                            "2 members that stay must have the whole history, but these are down or still copy it: member-1, member-3");
+
+            getHost(3).historyMicros = Long.MAX_VALUE;
+            waitUntil(() -> !getEpoch().hasMember(2));
+        });
+    }
+
+    @Test
     void allMembersRestartBeforeTheFirstSnapshotOfAnEpoch() {
         runScript(3, () -> {
             requestChange(0, getEpoch().createSuccessor());

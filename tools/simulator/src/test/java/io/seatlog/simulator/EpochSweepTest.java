@@ -12,7 +12,7 @@ class EpochSweepTest {
     @Test
     void firstSeedsPassAndReachEveryStep() {
         Sweep sweep =
-                Sweep.runSeeds(1, 12, seed -> EpochSimulation.runSeed(seed, EpochBug.NONE, seed % 2 == 0, null), 2, 1);
+                Sweep.runSeeds(1, 16, seed -> EpochSimulation.runSeed(seed, EpochBug.NONE, seed > 12, null), 2, 1);
 
         assertThat(sweep.getFailures()).map(Simulation.Result::describeOutcome).isEmpty();
         assertThat(List.of(

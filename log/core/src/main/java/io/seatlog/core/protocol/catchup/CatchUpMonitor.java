@@ -59,7 +59,10 @@ public final class CatchUpMonitor {
             transferStartedAt = now;
             transferStartBytes = store.getRetainedBytes();
         }
-        long gapStart = findFirstGap(transferWatermark - Proposal.STALENESS_BOUND_MICROS);
+        // No peer has instances from before the epoch, and no vote needs them.
+        long gapStart = findFirstGap(Math.max(
+                transferWatermark - Proposal.STALENESS_BOUND_MICROS,
+                config.getEpoch().startMicros()));
         if (isTruncatedEverywhere(gapStart)) {
             isTooSlow |= now - currentAt > OBSERVATION_MICROS;
             fetcher.cancelIfSourceTruncated(gapStart);

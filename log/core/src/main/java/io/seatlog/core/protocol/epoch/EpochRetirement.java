@@ -96,15 +96,21 @@ public final class EpochRetirement {
     public boolean interceptEnvelope(int senderId, Envelope envelope) {
         if (!envelope.messages().isEmpty() && envelope.messages().getFirst() instanceof EpochNotice(Seal seal)) {
             onNotice(seal);
+            // The sender's peers of that epoch may all have been removed.
+            if (seal.successor().number() < findLatestNumber()) {
+                notifyReplica(senderId);
+            }
             return true;
         }
         boolean isForeign = envelope.epoch().number() != epoch.number();
-        if (removingSeal != null
-                ? envelope.epoch().number() < removingSeal.successor().number()
-                : isForeign && noticedSeal == null) {
+        if (removingSeal != null ? envelope.epoch().number() < findLatestNumber() : isForeign && noticedSeal == null) {
             notifyReplica(senderId);
         }
         return isForeign;
+    }
+
+    private long findLatestNumber() {
+        return removingSeal == null ? epoch.number() : removingSeal.successor().number();
     }
 
     /** Without the record, a restart could bring this replica together with rolled-back ones, and revive its epoch. */
