@@ -325,3 +325,31 @@ tests:
             exp_annotations:
               summary: The replicas accept different tokens, so a revoked one may still work.
               runbook: docs/deployment.md#tokens
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="seatlog-readers", instance="a"}', values: 0x10}
+      - {series: 'up{job="seatlog-readers", instance="b"}', values: 1x10}
+      - {series: 'seatlog_ready{job="seatlog-readers", instance="b"}', values: 0x10}
+      - {series: 'seatlog_ready{job="seatlog-readers", instance="c"}', values: 1x7 0x2}
+      - {series: 'seatlog_token_checksum{job="seatlog", instance="d"}', values: 7x10}
+      - {series: 'seatlog_token_checksum{job="seatlog-readers", instance="b"}', values: 8x10}
+    alert_rule_test:
+      - alertname: SeatlogReaderNotReady
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: seatlog-readers, instance: a, severity: warning}
+            exp_annotations: &reader_not_ready
+              summary: The read replica is down, or has no current state.
+              runbook: docs/readers.md#failures
+          - exp_labels: {job: seatlog-readers, instance: b, severity: warning}
+            exp_annotations: *reader_not_ready
+      - alertname: SeatlogUnavailable
+        eval_time: 9m
+      - alertname: SeatlogTokensDiffer
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: seatlog, severity: warning}
+            exp_annotations:
+              summary: The replicas accept different tokens, so a revoked one may still work.
+              runbook: docs/deployment.md#tokens

@@ -166,7 +166,7 @@ groups:
           runbook: docs/feed.md#disks
 
       - alert: SeatlogCertificateExpiring
-        expr: seatlog_certificate_expiry_timestamp_seconds{job="seatlog"} - time() < 30 * 86400
+        expr: seatlog_certificate_expiry_timestamp_seconds{job=~"seatlog(-readers)?"} - time() < 30 * 86400
         labels:
           severity: warning
         annotations:
@@ -174,7 +174,7 @@ groups:
           runbook: docs/deployment.md#rotate-credentials
 
       - alert: SeatlogCredentialReloadFailed
-        expr: seatlog_credential_reload_failed{job="seatlog"} == 1
+        expr: seatlog_credential_reload_failed{job=~"seatlog(-readers)?"} == 1
         for: 1m
         labels:
           severity: critical
@@ -183,9 +183,10 @@ groups:
           runbook: docs/deployment.md#rotate-credentials
 
       - alert: SeatlogTokensDiffer
-        expr: max by (job) (seatlog_token_checksum{job="seatlog"}) != min by (job) (seatlog_token_checksum{job="seatlog"})
+        expr: max(seatlog_token_checksum{job=~"seatlog(-readers)?"}) != min(seatlog_token_checksum{job=~"seatlog(-readers)?"})
         for: 5m
         labels:
+          job: seatlog
           severity: warning
         annotations:
           summary: The replicas accept different tokens, so a revoked one may still work.
@@ -201,3 +202,12 @@ groups:
         annotations:
           summary: The replica has restarted three times in 15 minutes, or has completed no start in 3 minutes.
           runbook: docs/operations.md#full-disk
+
+      - alert: SeatlogReaderNotReady
+        expr: up{job="seatlog-readers"} == 0 or seatlog_ready{job="seatlog-readers"} == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: The read replica is down, or has no current state.
+          runbook: docs/readers.md#failures

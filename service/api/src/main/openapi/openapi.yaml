@@ -523,7 +523,7 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/CatalogResult"}
     Refused:
-      description: This attempt never executes. It says nothing about earlier ones.
+      description: This attempt never executes. It says nothing about earlier ones. The header Retry-After has retryAfterMs, rounded up to seconds.
       content:
         application/json:
           schema: {type: object, required: [status], properties: {requestId: {type: string}, status: {enum: [OVERLOADED, NO_QUORUM]}, retryAfterMs: {type: integer}}}
@@ -533,7 +533,7 @@ components:
         application/json:
           schema: {type: object, required: [status], properties: {requestId: {type: string}, status: {enum: [OUTCOME_UNKNOWN]}}}
     Error:
-      description: The message names the cause. After a status from 400 to 499, nothing has changed.
+      description: The message names the cause. After a status from 400 to 499, nothing has changed. An invalid body gets 415 if it is declared as compressed, or as another format than JSON.
       content:
         application/json:
           schema: {type: object, required: [error], properties: {error: {type: string}}}

@@ -82,7 +82,7 @@ function renderOverview() {
   const latest = isAnswering ? samples.at(-1) : null;
   document.title = `seatlog · ${overview.name}`;
   setText("replica-name", overview.name);
-  setText("epoch", epoch ? `· epoch ${epoch.number} · cluster version ${epoch.clusterVersion}` : "");
+  setText("epoch", epoch ? `epoch ${epoch.number} · cluster version ${epoch.clusterVersion}` : "");
   renderRegions(overview, isAnswering);
   renderReaders(readers, isAnswering && areReadersCurrent);
 

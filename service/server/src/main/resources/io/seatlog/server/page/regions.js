@@ -41,8 +41,8 @@ export function renderReaders(readers, isCurrent) {
     const card = cloneTemplate("reader-template");
     setBadge(card, isCurrent ? describeState(state) : UNKNOWN_HEALTH);
     card.querySelector("h2").textContent = name;
-    const progress = isCurrent && state !== "STARTING" ? ` · ${formatMillis(stalenessMs)} old, from ${source}` : "";
-    card.querySelector("small").textContent = `reader · ${address}${progress}`;
+    const progress = isCurrent && stalenessMs !== undefined ? ` · ${formatMillis(stalenessMs)} old` : "";
+    card.querySelector("small").textContent = `reader · ${address}${progress}${source ? ` · from ${source}` : ""}`;
     return card;
   });
   document.getElementById("readers").replaceChildren(...cards);
