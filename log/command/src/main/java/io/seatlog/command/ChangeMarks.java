@@ -24,6 +24,15 @@ public final class ChangeMarks {
         summary = new long[Math.ceilDiv(words.length, Long.SIZE)];
     }
 
+    /** Returns these marks with room for {@code slotCount} slots, and clears them here. */
+    public ChangeMarks moveMarks(int slotCount) {
+        var moved = new ChangeMarks(slotCount);
+        while (!isEmpty()) {
+            moved.markIndex(pollIndex());
+        }
+        return moved;
+    }
+
     public void markIndex(int index) {
         int wordIndex = index >>> 6;
         long word = words[wordIndex];

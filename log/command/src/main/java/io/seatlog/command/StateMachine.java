@@ -1,6 +1,7 @@
 package io.seatlog.command;
 
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 
 /**
@@ -79,6 +80,11 @@ public interface StateMachine {
      */
     default OptionalLong getMaxStateBytes() {
         return OptionalLong.empty();
+    }
+
+    /** Like {@link #getMaxStateBytes()}, in an epoch with this {@link Epoch#capacity}. Any thread may call it, so it must not use the state. */
+    default OptionalLong computeMaxStateBytes(Map<String, Long> capacity) {
+        return getMaxStateBytes();
     }
 
     /**

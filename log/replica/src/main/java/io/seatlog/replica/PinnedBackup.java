@@ -4,6 +4,7 @@ import io.seatlog.command.chunk.Chunk;
 import io.seatlog.command.chunk.ChunkReader;
 import io.seatlog.core.checkpoint.Checkpoint;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ public final class PinnedBackup implements AutoCloseable {
         return checkpoint.header().getHorizon();
     }
 
+    /** See {@link Backup#capacity}. */
+    public Map<String, Long> getCapacity() {
+        return checkpoint.header().epochState().getCapacity();
+    }
+
     public int getPartCount() {
         return chunks.size();
     }
@@ -56,7 +62,8 @@ public final class PinnedBackup implements AutoCloseable {
     public Backup readBackup() {
         return new Backup(
                 getWatermarkMicros(),
-                IntStream.range(0, getPartCount()).mapToObj(this::readPart).toList());
+                IntStream.range(0, getPartCount()).mapToObj(this::readPart).toList(),
+                getCapacity());
     }
 
     @Override

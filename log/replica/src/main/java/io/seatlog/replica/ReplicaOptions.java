@@ -13,6 +13,7 @@ import io.seatlog.core.model.Thresholds;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
@@ -93,8 +94,15 @@ public record ReplicaOptions(
 
     /** @throws IllegalArgumentException if the heap is too small */
     CoreConfig createCoreConfig(StateMachine stateMachine, ExecutionListener listener) {
+        CoreConfig config = createCoreConfig(divideHeap(stateMachine, listener, stateMachine.getMaxStateBytes()));
+        return config.withMembership(config.membership()
+                .withHeapPlanner((_, capacity) ->
+                        divideHeap(stateMachine, listener, stateMachine.computeMaxStateBytes(capacity))));
+    }
+
+    private HeapBudget divideHeap(StateMachine stateMachine, ExecutionListener listener, OptionalLong maxStateBytes) {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        long stateBytes = stateMachine.getMaxStateBytes().orElse(heapBytes / 12);
+        long stateBytes = maxStateBytes.orElse(heapBytes / 12);
         if (!(stateMachine instanceof IncrementalStateMachine)) {
             // The parts of a snapshot are a second copy while they are saved or restored.
             stateBytes += stateBytes
@@ -103,11 +111,9 @@ public record ReplicaOptions(
         HeapBudget heap = HeapBudget.divideHeap(
                 heapBytes, stateBytes, listener.getMaxRetainedBytes(), stateMachine.getMaxResultBytes());
         // Nothing keeps a running state within the assumed size, so that must not prevent its restart.
-        return createCoreConfig(
-                stateMachine.getMaxStateBytes().isPresent()
-                        ? heap
-                        : heap.withStoredLimits(
-                                new StoredLimits(heap.storedLimits().maxTableBytes(), heapBytes)));
+        return maxStateBytes.isPresent()
+                ? heap
+                : heap.withStoredLimits(new StoredLimits(heap.storedLimits().maxTableBytes(), heapBytes));
     }
 
     CoreConfig createCoreConfig(HeapBudget heap) {

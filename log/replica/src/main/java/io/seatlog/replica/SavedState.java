@@ -15,6 +15,7 @@ import io.seatlog.core.message.Envelope;
 import io.seatlog.core.message.EnvelopeDecoder;
 import io.seatlog.core.message.Message;
 import io.seatlog.core.model.CoreConfig;
+import io.seatlog.core.model.EpochState;
 import io.seatlog.core.model.Proposal;
 import io.seatlog.storage.CorruptedStorageException;
 import io.seatlog.storage.Disk;
@@ -48,7 +49,10 @@ public final class SavedState {
         try (var disk = openDisk(dataDirectory)) {
             Snapshot snapshot = openCheckpoints(new SnapshotStore(disk)).readSnapshotWithoutLog();
             checkArgument(snapshot != null, "%s holds no snapshot", dataDirectory);
-            return new Backup(snapshot.watermark(), List.copyOf(snapshot.applierParts()));
+            return new Backup(
+                    snapshot.watermark(),
+                    List.copyOf(snapshot.applierParts()),
+                    snapshot.epochState().getCapacity());
         }
     }
 
@@ -72,9 +76,15 @@ public final class SavedState {
         var applier =
                 new CommandApplier(stateMachine, options.createCoreConfig().retryWindowMicros());
         var executor = new OfflineExecutor(histories);
+        EpochState epochState = histories.getFirst().getEpochState();
+        if (epochState.openingSeal() != null) {
+            stateMachine.startEpoch(epochState.openingSeal().successor());
+        }
         long watermark = executor.executeInstances(applier, assumesIdlePeers);
         checkArgument(watermark > Proposal.STALENESS_BOUND_MICROS, "no replica has served from %s", dataDirectories);
-        return new ReplayedState(new Backup(watermark, applier.captureSnapshot()), executor.listUndeterminedCommands());
+        return new ReplayedState(
+                new Backup(watermark, applier.captureSnapshot(), epochState.getCapacity()),
+                executor.listUndeterminedCommands());
     }
 
     private static CheckpointStore openCheckpoints(SnapshotStore store) {

@@ -66,9 +66,8 @@ final class EpochOptions {
         return action.runAction(view);
     }
 
-    /** Changes the epoch, updates the configuration file if the members change, and returns the exit code. */
-    int changeEpoch(EpochView view, Epoch successor) throws IOException, InterruptedException {
-        ClusterConfig nextConfig = view.planConfig(successor);
+    /** Returns the exit code, and prints only errors. */
+    int startEpoch(EpochView view, Epoch successor) throws InterruptedException {
         try {
             admin.requestChange(view, successor);
         } catch (StatusRuntimeException exception) {
@@ -85,6 +84,16 @@ final class EpochOptions {
                             + " 'seatlog member list' shows it.")
                     .formatted(successor.getNumber(), view.epoch().getNumber()));
             return ExitCode.OUTCOME_UNKNOWN;
+        }
+        return ExitCode.OK;
+    }
+
+    /** Changes the epoch, updates the configuration file if the members change, and returns the exit code. */
+    int changeEpoch(EpochView view, Epoch successor) throws IOException, InterruptedException {
+        ClusterConfig nextConfig = view.planConfig(successor);
+        int exitCode = startEpoch(view, successor);
+        if (exitCode != ExitCode.OK) {
+            return exitCode;
         }
         // A replica with this file votes in no earlier epoch, so it must not exist before the start.
         saveConfig(nextConfig);

@@ -45,6 +45,7 @@ public final class SeatlogCommand {
             StatusCommand.class,
             MemberCommand.class,
             UpgradeCommand.class,
+            CapacityCommand.class,
             BackupCommand.class,
             BackupFeedCommand.class,
             AdvanceBackupCommand.class,

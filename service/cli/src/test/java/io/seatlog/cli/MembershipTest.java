@@ -147,6 +147,48 @@ class MembershipTest {
         assertThat(runCommand("get", "1", "--replica", "tokyo").output()).contains("SOLD");
     }
 
+    @Test
+    void capacityGrowsAndSurvivesRestartsAndBackups() throws Exception {
+        deployment = TestDeployment.createPlaintext(directory);
+        startCluster();
+        int lastSeat = deployment.config.getSeatCount() - 1;
+        int newSeat = lastSeat + 50_000;
+        requireSuccess(runCommand("hold", lastSeat, "--owner", "42"));
+        assertThat(runCommand("hold", newSeat, "--owner", "42").exitCode()).isEqualTo(ExitCode.INVALID_INPUT);
+
+        assertThat(runCommand("capacity", "seat_count=1").errors()).contains("seat_count = 1", "cannot shrink");
+        assertThat(runCommand("capacity", "retry_window_ms=70000").errors())
+                .contains("one of [seat_count, catalog_seats]");
+        CliResult tooLarge = runCommand("capacity", "catalog_seats=4000000000");
+        assertThat(tooLarge.exitCode()).isEqualTo(ExitCode.REFUSED);
+        assertThat(tooLarge.errors()).containsPattern("objects: the maximum heap is .* set -Xmx to at least");
+        requireSuccess(runCommand("capacity", "seat_count=" + (newSeat + 1), "catalog_seats=10000001"));
+
+        requireSuccess(runCommand("status", "--wait", "2m"));
+        restartServer("tokyo", 1);
+        requireSuccess(
+                runCommand("hold", newSeat, lastSeat + 1, "--owner", "42", "--replica", "tokyo", "--timeout", "60s"));
+        requireSuccess(runCommand("purchase", lastSeat, lastSeat + 1, newSeat, "--owner", "42", "--replica", "tokyo"));
+        assertThat(runCommand("capacity").output())
+                .contains("seat_count = " + (newSeat + 1), "catalog_seats = 10000001");
+        assertThat(runCommand("map", "--replica", "sydney", "--json")
+                        .parseJson()
+                        .get("seatCount")
+                        .asInt())
+                .isEqualTo(newSeat + 1);
+        requireSuccess(runCommand("backup", directory.resolve("online")));
+        stopServer("tokyo");
+        requireSuccess(runCommand("backup", directory.resolve("offline"), "--data-dir", directory.resolve("tokyo")));
+        for (String file : List.of("online", "offline")) {
+            assertThat(CliResult.runCommand("export-backup", directory.resolve(file))
+                            .output()
+                            .lines())
+                    .filteredOn(line -> line.contains("SOLD"))
+                    .map(line -> Integer.parseInt(line.substring(0, line.indexOf(','))))
+                    .containsExactly(lastSeat, lastSeat + 1, newSeat);
+        }
+    }
+
     private List<Change> readChanges(String cursor, int changeCount) throws Exception {
         List<Change> changes = new ArrayList<>();
         ClientOptions options =

@@ -37,6 +37,9 @@ public record ClusterConfig(
         Optional<EpochConfig> epoch) {
     public static final int MAX_REPLICA_COUNT = Thresholds.MAX_REPLICA_COUNT;
 
+    /** An epoch can raise these. The file keeps the values with which the cluster was created. */
+    public static final List<Setting> GROWING_SETTINGS = List.of(Setting.SEAT_COUNT, Setting.CATALOG_SEATS);
+
     public ClusterConfig {
         replicas = List.copyOf(replicas);
         checkReplicas(replicas);
@@ -83,6 +86,35 @@ public record ClusterConfig(
         newSettings.put(setting, value);
         return new ClusterConfig(
                 clusterId, replicas, thresholds, newSettings, emulation, security, backupChecksum, epoch);
+    }
+
+    /**
+     * Returns the settings in an epoch with {@code capacity}, which has another fingerprint. So never save the result.
+     *
+     * @throws IllegalArgumentException if a setting cannot grow, or not to its value
+     */
+    public ClusterConfig withCapacity(Map<String, Long> capacity) {
+        ClusterConfig grown = this;
+        for (Map.Entry<String, Long> limit : capacity.entrySet()) {
+            Setting setting = GROWING_SETTINGS.stream()
+                    .filter(candidate -> candidate.getKey().equals(limit.getKey()))
+                    .findFirst()
+                    .orElseThrow(() -> Checks.createError(
+                            "capacity key",
+                            limit.getKey(),
+                            "one of "
+                                    + GROWING_SETTINGS.stream()
+                                            .map(Setting::getKey)
+                                            .toList()));
+            if (limit.getValue() < getSetting(setting)) {
+                throw Checks.createError(
+                        limit.getKey(),
+                        limit.getValue(),
+                        "at least " + getSetting(setting) + ", since it cannot shrink");
+            }
+            grown = grown.withSetting(setting, limit.getValue());
+        }
+        return grown;
     }
 
     public ClusterConfig withThresholds(Thresholds newThresholds) {

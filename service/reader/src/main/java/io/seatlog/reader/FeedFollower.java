@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ final class FeedFollower {
 
     private final ClusterConfig config;
     private final Inventory inventory;
+    private final IntSupplier getSeatCount;
     private final ReaderClock clock;
     private final SourceSelector sources;
     private final @Nullable Endpoint upstreamReader;
@@ -69,6 +71,7 @@ final class FeedFollower {
     FeedFollower(
             ClusterConfig config,
             Inventory inventory,
+            IntSupplier getSeatCount,
             ReaderClock clock,
             SourceSelector sources,
             @Nullable Endpoint upstreamReader,
@@ -76,6 +79,7 @@ final class FeedFollower {
             BackupCache backups) {
         this.config = config;
         this.inventory = inventory;
+        this.getSeatCount = getSeatCount;
         this.clock = clock;
         this.sources = sources;
         this.upstreamReader = upstreamReader;
@@ -150,13 +154,14 @@ final class FeedFollower {
         BackupHeader header = parts.getFile().header();
         checkArgument(
                 header.getClusterId().equals(config.clusterId().toString())
-                        && header.getSeatCount() == config.getSeatCount(),
-                "its cluster_id and seat_count are %s and %s; expected %s and %s",
+                        && header.getSeatCount() >= config.getSeatCount(),
+                "its cluster_id and seat_count are %s and %s; expected %s and at least %s",
                 header.getClusterId(),
                 header.getSeatCount(),
                 config.clusterId(),
                 config.getSeatCount());
         isCorrupted = false;
+        inventory.getSeats().growSeats(header.getSeatCount());
         var loaded = new StateReplayer(inventory, header.getRetryWindowMs(), header.getWatermarkMicros(), parts);
         // The voters have checked each change against the capacity, which may have grown since the configuration was
         // read.
@@ -188,6 +193,7 @@ final class FeedFollower {
         long checkedAgeMillis = measureAgeMillis(state);
         for (; System.nanoTime() - startNanos < duration.toNanos(); message = readBlock(call, isVoter)) {
             clock.addClusterTime(message.getClusterMicros());
+            inventory.getSeats().growSeats(getSeatCount.getAsInt());
             applyBlock(
                     state,
                     BlockCodec.decodeBlock(ByteBuffer.wrap(message.getBlock().toByteArray())));

@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A process that serves stale reads from its own copy of the state, and forwards everything else. It never votes. */
@@ -83,7 +84,8 @@ public final class ReadReplica implements AutoCloseable {
             Path directory = Files.createDirectories(
                     options.dataDirectory().resolve(config.clusterId().toString()));
             var voters = new VoterDirectory(config, directory.resolve("members"));
-            ReaderFeed feed = options.servesFeed() ? new ReaderFeed(config, directory, clock) : null;
+            ReaderFeed feed =
+                    options.servesFeed() ? new ReaderFeed(config, directory, clock, voters::getSeatCount) : null;
             if (feed != null) {
                 resources.register(feed::close);
                 voters.addListener(feed::setVoters);
@@ -103,7 +105,8 @@ public final class ReadReplica implements AutoCloseable {
                 services.addAll(feed.getServices().listServices());
                 routes.addAll(feed.getServices().listRoutes());
             }
-            FrontEnd frontEnd = startFrontEnd(log, createFrontEndOptions(config, options, services), routes);
+            FrontEnd frontEnd =
+                    startFrontEnd(log, createFrontEndOptions(config, options, services, voters::getSeatCount), routes);
             resources.register(() -> {
                 log.close();
                 if (feed != null) {
@@ -119,6 +122,7 @@ public final class ReadReplica implements AutoCloseable {
             var follower = new FeedFollower(
                     config,
                     inventory,
+                    voters::getSeatCount,
                     clock,
                     new SourceSelector(voters::getVoters, credentials),
                     options.upstreamReader(),
@@ -153,11 +157,12 @@ public final class ReadReplica implements AutoCloseable {
     }
 
     private static FrontEndOptions createFrontEndOptions(
-            ClusterConfig config, ReaderOptions options, List<GrpcService> services) throws IOException {
+            ClusterConfig config, ReaderOptions options, List<GrpcService> services, IntSupplier getSeatCount)
+            throws IOException {
         return new FrontEndOptions(
                 options.name(),
                 config.getReplicaNames(),
-                config.getSeatCount(),
+                getSeatCount,
                 options.grpcAddress(),
                 options.httpAddress(),
                 services,

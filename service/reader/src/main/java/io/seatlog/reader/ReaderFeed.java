@@ -10,6 +10,7 @@ import io.seatlog.server.feed.FeedHost;
 import io.seatlog.server.feed.FeedPeers;
 import io.seatlog.server.feed.FeedServices;
 import java.nio.file.Path;
+import java.util.function.IntSupplier;
 
 /** A reader's copy of the change feed. It has only changes that a quorum has confirmed, so a reload keeps it. Thread-safe. */
 final class ReaderFeed implements FeedHost, AutoCloseable {
@@ -18,11 +19,11 @@ final class ReaderFeed implements FeedHost, AutoCloseable {
     private final FeedServices services;
     private final ReaderClock clock;
 
-    ReaderFeed(ClusterConfig config, Path directory, ReaderClock clock) {
+    ReaderFeed(ClusterConfig config, Path directory, ReaderClock clock, IntSupplier getSeatCount) {
         this.clock = clock;
         feed = FeedServices.createFeed(config, directory);
         peers = new FeedPeers(config, feed);
-        services = new FeedServices(config, feed, this);
+        services = new FeedServices(config, feed, this, getSeatCount);
         feed.startFeed();
     }
 

@@ -5,6 +5,7 @@ import io.seatlog.command.CheckValues;
 import io.seatlog.command.CorruptedStateException;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,11 @@ final class VoterDirectory {
     synchronized void addListener(Consumer<Voters> listener) {
         listeners.add(listener);
         listener.accept(voters);
+    }
+
+    /** Returns the seat count of the latest known epoch. */
+    int getSeatCount() {
+        return (int) epoch.getCapacityOrDefault(Setting.SEAT_COUNT.getKey(), config.getSeatCount());
     }
 
     /** Takes the epoch that a voter has reported, unless a later one is known. */

@@ -7,10 +7,12 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.CorruptedStateException;
+import io.seatlog.command.Epoch;
 import io.seatlog.command.IncrementalStateMachine;
 import io.seatlog.command.RecordChunks;
 import io.seatlog.command.RecordTable;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -24,13 +26,21 @@ import java.util.function.Consumer;
  * <p>Each seat has a check value. Whatever reads a damaged seat throws {@link CorruptedStateException}.
  */
 public final class SeatInventory implements IncrementalStateMachine {
+    /** The name of the seat count in {@link Epoch#capacity}. */
+    public static final String CAPACITY_KEY = "seat_count";
+
     private static final long NO_EXPIRY = 0;
 
-    private final int seatCount;
     private final SeatPages pages;
+    private final SeatTable table;
     private final List<RecordTable> tables;
     private final SeatPayload payload = new SeatPayload();
     private volatile Consumer<CorruptedStateException> corruptionHandler = _ -> {};
+
+    private int seatCount;
+
+    /** {@link #seatCount}, for other threads. */
+    private volatile int sharedSeatCount;
 
     @SuppressWarnings("UnusedVariable") // Java has no prefetch instruction; this store keeps the loads alive.
     private long prefetchSink;
@@ -41,11 +51,29 @@ public final class SeatInventory implements IncrementalStateMachine {
         }
         this.seatCount = seatCount;
         pages = new SeatPages(seatCount);
-        tables = List.of(new SeatTable(pages, seatCount));
+        sharedSeatCount = seatCount;
+        table = new SeatTable(pages, seatCount);
+        tables = List.of(table);
     }
 
+    /** Any thread may call this. The count never falls. */
     public int getSeatCount() {
-        return seatCount;
+        return sharedSeatCount;
+    }
+
+    /** Adds free seats up to {@code newSeatCount}, unless there are as many. */
+    public void growSeats(int newSeatCount) {
+        if (newSeatCount > seatCount) {
+            pages.reserveSeats(newSeatCount);
+            table.growSeats(newSeatCount);
+            seatCount = newSeatCount;
+            sharedSeatCount = newSeatCount;
+        }
+    }
+
+    @Override
+    public void startEpoch(Epoch epoch) {
+        growSeats(Math.toIntExact(epoch.capacity().getOrDefault(CAPACITY_KEY, 0L)));
     }
 
     @Override
@@ -55,7 +83,13 @@ public final class SeatInventory implements IncrementalStateMachine {
 
     @Override
     public OptionalLong getMaxStateBytes() {
-        return OptionalLong.of((long) SeatRecords.SEAT_BYTES * seatCount + seatCount / Byte.SIZE);
+        return computeMaxStateBytes(Map.of());
+    }
+
+    @Override
+    public OptionalLong computeMaxStateBytes(Map<String, Long> capacity) {
+        long count = capacity.getOrDefault(CAPACITY_KEY, (long) getSeatCount());
+        return OptionalLong.of(SeatRecords.SEAT_BYTES * count + count / Byte.SIZE);
     }
 
     /** Returns a seat without clearing its expired hold. Clients must use {@link SeatOperation#READ} instead. */
@@ -76,7 +110,7 @@ public final class SeatInventory implements IncrementalStateMachine {
      */
     public byte[] packSeatStates(int firstSeat, int count, long nowMillis) {
         try {
-            return pages.packStates(Objects.checkFromIndexSize(firstSeat, count, seatCount), count, nowMillis);
+            return pages.packStates(Objects.checkFromIndexSize(firstSeat, count, getSeatCount()), count, nowMillis);
         } catch (CorruptedStateException exception) {
             corruptionHandler.accept(exception);
             throw exception;
@@ -199,6 +233,8 @@ public final class SeatInventory implements IncrementalStateMachine {
         // Of an extension, this is the earliest expiry: the requested one, unless every seat has a later one.
         long expiry = new SeatResult().decode(result).getExpiresAtMillis();
         for (int index = 0; index < command.getKeyCount(); index++) {
+            // The feed does not record the epochs in which the seat count has grown.
+            growSeats(Math.toIntExact(command.getKey(index) + 1));
             int seat = (int) Objects.checkIndex(command.getKey(index), seatCount);
             pages.setSeat(
                     seat,

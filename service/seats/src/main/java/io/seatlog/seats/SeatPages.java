@@ -18,10 +18,13 @@ final class SeatPages {
     private static final VarHandle PAGE_VIEW = MethodHandles.arrayElementVarHandle(byte[][].class);
 
     /** The seats that {@link #setSeat} has written. */
-    final ChangeMarks marks;
+    ChangeMarks marks;
 
-    private final int seatCount;
-    private final byte[][] pages;
+    private int slotCount;
+    private byte[][] pages;
+
+    /** {@link #pages}, for other threads. */
+    private volatile byte[][] sharedPages;
 
     /** Odd during a restore, whose intermediate states no other thread may report. */
     private final AtomicLong restoreSequence = new AtomicLong();
@@ -30,10 +33,29 @@ final class SeatPages {
     private final AtomicLong writeSequence = new AtomicLong();
 
     SeatPages(int seatCount) {
-        this.seatCount = seatCount;
+        slotCount = seatCount;
         pages = new byte[Math.ceilDiv(seatCount, SEATS_PER_PAGE)][];
         marks = new ChangeMarks(seatCount);
         Arrays.fill(pages, UNWRITTEN_PAGE);
+        sharedPages = pages;
+    }
+
+    /** Makes room for at least {@code seatCount} seats. The spare room keeps many small steps from taking quadratic time. */
+    void reserveSeats(int seatCount) {
+        if (seatCount <= slotCount) {
+            return;
+        }
+        slotCount = Math.max(seatCount, slotCount + slotCount / 8);
+        int lastIndex = pages.length - 1;
+        byte[] lastPage = pages[lastIndex];
+        pages = Arrays.copyOf(pages, Math.ceilDiv(slotCount, SEATS_PER_PAGE));
+        Arrays.fill(pages, lastIndex, pages.length, UNWRITTEN_PAGE);
+        if (lastPage.length > 0) {
+            pages[lastIndex] = SeatRecords.createPage(lastIndex, slotCount);
+            System.arraycopy(lastPage, 0, pages[lastIndex], 0, lastPage.length);
+        }
+        marks = marks.moveMarks(slotCount);
+        sharedPages = pages;
     }
 
     /** Must precede the getters. */
@@ -91,7 +113,7 @@ final class SeatPages {
         long sequence = restoreSequence.get();
         byte[] states = new byte[Math.ceilDiv(count, 4)];
         for (int index = 0; index < count; ) {
-            byte[] page = (byte[]) PAGE_VIEW.getAcquire(pages, (firstSeat + index) >>> PAGE_SHIFT);
+            byte[] page = (byte[]) PAGE_VIEW.getAcquire(sharedPages, (firstSeat + index) >>> PAGE_SHIFT);
             int endIndex = Math.min(count, ((firstSeat + index) | (SEATS_PER_PAGE - 1)) + 1 - firstSeat);
             for (index = page.length == 0 ? endIndex : index; index < endIndex; index++) {
                 states[index >>> 2] |= (byte) (readState(page, firstSeat + index, nowMillis) << (2 * (index & 3)));
@@ -159,7 +181,7 @@ final class SeatPages {
         int pageIndex = seat >>> PAGE_SHIFT;
         byte[] page = pages[pageIndex];
         if (page.length == 0) {
-            page = SeatRecords.createPage(pageIndex, seatCount);
+            page = SeatRecords.createPage(pageIndex, slotCount);
             PAGE_VIEW.setRelease(pages, pageIndex, page);
         }
         return page;

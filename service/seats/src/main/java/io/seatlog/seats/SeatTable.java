@@ -7,7 +7,7 @@ import io.seatlog.command.RecordTable;
 /**
  * The seats as records for checkpoints. A partition is a range of seats, and its image omits the free ones.
  *
- * <p>A block is the seat count and then the records, all in varints. A record starts with the signed distance from the previous
+ * <p>A block is the seat count at its time and then the records, all in varints. A record starts with the signed distance from the previous
  * seat, shifted left by 2 and combined with its form. The ownership, rotated left by 1, and the signed difference from the previous
  * expiry follow as the form says.
  */
@@ -26,10 +26,12 @@ final class SeatTable implements RecordTable {
     private static final int EXPIRY_FORM = 3;
 
     private final SeatPages pages;
-    private final int seatCount;
+    private final int firstSeatCount;
     private final int partitionSeatCount;
+    private final int firstPartitionCount;
     private final ByteWriter block = new ByteWriter(256);
     private final int[] changedSeats = new int[PREFETCH_SEAT_COUNT];
+    private int seatCount;
     private int previousSeat;
     private long previousOwnership;
     private long previousExpiry;
@@ -42,17 +44,30 @@ final class SeatTable implements RecordTable {
         this.pages = pages;
         this.seatCount = seatCount;
         partitionSeatCount = Math.clamp(Integer.highestOneBit(seatCount / MIN_PARTITION_COUNT), 1, MAX_PARTITION_SEATS);
+        firstSeatCount = seatCount;
+        firstPartitionCount = Math.ceilDiv(seatCount, partitionSeatCount);
+    }
+
+    /** The added seats get partitions of their own, so that every earlier image stays valid. */
+    void growSeats(int newSeatCount) {
+        seatCount = newSeatCount;
     }
 
     @Override
     public int getPartitionCount() {
-        return Math.ceilDiv(seatCount, partitionSeatCount);
+        return firstPartitionCount + Math.ceilDiv(seatCount - firstSeatCount, MAX_PARTITION_SEATS);
+    }
+
+    private int findFirstSeat(int partition) {
+        return partition < firstPartitionCount
+                ? partition * partitionSeatCount
+                : Math.min(seatCount, firstSeatCount + (partition - firstPartitionCount) * MAX_PARTITION_SEATS);
     }
 
     @Override
     public void writePartition(int partition, BlockSink sink) {
-        int firstSeat = partition * partitionSeatCount;
-        int endSeat = firstSeat + Math.min(partitionSeatCount, seatCount - firstSeat);
+        int firstSeat = findFirstSeat(partition);
+        int endSeat = findFirstSeat(partition + 1);
         for (int seat = pages.findTakenSeat(firstSeat, endSeat);
                 seat < endSeat;
                 seat = pages.findTakenSeat(seat + 1, endSeat)) {
@@ -97,7 +112,11 @@ final class SeatTable implements RecordTable {
 
     @Override
     public void restoreBlock(ByteReader input) {
-        input.expectVarint("seat snapshot seatCount", seatCount);
+        long blockSeatCount = input.readVarint();
+        if (blockSeatCount > seatCount) {
+            throw new IllegalArgumentException(
+                    "seat snapshot seatCount is " + blockSeatCount + "; expected at most " + seatCount);
+        }
         long seat = 0;
         long ownership = 0;
         long expiry = 0;

@@ -113,7 +113,7 @@ class SeatFormatTest {
 
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> new SeatInventory(2).restoreSnapshot(parts))
-                .withMessageEndingWith("seatCount is 3; expected 2");
+                .withMessageEndingWith("seatCount is 3; expected at most 2");
     }
 
     @ParameterizedTest

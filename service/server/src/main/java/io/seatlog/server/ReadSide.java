@@ -83,7 +83,7 @@ final class ReadSide implements AutoCloseable {
         feed = FeedServices.createFeed(config, dataDirectory);
         var feedHost = new ReplicaFeedHost(
                 () -> getStatus.get(), progress::getWatermarkMicros, () -> readClusterMicros.getAsLong());
-        feedServices = new FeedServices(config, feed, feedHost);
+        feedServices = new FeedServices(config, feed, feedHost, inventory.getSeats()::getSeatCount);
         readers = new ReadersService(feed, feedHost);
         feedPeers = new FeedPeers(config, feed);
         var cursors = new CursorCodec(config.clusterId());
@@ -100,7 +100,7 @@ final class ReadSide implements AutoCloseable {
                         progress::getWatermarkMicros,
                         () -> readClusterMicros.getAsLong()));
         salesMetrics = new SalesMetrics(memberId, System.currentTimeMillis() * 1000);
-        overview = new Overview(name, config.getReplicasById(), config.getSeatCount());
+        overview = new Overview(name, config.getReplicasById(), inventory.getSeats()::getSeatCount);
     }
 
     ExecutionListener getListener() {

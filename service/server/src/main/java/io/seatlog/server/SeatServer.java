@@ -181,7 +181,7 @@ public final class SeatServer implements AutoCloseable {
             var options = new FrontEndOptions(
                     name,
                     members.getNamesById(),
-                    config.getSeatCount(),
+                    inventory.getSeats()::getSeatCount,
                     self.getGrpcAddress(),
                     self.getHttpAddress(),
                     services,

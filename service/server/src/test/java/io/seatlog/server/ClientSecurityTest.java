@@ -97,7 +97,7 @@ class ClientSecurityTest {
                 new FrontEndOptions(
                         "sydney",
                         List.of("sydney", "tokyo"),
-                        InProcessLog.SEAT_COUNT,
+                        () -> InProcessLog.SEAT_COUNT,
                         ANY_PORT,
                         ANY_PORT,
                         List.of(GrpcService.create(

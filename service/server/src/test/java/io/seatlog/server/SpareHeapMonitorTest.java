@@ -49,9 +49,7 @@ class SpareHeapMonitorTest {
         Replica replica = Replica.start(options, new SeatInventory(SEAT_COUNT), List.of(ANY_PORT), null);
         closer.register(replica::close);
         FrontEnd frontEnd = FrontEnd.start(
-                replica,
-                new FrontEndOptions(
-                        "sydney", List.of("sydney"), SEAT_COUNT, ANY_PORT, ANY_PORT, List.of(), null, null));
+                replica, new FrontEndOptions("sydney", List.of("sydney"), SEAT_COUNT, ANY_PORT, ANY_PORT, List.of()));
         closer.register(frontEnd::close);
         grpcPort = frontEnd.getGrpcPort();
         closer.register(new SpareHeapMonitor(

@@ -131,6 +131,10 @@ public record EpochView(Epoch epoch, ClusterConfig config, Map<Integer, Answer> 
         return createSuccessor().setClusterVersion(clusterVersion).build();
     }
 
+    public Epoch planCapacity(Map<String, Long> capacity) {
+        return createSuccessor().putAllCapacity(capacity).build();
+    }
+
     /** Returns the configuration for {@code successor}. */
     public ClusterConfig planConfig(Epoch successor) {
         return applyEpoch(config, successor);

@@ -35,7 +35,7 @@ final class SimulatedServer implements BatchSubmitter {
         this.host = host;
         resources = new StreamSession.Resources(
                 this,
-                new SeatStreamFormat(cluster.context.scenario().seatCount()),
+                new SeatStreamFormat(cluster.context.scenario()::seatCount),
                 new StreamCodec(),
                 new CommitLatencyEstimator(),
                 () -> TimeUnit.MICROSECONDS.toNanos(cluster.context.getTime()));

@@ -43,7 +43,7 @@ public final class StoredHistory {
         return snapshot == null ? 0 : snapshot.watermark();
     }
 
-    EpochState getEpochState() {
+    public EpochState getEpochState() {
         return snapshot == null ? EpochState.FIRST : snapshot.epochState();
     }
 

@@ -78,11 +78,18 @@ public record CoreConfig(
                 maxBatchCommands,
                 lookahead,
                 snapshotIntervalMicros,
-                heap,
+                planHeap(epoch),
                 admissionHeadroom,
                 admissionStep,
                 earlyExecutionFilterBits,
                 newMembership);
+    }
+
+    /** @throws IllegalArgumentException if the heap is too small for the capacity of {@code epoch} */
+    public HeapBudget planHeap(Epoch epoch) {
+        return epoch.capacity().equals(getEpoch().capacity())
+                ? heap
+                : membership.heapPlanner().planHeap(heap, epoch.capacity());
     }
 
     /**
@@ -103,7 +110,8 @@ public record CoreConfig(
                 epoch.number(),
                 epoch.clusterVersion(),
                 membership.support().getMaxClusterVersion());
-        return withMembership(new Membership(membership.memberId(), epoch, seal, membership.support()));
+        return withMembership(
+                new Membership(membership.memberId(), epoch, seal, membership.support(), membership.heapPlanner()));
     }
 
     /** Returns the settings for the epoch of a stored state. These must be the settings of the first epoch. */

@@ -3,6 +3,7 @@ package io.seatlog.core.model;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Epoch;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,10 @@ public record EpochState(
         return openingSeal == null
                 ? Epoch.FIRST_NUMBER
                 : openingSeal.successor().number();
+    }
+
+    public Map<String, Long> getCapacity() {
+        return openingSeal == null ? Map.of() : openingSeal.successor().capacity();
     }
 
     public void encodeSeals(ByteWriter output) {

@@ -10,14 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param openingSeal the seal whose successor is {@code epoch}; null in the first epoch
  */
 public record Membership(
-        int memberId, Epoch epoch, @Nullable Seal openingSeal, EpochSupport support) {
+        int memberId, Epoch epoch, @Nullable Seal openingSeal, EpochSupport support, HeapPlanner heapPlanner) {
     public static Membership createFirst(int memberId, Thresholds thresholds, EpochSupport support) {
         return new Membership(
                 memberId,
                 Epoch.createFirst(
                         thresholds.replicaCount(), thresholds.maxFailures(), thresholds.maxFastPathFailures()),
                 null,
-                support);
+                support,
+                HeapPlanner.NONE);
+    }
+
+    public Membership withHeapPlanner(HeapPlanner planner) {
+        return new Membership(memberId, epoch, openingSeal, support, planner);
     }
 
     /** Whether the replica is a member or a learner. */

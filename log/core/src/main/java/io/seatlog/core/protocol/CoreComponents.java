@@ -208,7 +208,7 @@ final class CoreComponents {
                 outbox,
                 counters);
         learnerProgress = new LearnerProgress(detector, feed, comparison, clock);
-        changes = new ChangeProposer(config, rejoin, readiness, learnerProgress, detector, clock, outbox, random);
+        changes = new ChangeProposer(config, rejoin, readiness, learnerProgress, feed, detector, clock, outbox, random);
         promoter = new LearnerPromoter(config, changes, detector, clock);
         retirement = new EpochRetirement(config, store, feed, detector, clock, outbox);
         transition = new EpochTransition(

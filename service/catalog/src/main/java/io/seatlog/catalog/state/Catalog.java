@@ -201,7 +201,11 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     /** A small catalog needs no reserve of its own, so that a cluster without events needs no more heap. */
     @Override
     public OptionalLong getMaxStateBytes() {
-        return OptionalLong.of(BYTES_PER_SEAT * Math.max(0, eventExecutor.getCapacity() - UNRESERVED_SEATS));
+        return OptionalLong.of(computeReservedBytes(eventExecutor.getCapacity()));
+    }
+
+    static long computeReservedBytes(long capacitySeats) {
+        return BYTES_PER_SEAT * Math.max(0, capacitySeats - UNRESERVED_SEATS);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.seatlog.command.RecordChunks;
 import io.seatlog.command.RecordTable;
 import io.seatlog.seats.SeatInventory;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -83,6 +84,7 @@ public final class Inventory implements IncrementalStateMachine {
 
     @Override
     public void startEpoch(Epoch epoch) {
+        seats.startEpoch(epoch);
         catalog.setCapacity(epoch.capacity().getOrDefault(CAPACITY_KEY, configuredCapacity));
     }
 
@@ -140,5 +142,11 @@ public final class Inventory implements IncrementalStateMachine {
     public OptionalLong getMaxStateBytes() {
         return OptionalLong.of(seats.getMaxStateBytes().orElseThrow()
                 + catalog.getMaxStateBytes().orElseThrow());
+    }
+
+    @Override
+    public OptionalLong computeMaxStateBytes(Map<String, Long> capacity) {
+        return OptionalLong.of(seats.computeMaxStateBytes(capacity).orElseThrow()
+                + Catalog.computeReservedBytes(capacity.getOrDefault(CAPACITY_KEY, configuredCapacity)));
     }
 }

@@ -43,7 +43,7 @@ public record BackupFile(Path path, BackupHeader header, String checksum) {
     private static final byte[] FIRST_LINE = (MAGIC + "\n").getBytes(US_ASCII);
 
     static Iterator<BackupChunk> createChunks(ClusterConfig config, Backup backup) {
-        return createChunks(createHeader(config).build(), backup);
+        return createChunks(createHeader(config.withCapacity(backup.capacity())).build(), backup);
     }
 
     static BackupHeader.Builder createHeader(ClusterConfig config) {

@@ -133,7 +133,7 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
 
     private BackupChunk createHeaderChunk(PinnedBackup backup) {
         return BackupChunk.newBuilder()
-                .setHeader(BackupFile.createHeader(config)
+                .setHeader(BackupFile.createHeader(config.withCapacity(backup.getCapacity()))
                         .setWatermarkMicros(backup.getWatermarkMicros())
                         .setHorizonMicros(backup.getHorizonMicros())
                         .setPartCount(backup.getPartCount()))

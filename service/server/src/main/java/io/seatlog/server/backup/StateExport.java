@@ -77,10 +77,11 @@ public final class StateExport {
     }
 
     private Instant writeStateCsv(ClusterConfig config, Backup state) throws IOException {
+        ClusterConfig grown = config.withCapacity(state.capacity());
         writeCsv(
                 state,
-                config.getSeatCount(),
-                config.getCatalogSeats(),
+                grown.getSeatCount(),
+                grown.getCatalogSeats(),
                 config.getRetryWindow().toMillis());
         output.flush();
         return Instant.ofEpochMilli(state.watermarkMicros() / 1000);

@@ -4,11 +4,13 @@ import io.seatlog.server.grpc.GrpcService;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * @param name this replica's name
  * @param replicaNames the names of all replicas by member ID; a view that may change with the epoch
+ * @param getSeatCount the count can grow with the epoch
  * @param grpcAddress port 0 selects a free port, as it does for {@code httpAddress}
  * @param extraServices served next to the seat service; their methods run on an event loop and must not block
  * @param security null for plaintext without authentication, which requires loopback addresses; the front end closes it
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record FrontEndOptions(
         String name,
         List<String> replicaNames,
-        int seatCount,
+        IntSupplier getSeatCount,
         InetSocketAddress grpcAddress,
         InetSocketAddress httpAddress,
         List<GrpcService> extraServices,
@@ -41,6 +43,6 @@ public record FrontEndOptions(
             InetSocketAddress grpcAddress,
             InetSocketAddress httpAddress,
             List<GrpcService> extraServices) {
-        this(name, replicaNames, seatCount, grpcAddress, httpAddress, extraServices, null, null);
+        this(name, replicaNames, () -> seatCount, grpcAddress, httpAddress, extraServices, null, null);
     }
 }

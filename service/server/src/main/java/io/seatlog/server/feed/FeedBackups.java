@@ -82,11 +82,8 @@ public final class FeedBackups {
                 toInstant(throughMicros),
                 source,
                 toInstant(header.getHorizonMicros()));
-        var replayer = new StateReplayer(
-                new Inventory(header.getSeatCount(), BackupFile.getCatalogSeats(header)),
-                header.getRetryWindowMs(),
-                header.getWatermarkMicros(),
-                parts);
+        var inventory = new Inventory(header.getSeatCount(), BackupFile.getCatalogSeats(header));
+        var replayer = new StateReplayer(inventory, header.getRetryWindowMs(), header.getWatermarkMicros(), parts);
         while (replayer.getCursorMicros() < throughMicros) {
             ChangeBlock block = segments.readBlock(replayer.getCursorMicros());
             if (block == null) {
@@ -98,7 +95,10 @@ public final class FeedBackups {
         return BackupFile.writeFile(
                 target,
                 BackupFile.createChunks(
-                        header.toBuilder().setHorizonMicros(throughMicros).build(),
+                        header.toBuilder()
+                                .setHorizonMicros(throughMicros)
+                                .setSeatCount(inventory.getSeats().getSeatCount())
+                                .build(),
                         new Backup(throughMicros, replayer.captureSnapshot())));
     }
 

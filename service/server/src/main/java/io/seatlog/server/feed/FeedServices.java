@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /** Serves a {@link ChangeFeed} to consumers and to other replicas. */
 public final class FeedServices implements AutoCloseable {
@@ -41,11 +42,11 @@ public final class FeedServices implements AutoCloseable {
     private final FeedStreams consumerStreams = new FeedStreams(executor);
     private final FeedStreams replicaStreams = new FeedStreams(executor);
 
-    public FeedServices(ClusterConfig config, ChangeFeed feed, FeedHost host) {
+    public FeedServices(ClusterConfig config, ChangeFeed feed, FeedHost host, IntSupplier getSeatCount) {
         clusterId = config.clusterId();
         this.feed = feed;
         queries = new FeedQueries(feed, new CursorCodec(clusterId), host);
-        ownershipService = new OwnershipService(queries, runner, config.getSeatCount());
+        ownershipService = new OwnershipService(queries, runner, getSeatCount);
         feed.setHeadListener(this::wakeStreams);
         var _ = executor.scheduleWithFixedDelay(
                 this::wakeStreams, WAKE_INTERVAL_MILLIS, WAKE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

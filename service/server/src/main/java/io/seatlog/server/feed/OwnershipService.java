@@ -20,6 +20,7 @@ import io.seatlog.server.submission.InvalidInputException;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC service {@code SeatHistory}, and {@code GET /v1/ownership}. */
@@ -29,17 +30,17 @@ final class OwnershipService extends SeatHistoryGrpc.SeatHistoryImplBase {
 
     private final FeedQueries queries;
     private final QueryRunner runner;
-    private final int seatCount;
+    private final IntSupplier getSeatCount;
 
-    OwnershipService(FeedQueries queries, QueryRunner runner, int seatCount) {
+    OwnershipService(FeedQueries queries, QueryRunner runner, IntSupplier getSeatCount) {
         this.queries = queries;
         this.runner = runner;
-        this.seatCount = seatCount;
+        this.getSeatCount = getSeatCount;
     }
 
     private CompletableFuture<Ownership> findOwnership(GetOwnershipRequest request, @Nullable ResponseStream stream)
             throws InvalidInputException, StatusException {
-        var finder = new OwnershipFinder(request, seatCount);
+        var finder = new OwnershipFinder(request, getSeatCount.getAsInt());
         queries.checkAvailable();
         long nowMillis = queries.host.readClusterMicros() / 1000;
         if (request.getAtMs() > nowMillis + MAX_WAIT_MILLIS) {

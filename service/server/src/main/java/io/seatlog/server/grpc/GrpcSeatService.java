@@ -116,7 +116,7 @@ public final class GrpcSeatService {
                 .setReady(status.state() == LogStatus.State.SERVING)
                 .setState(status.state().name())
                 .addAllNotices(status.formatNotices(options.replicaNames()))
-                .setSeatCount(options.seatCount());
+                .setSeatCount(options.getSeatCount().getAsInt());
         status.suspectedReplicas()
                 .forEach(index ->
                         response.addSuspectedReplicas(options.replicaNames().get(index)));

@@ -21,7 +21,7 @@ final class SeatMapCache {
     /** States that reflect every command through {@code watermarkMicros}. */
     record Range(ByteString states, long watermarkMicros) {}
 
-    private record Chunk(ByteString states, long watermarkMicros, long scannedAtNanos) {}
+    private record Chunk(ByteString states, int seatCount, long watermarkMicros, long scannedAtNanos) {}
 
     private final SeatInventory inventory;
     private final LongSupplier getWatermarkMicros;
@@ -55,11 +55,11 @@ final class SeatMapCache {
 
     private Chunk getChunk(int firstSeat, long nowNanos) {
         Chunk chunk = chunks.get(firstSeat);
-        if (chunk == null || nowNanos - chunk.scannedAtNanos() >= MAX_AGE_NANOS) {
+        int seatCount = Math.min(SEATS_PER_CHUNK, inventory.getSeatCount() - firstSeat);
+        if (chunk == null || chunk.seatCount() < seatCount || nowNanos - chunk.scannedAtNanos() >= MAX_AGE_NANOS) {
             long watermarkMicros = getWatermarkMicros.getAsLong();
-            int seatCount = Math.min(SEATS_PER_CHUNK, inventory.getSeatCount() - firstSeat);
             byte[] states = inventory.packSeatStates(firstSeat, seatCount, watermarkMicros / 1000);
-            chunk = new Chunk(UnsafeByteOperations.unsafeWrap(states), watermarkMicros, nowNanos);
+            chunk = new Chunk(UnsafeByteOperations.unsafeWrap(states), seatCount, watermarkMicros, nowNanos);
             chunks.put(firstSeat, chunk);
         }
         return chunk;

@@ -44,7 +44,7 @@ public final class SeatMapReader implements AutoCloseable {
 
     private final TransferLimiter unsentBytes =
             new TransferLimiter("a seat map", MAX_UNSENT_BYTES, MAX_UNSENT_BYTES_PER_CONNECTION);
-    private final int inventorySize;
+    private final SeatInventory inventory;
     private final StateClock clock;
     private final CursorCodec cursors;
     private final SeatMapCache cache;
@@ -78,7 +78,7 @@ public final class SeatMapReader implements AutoCloseable {
     public SeatMapReader(
             SeatInventory inventory, LongSupplier getWatermarkMicros, StateClock clock, CursorCodec cursors) {
         this.clock = clock;
-        this.inventorySize = inventory.getSeatCount();
+        this.inventory = inventory;
         this.cursors = cursors;
         cache = new SeatMapCache(inventory, getWatermarkMicros);
     }
@@ -86,6 +86,7 @@ public final class SeatMapReader implements AutoCloseable {
     /** Returns the number of seats that {@code request} asks for. */
     private int checkRequest(GetSeatMapRequest request) throws InvalidInputException {
         int firstSeat = request.getFirstSeat();
+        int inventorySize = inventory.getSeatCount();
         if (firstSeat < 0 || firstSeat >= inventorySize) {
             throw new InvalidInputException("first_seat", firstSeat, "a seat from 0 to " + (inventorySize - 1));
         }

@@ -33,7 +33,8 @@ public record ServerEpochSupport(ClusterConfig config, int maxClusterVersion, Lo
     public Optional<String> findObjection(Epoch current, Epoch successor) {
         Epoch promoted = successor.promoteLearners();
         try {
-            config.withEpoch(
+            config.withCapacity(successor.capacity())
+                    .withEpoch(
                             promoted.number(),
                             MemberDirectory.readReplicas(promoted.members()),
                             promoted.maxFailures(),

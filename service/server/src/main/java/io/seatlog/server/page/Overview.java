@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
@@ -70,7 +71,7 @@ public final class Overview {
     private static final long MAX_CURRENT_LAG_MICROS = 1_000_000;
 
     private final String name;
-    private final int seatCount;
+    private final IntSupplier getSeatCount;
     private final Queue<Sample> samples = new ArrayDeque<>();
     private SortedMap<Integer, ReplicaConfig> membersById;
     private @Nullable EpochSummary epoch;
@@ -79,10 +80,10 @@ public final class Overview {
     private @Nullable Document renderedDocument;
     private ByteString json = ByteString.EMPTY;
 
-    public Overview(String name, SortedMap<Integer, ReplicaConfig> membersById, int seatCount) {
+    public Overview(String name, SortedMap<Integer, ReplicaConfig> membersById, IntSupplier getSeatCount) {
         this.name = name;
         this.membersById = membersById;
-        this.seatCount = seatCount;
+        this.getSeatCount = getSeatCount;
         document = createDocument(LogStatus.State.STARTING, List.of(), List.of());
     }
 
@@ -129,7 +130,7 @@ public final class Overview {
                                 ? Boolean.TRUE
                                 : state.isServing() ? Boolean.FALSE : null))
                 .toList();
-        return new Document(name, state, seatCount, epoch, regions, events, List.copyOf(samples));
+        return new Document(name, state, getSeatCount.getAsInt(), epoch, regions, events, List.copyOf(samples));
     }
 
     private static Sample computeSample(Reading start, Reading end) {

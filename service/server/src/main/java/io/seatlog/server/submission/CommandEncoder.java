@@ -6,6 +6,7 @@ import io.seatlog.command.ByteWriter;
 import io.seatlog.seats.SeatCommands;
 import io.seatlog.seats.SeatOperation;
 import java.time.Duration;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 
 /** Validates the seat commands of every API and encodes them into a batch. A valid command allocates nothing. */
@@ -13,12 +14,17 @@ public final class CommandEncoder {
     public static final String OPERATION_NAMES = "hold, release, purchase, extend or refund";
     private static final long MAX_TTL_MILLIS = Duration.ofHours(24).toMillis();
 
-    private final int inventorySize;
+    private final IntSupplier getInventorySize;
+
+    /** Read again only for a seat beyond it. */
+    private int inventorySize;
+
     private final ByteWriter payload = new ByteWriter(32);
     private final long[] keys = new long[SeatCommands.MAX_SEATS_PER_COMMAND];
 
-    CommandEncoder(int inventorySize) {
-        this.inventorySize = inventorySize;
+    CommandEncoder(IntSupplier getInventorySize) {
+        this.getInventorySize = getInventorySize;
+        inventorySize = getInventorySize.getAsInt();
     }
 
     /** Appends a command on {@code seatCount} elements of {@code seats} from {@code seatOffset}, if it is valid. */
@@ -57,6 +63,9 @@ public final class CommandEncoder {
     }
 
     private boolean isSeat(int seat) {
+        if (seat >= inventorySize) {
+            inventorySize = getInventorySize.getAsInt();
+        }
         return seat >= 0 && seat < inventorySize;
     }
 

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -47,12 +48,12 @@ public final class Dispatcher implements BatchSubmitter {
     private List<ObjIntConsumer<Results>> callbacks = new ArrayList<>();
     private long clusterTimeMillis;
 
-    public Dispatcher(CommandLog log, EventExecutor eventLoop, int seatCount, LatencyHistogram latencies) {
+    public Dispatcher(CommandLog log, EventExecutor eventLoop, IntSupplier getSeatCount, LatencyHistogram latencies) {
         this.log = log;
         this.eventLoop = eventLoop;
         this.latencies = latencies;
-        encoder = new CommandEncoder(seatCount);
-        seatFormat = new SeatStreamFormat(seatCount);
+        encoder = new CommandEncoder(getSeatCount);
+        seatFormat = new SeatStreamFormat(getSeatCount);
     }
 
     public EventExecutor getEventLoop() {

@@ -7,6 +7,7 @@ import io.seatlog.command.BatchBuilder;
 import io.seatlog.server.access.Caller;
 import io.seatlog.server.access.Scope;
 import java.io.IOException;
+import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 
 /** The columns of a {@link CommandBatch}: commands on numbered seats. */
@@ -20,8 +21,8 @@ public final class SeatStreamFormat implements StreamFormat {
     private int nextIndex;
     private int nextSeatOffset;
 
-    public SeatStreamFormat(int inventorySize) {
-        encoder = new CommandEncoder(inventorySize);
+    public SeatStreamFormat(IntSupplier getInventorySize) {
+        encoder = new CommandEncoder(getInventorySize);
     }
 
     @Override

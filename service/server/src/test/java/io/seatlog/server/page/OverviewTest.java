@@ -14,8 +14,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class OverviewTest {
-    private final Overview overview =
-            new Overview("a", ImmutableSortedMap.of(0, createMember("a", "10.0.0.1"), 1, createMember("b", "::1")), 10);
+    private final Overview overview = new Overview(
+            "a", ImmutableSortedMap.of(0, createMember("a", "10.0.0.1"), 1, createMember("b", "::1")), () -> 10);
 
     private LogStatus.State state = LogStatus.State.SERVING;
     private long lagMicros;

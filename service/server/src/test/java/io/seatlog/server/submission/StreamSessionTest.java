@@ -38,7 +38,7 @@ class StreamSessionTest {
     private long nowMillis;
     private final StreamSession.Resources resources = new StreamSession.Resources(
             log,
-            new SeatStreamFormat(1),
+            new SeatStreamFormat(() -> 1),
             new StreamCodec(),
             new CommitLatencyEstimator(),
             () -> TimeUnit.MILLISECONDS.toNanos(nowMillis));

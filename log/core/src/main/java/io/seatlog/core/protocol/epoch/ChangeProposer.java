@@ -14,6 +14,7 @@ import io.seatlog.core.protocol.admission.Readiness;
 import io.seatlog.core.protocol.clock.ClusterClock;
 import io.seatlog.core.protocol.liveness.FailureDetector;
 import io.seatlog.core.protocol.rejoin.Rejoin;
+import io.seatlog.core.protocol.results.ExecutorFeed;
 import io.seatlog.core.protocol.runtime.Outbox;
 import java.util.Map;
 import java.util.Objects;
@@ -60,6 +61,8 @@ public final class ChangeProposer {
         }
     }
 
+    private final CoreConfig config;
+    private final ExecutorFeed feed;
     private final Epoch epoch;
     private final boolean isLearner;
     private final LearnerProgress learnerProgress;
@@ -78,10 +81,13 @@ public final class ChangeProposer {
             Rejoin rejoin,
             Readiness readiness,
             LearnerProgress learnerProgress,
+            ExecutorFeed feed,
             FailureDetector detector,
             ClusterClock clock,
             Outbox outbox,
             RandomGenerator random) {
+        this.config = config;
+        this.feed = feed;
         epoch = config.getEpoch();
         support = config.membership().support();
         isLearner = config.isLearner();
@@ -129,13 +135,28 @@ public final class ChangeProposer {
         String objection = successor.clusterVersion() > support.getMaxClusterVersion()
                 ? "its binary supports cluster versions up to %d, not %d"
                         .formatted(support.getMaxClusterVersion(), successor.clusterVersion())
-                : support.findObjection(epoch, successor).orElse("");
+                : support.findObjection(epoch, successor)
+                        .or(() -> findHeapObjection(successor))
+                        .orElse("");
         boolean isServing = isLearner
                 ? learnerProgress.hasCaughtUp()
                 : rejoin.isVoting() && readiness.getState().isServing();
         boolean hasHistory = support.getHistoryMicros() >= clock.getClusterMicros() - MAX_HISTORY_LAG_MICROS;
         long learnerNonce = isLearner && isServing ? rejoin.offerPromotion() : 0;
         outbox.send(sender, new ChangeReply(query.nonce(), isServing, hasHistory, learnerNonce, objection));
+    }
+
+    private Optional<String> findHeapObjection(Epoch successor) {
+        try {
+            long maxBytes = config.planHeap(successor).maxDeduplicationBytes();
+            long tableBytes = feed.getProgress().deduplicationBytes();
+            return maxBytes < config.heap().maxDeduplicationBytes() && maxBytes < tableBytes
+                    ? Optional.of("its heap would leave %d MiB for request IDs, which take %d MiB; raise -Xmx"
+                            .formatted(maxBytes >> 20, tableBytes >> 20))
+                    : Optional.empty();
+        } catch (IllegalArgumentException exception) {
+            return Optional.of(String.valueOf(exception.getMessage()));
+        }
     }
 
     public void onReply(int sender, ChangeReply reply) {
