@@ -148,6 +148,11 @@ public final class Executor {
                         new RetryJoiner.Attempt(sequence, commands, timestamp, () -> sequence < firstQueuedSequence));
             case ExecutorInput.RetriesDequeued(long firstSequence) -> firstQueuedSequence = firstSequence;
             case ExecutorInput.StartCapture(CapturePlan plan) -> startCapture(plan);
+            case ExecutorInput.RequireWholeTable _ -> {
+                if (capture != null) {
+                    capture.requireWholeTable();
+                }
+            }
             case ExecutorInput.ContinueCapture(long captureId, long byteCount) -> {
                 if (capture != null) {
                     capture.addCredit(captureId, byteCount);
@@ -207,7 +212,7 @@ public final class Executor {
         if (!capture.writeSlice(watermark, getHorizon())) {
             return capture.hasOpenPart();
         }
-        ResultDelta results = takeResultDelta(capture.getPlan());
+        ResultDelta results = takeResultDelta(capture.needsWholeTable());
         reportPart(capture.createCut(createSnapshot(applier.captureParts(List.of(), results == null)), results));
         capture = null;
         return false;
@@ -223,15 +228,15 @@ public final class Executor {
             capture =
                     new RecordCapture(plan, incremental.getRecordTables(), getHorizon(), creditBytes, this::reportPart);
         } else {
-            ResultDelta results = takeResultDelta(plan);
+            ResultDelta results = takeResultDelta(plan.needsWholeTable());
             Snapshot snapshot = createSnapshot(applier.captureParts(stateMachine.captureSnapshot(), results == null));
             reportPart(new CapturedPart.Cut(plan.captureId(), snapshot, 0, true, getHorizon(), results));
         }
     }
 
     /** Returns null if the whole table is to be captured. A small one is not worth a longer log. */
-    private @Nullable ResultDelta takeResultDelta(CapturePlan plan) {
-        if (plan.needsWholeTable() || applier.getTableBytes() <= config.heap().maxSavedTableBytes()) {
+    private @Nullable ResultDelta takeResultDelta(boolean needsWholeTable) {
+        if (needsWholeTable || applier.getTableBytes() <= config.heap().maxSavedTableBytes()) {
             resultRecorder.clearResults();
             return null;
         }

@@ -23,6 +23,7 @@ final class RecordCapture {
     private final boolean isFull;
     private final long startHorizon;
     private long creditBytes;
+    private boolean needsWholeTable;
     private int nextPartition;
     private int remainingPartitionCount;
 
@@ -37,6 +38,7 @@ final class RecordCapture {
     RecordCapture(
             CapturePlan plan, List<RecordTable> tables, long horizon, long creditBytes, Consumer<CapturedPart> output) {
         this.plan = plan;
+        needsWholeTable = plan.needsWholeTable();
         this.creditBytes = creditBytes;
         this.output = output;
         encoder = new RecordChunks(tables);
@@ -81,8 +83,12 @@ final class RecordCapture {
         return openPartitionCount > 0 || encoder.getByteCount() > 0;
     }
 
-    CapturePlan getPlan() {
-        return plan;
+    boolean needsWholeTable() {
+        return needsWholeTable;
+    }
+
+    void requireWholeTable() {
+        needsWholeTable = true;
     }
 
     CapturedPart.Cut createCut(Snapshot snapshot, @Nullable ResultDelta results) {

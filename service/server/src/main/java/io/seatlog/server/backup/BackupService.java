@@ -32,6 +32,10 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
     public static final int MAX_REQUEST_BYTES = 4 << 20;
 
     private static final Duration CAPTURE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The replica first writes its deduplication table, beside the log. */
+    private static final long MIN_TABLE_BYTES_PER_SECOND = 16 << 20;
+
     private static final Duration CONFIRMATION_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final ClusterConfig config;
@@ -61,8 +65,10 @@ public final class BackupService extends BackupsGrpc.BackupsImplBase {
             permit.releasePermit();
         });
         call.setOnReadyHandler(download.wakeups::release);
+        long tableBytes = replica.getStatus().metrics().getOrDefault(Metric.DEDUPLICATION_BYTES, 0L);
+        Duration timeout = CAPTURE_TIMEOUT.plusSeconds(tableBytes / MIN_TABLE_BYTES_PER_SECOND);
         CompletableFuture<PinnedBackup> capture =
-                request.getAllowStale() ? replica.pinLocalBackup(CAPTURE_TIMEOUT) : replica.pinBackup(CAPTURE_TIMEOUT);
+                request.getAllowStale() ? replica.pinLocalBackup(timeout) : replica.pinBackup(timeout);
         var _ = capture.whenComplete((backup, failure) -> {
             if (failure == null) {
                 // The disk reads must not block an event loop.

@@ -52,6 +52,9 @@ public final class CheckpointTracker {
 
     /** Requests a self-contained checkpoint. Others can be sealed before it. */
     public void requestCapture() {
+        if (isCapturing && !needsWholeTable) {
+            outbox.sendToExecutor(new ExecutorInput.RequireWholeTable());
+        }
         needsWholeTable = true;
         requestLocalCapture();
     }
