@@ -4,8 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
+import io.seatlog.catalog.ResultCodec;
+import io.seatlog.catalog.state.Catalog;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
@@ -18,6 +22,7 @@ import io.seatlog.feed.BlockReader;
 import io.seatlog.feed.Change;
 import io.seatlog.feed.ChangeBlock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
@@ -39,6 +44,8 @@ public final class StateReplayer {
     private final CatalogKeys catalogKeys = new CatalogKeys();
     private final ByteWriter payload = new ByteWriter(64);
     private final Queue<RecordedResult> recordedResults = new ArrayDeque<>();
+    private List<CatalogCommand> windowCommands = new ArrayList<>();
+    private List<CatalogResult.Success> windowResults = new ArrayList<>();
     private @Nullable CommandApplier applier;
     private long cursorMicros;
     private long batchTimestampMicros;
@@ -81,7 +88,7 @@ public final class StateReplayer {
         CommandApplier deduplicator = applier;
         for (var change = new BlockReader(block); change.moveToNext(); ) {
             if (change.isSuccessful() && deduplicator == null) {
-                inventory.replayChange(change, change.readResult());
+                replayChange(change);
             } else if (change.isSuccessful() && deduplicator != null) {
                 addToBatch(deduplicator, change);
             }
@@ -91,9 +98,34 @@ public final class StateReplayer {
             applyBatch(deduplicator);
             deduplicator.expireResults(cursorMicros - CLEANUP_DELAY_MICROS);
         } else {
+            replayCatalogWindow();
             inventory.getCatalog().discardChanges();
         }
         inventory.onWatermarkAdvanced(Math.max(0, cursorMicros - CLEANUP_DELAY_MICROS));
+    }
+
+    /** Catalog changes wait for a window, so that their cache misses overlap. They share no state with numbered seats. */
+    private void replayChange(Change change) {
+        if (!CommandCodec.isCatalogCommand(change)) {
+            inventory.replayChange(change, change.readResult());
+            return;
+        }
+        windowCommands.add(CommandCodec.readPayload(change.readPayload()));
+        windowResults.add((CatalogResult.Success) ResultCodec.readResult(change.readResult()));
+        if (windowCommands.size() == Catalog.PREFETCH_COMMAND_COUNT) {
+            replayCatalogWindow();
+        }
+    }
+
+    private void replayCatalogWindow() {
+        Catalog catalog = inventory.getCatalog();
+        catalog.prefetchCommands(windowCommands);
+        for (int index = 0; index < windowCommands.size(); index++) {
+            catalog.replayChange(windowCommands.get(index), windowResults.get(index));
+        }
+        // A young list needs no work of the collector's write barrier.
+        windowCommands = new ArrayList<>(Catalog.PREFETCH_COMMAND_COUNT);
+        windowResults = new ArrayList<>(Catalog.PREFETCH_COMMAND_COUNT);
     }
 
     /** The table recognizes a request by the bytes of its command, so they are those that the replica executed. */
