@@ -20,8 +20,9 @@ record Connection(String name, ManagedChannel channel) implements AutoCloseable 
                         .build());
     }
 
+    /** Lets the open calls continue. */
     @Override
     public void close() {
-        channel.shutdownNow();
+        channel.shutdown();
     }
 }

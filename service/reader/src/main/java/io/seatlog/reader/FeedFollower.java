@@ -2,6 +2,7 @@ package io.seatlog.reader;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
@@ -20,7 +21,9 @@ import io.seatlog.server.metrics.MetricsExporter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -51,19 +54,21 @@ final class FeedFollower {
     private final Inventory inventory;
     private final IntSupplier getSeatCount;
     private final ReaderClock clock;
-    private final SourceSelector sources;
+    private final VoterPoller voters;
+    private final CredentialSource credentials;
+    private final Set<String> failedNames = new HashSet<>();
     private final @Nullable Endpoint upstreamReader;
     private final ChangeVerifier verifier;
     private final BackupCache backups;
     private final AtomicLong loadCount = new AtomicLong();
     private final AtomicLong failureCount = new AtomicLong();
     private volatile boolean isCorrupted;
-    private volatile String sourceName = "";
 
     /** Null while a backup is needed. */
     private @Nullable StateReplayer replayer;
 
     private long horizonMicros;
+    private String sourceName = "";
     private boolean hasUpstreamFailed;
     private Duration retryDelay = MIN_RETRY_DELAY;
     private @Nullable String lastProblem;
@@ -73,7 +78,8 @@ final class FeedFollower {
             Inventory inventory,
             IntSupplier getSeatCount,
             ReaderClock clock,
-            SourceSelector sources,
+            VoterPoller voters,
+            CredentialSource credentials,
             @Nullable Endpoint upstreamReader,
             ChangeVerifier verifier,
             BackupCache backups) {
@@ -81,7 +87,8 @@ final class FeedFollower {
         this.inventory = inventory;
         this.getSeatCount = getSeatCount;
         this.clock = clock;
-        this.sources = sources;
+        this.voters = voters;
+        this.credentials = credentials;
         this.upstreamReader = upstreamReader;
         this.verifier = verifier;
         this.backups = backups;
@@ -97,43 +104,54 @@ final class FeedFollower {
                 "reader_failures_total", "Failed attempts to load a backup or to follow a voter", failureCount::get);
     }
 
-    /** Returns the voter or the reader whose feed it follows, or an empty string. */
-    String getSourceName() {
-        return sourceName;
-    }
-
     /** Runs until the thread is interrupted. */
     void followVoters() throws InterruptedException {
         while (true) {
-            String source = "the voters";
-            Endpoint upstream = replayer == null || hasUpstreamFailed ? null : upstreamReader;
-            hasUpstreamFailed = upstream != null;
-            try (Connection connection = upstream != null ? sources.connectReader(upstream) : sources.connectVoter()) {
-                source = connection.name();
-                if (upstream != null) {
-                    followFeed(connection, RESELECTION_INTERVAL, false);
-                    hasUpstreamFailed = false;
-                    continue;
-                }
-                sources.recordFailure(source);
-                if (replayer == null) {
-                    loadBackup(connection);
-                    if (upstreamReader != null) {
-                        continue;
-                    }
-                }
-                followFeed(connection, upstreamReader == null ? RESELECTION_INTERVAL : UPSTREAM_RETRY_INTERVAL, true);
+            Context.CancellableContext calls = Context.current().withCancellation();
+            Context previous = calls.attach();
+            try {
+                followNextSource();
             } catch (IOException | StatusException | RuntimeException exception) {
                 if (Thread.interrupted()) {
                     throw new InterruptedException();
                 }
-                sourceName = "";
+                calls.close();
+                clock.setSourceName("");
                 failureCount.incrementAndGet();
-                reportProblem("cannot follow " + source + ": " + exception.getMessage());
+                reportProblem("cannot follow " + sourceName + ": " + exception.getMessage());
                 Thread.sleep(retryDelay);
                 retryDelay = retryDelay.compareTo(MAX_RETRY_DELAY) < 0 ? retryDelay.multipliedBy(2) : retryDelay;
+            } finally {
+                calls.detachAndCancel(previous, null);
             }
         }
+    }
+
+    private void followNextSource() throws IOException, StatusException, InterruptedException {
+        if (upstreamReader != null && replayer != null && !hasUpstreamFailed) {
+            hasUpstreamFailed = true;
+            sourceName = upstreamReader.host() + ":" + upstreamReader.port();
+            try (var reader = Connection.create(sourceName, upstreamReader, credentials.loadCredentials())) {
+                followFeed(reader, RESELECTION_INTERVAL, false);
+            }
+            hasUpstreamFailed = false;
+            return;
+        }
+        hasUpstreamFailed = false;
+        sourceName = "the voters";
+        Connection voter = voters.awaitNearestVoter(failedNames);
+        sourceName = voter.name();
+        if (!failedNames.add(sourceName)) {
+            // All serving voters have failed, so another round starts.
+            failedNames.retainAll(Set.of(sourceName));
+        }
+        if (replayer == null) {
+            loadBackup(voter);
+            if (upstreamReader != null) {
+                return;
+            }
+        }
+        followFeed(voter, upstreamReader == null ? RESELECTION_INTERVAL : UPSTREAM_RETRY_INTERVAL, true);
     }
 
     private void reportProblem(@Nullable String problem) {
@@ -189,7 +207,7 @@ final class FeedFollower {
             clock.resetClusterTime(message.getClusterMicros());
         }
         LOG.info("Following {}", source.name());
-        sourceName = source.name();
+        clock.setSourceName(source.name());
         long checkedAgeMillis = measureAgeMillis(state);
         for (; System.nanoTime() - startNanos < duration.toNanos(); message = readBlock(call, isVoter)) {
             clock.addClusterTime(message.getClusterMicros());
@@ -204,7 +222,7 @@ final class FeedFollower {
                 }
                 checkNanos = System.nanoTime();
                 checkedAgeMillis = ageMillis;
-                sources.clearFailures();
+                failedNames.clear();
                 retryDelay = MIN_RETRY_DELAY;
                 reportProblem(null);
             }

@@ -119,25 +119,23 @@ public final class ReadReplica implements AutoCloseable {
             }
             var verifier = new ChangeVerifier(
                     voters::getVoters, feed == null ? _ -> {} : feed::addConfirmedBlock, clock::setDisputed);
+            String address = HostAndPort.fromParts(options.httpAddress().getHostString(), frontEnd.getHttpPort())
+                    .toString();
+            var poller = new VoterPoller(
+                    voters, verifier, credentials, () -> describeReader(options.name(), address, clock));
+            resources.register(poller::close);
+            voters.addListener(poller::setVoters);
             var follower = new FeedFollower(
                     config,
                     inventory,
                     voters::getSeatCount,
                     clock,
-                    new SourceSelector(voters::getVoters, credentials),
+                    poller,
+                    credentials,
                     options.upstreamReader(),
                     verifier,
                     backups);
             follower.registerMetrics(frontEnd.getMetrics());
-            String address = HostAndPort.fromParts(options.httpAddress().getHostString(), frontEnd.getHttpPort())
-                    .toString();
-            var poller = new VoterPoller(
-                    voters,
-                    verifier,
-                    credentials,
-                    () -> describeReader(options.name(), address, clock.getStatus(), follower.getSourceName()));
-            resources.register(poller::close);
-            voters.addListener(poller::setVoters);
             return new ReadReplica(resources, frontEnd, follower);
         } catch (IOException | RuntimeException exception) {
             resources.close();
@@ -172,12 +170,13 @@ public final class ReadReplica implements AutoCloseable {
                 config.clusterId());
     }
 
-    private static ReaderStatus describeReader(String name, String address, LogStatus status, String source) {
+    private static ReaderStatus describeReader(String name, String address, ReaderClock clock) {
+        LogStatus status = clock.getStatus();
         ReaderStatus.Builder reader = ReaderStatus.newBuilder()
                 .setName(name)
                 .setAddress(address)
                 .setState(status.state().name())
-                .setSource(source);
+                .setSource(clock.getSourceName());
         Long lagMicros = status.metrics().get(Metric.EXECUTION_LAG_MICROS);
         return (lagMicros == null ? reader : reader.setStalenessMs(lagMicros / 1000)).build();
     }

@@ -39,6 +39,7 @@ final class ReaderClock implements StateClock {
 
     private volatile boolean isDisputed;
     private volatile @Nullable String problem;
+    private volatile String sourceName = "";
 
     ReaderClock(long defaultMaxStalenessMillis, LongSupplier readWallMillis, LongSupplier readNanos) {
         this.defaultMaxStalenessMillis = defaultMaxStalenessMillis;
@@ -76,6 +77,15 @@ final class ReaderClock implements StateClock {
 
     long getStateMicros() {
         return stateMicros;
+    }
+
+    /** Sets the voter or the reader whose feed advances the state, or an empty string. */
+    void setSourceName(String name) {
+        sourceName = name;
+    }
+
+    String getSourceName() {
+        return sourceName;
     }
 
     /** Sets the notice about why the state does not advance, or clears it. */

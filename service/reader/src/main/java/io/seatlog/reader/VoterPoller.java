@@ -4,26 +4,34 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusException;
+import io.seatlog.api.members.EpochStatus;
 import io.seatlog.api.members.GetEpochRequest;
 import io.seatlog.api.members.MembersGrpc;
 import io.seatlog.api.readers.GetFeedDigestsRequest;
 import io.seatlog.api.readers.ReaderStatus;
 import io.seatlog.api.readers.ReadersGrpc;
 import io.seatlog.client.Endpoint;
+import io.seatlog.command.LogStatus;
 import io.seatlog.config.ReplicaConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Asks every voter for its digests and its epoch, on a thread per voter. Thread-safe. */
+/**
+ * Keeps a connection to every voter, and asks for its digests and its epoch, on a thread per voter. So it also knows which
+ * voter is the nearest. Thread-safe.
+ */
 final class VoterPoller implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(VoterPoller.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
     /** Also the longest time between two reports of the reader's status. */
@@ -34,11 +42,18 @@ final class VoterPoller implements AutoCloseable {
 
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(250);
 
+    /** A new connection helps after lost packets, but on a slow path it might never get its first answer. */
+    private static final int MAX_TIMEOUTS_PER_CONNECTION = 3;
+
+    /** @param connection null unless the voter serves; {@code description} then says why */
+    private record Contact(@Nullable Connection connection, long roundTripNanos, String description) {}
+
     private final VoterDirectory directory;
     private final ChangeVerifier verifier;
     private final CredentialSource credentials;
     private final Supplier<ReaderStatus> getStatus;
     private final Map<ReplicaConfig, Thread> threads = new HashMap<>();
+    private final Map<ReplicaConfig, Contact> contacts = new HashMap<>();
     private boolean isClosed;
 
     VoterPoller(
@@ -59,6 +74,7 @@ final class VoterPoller implements AutoCloseable {
         for (ReplicaConfig voter : List.copyOf(threads.keySet())) {
             if (!voters.replicas().contains(voter)) {
                 Objects.requireNonNull(threads.remove(voter)).interrupt();
+                contacts.remove(voter);
             }
         }
         for (ReplicaConfig voter : voters.replicas()) {
@@ -71,15 +87,41 @@ final class VoterPoller implements AutoCloseable {
         }
     }
 
+    /** Returns the nearest serving voter, which is not among {@code avoidedNames} if possible. Do not close the connection. */
+    synchronized Connection awaitNearestVoter(Set<String> avoidedNames) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + CALL_TIMEOUT.toNanos();
+        while (deadlineNanos - System.nanoTime() > 0) {
+            Optional<Connection> nearest = contacts.values().stream()
+                    .sorted(Comparator.comparingLong(Contact::roundTripNanos))
+                    .flatMap(contact -> Stream.ofNullable(contact.connection))
+                    .min(Comparator.comparing(connection -> avoidedNames.contains(connection.name())));
+            if (nearest.isPresent()) {
+                return nearest.get();
+            }
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+        }
+        throw new IOException("no voter serves: "
+                + contacts.entrySet().stream()
+                        .map(entry -> entry.getKey().name() + ": " + entry.getValue().description)
+                        .sorted()
+                        .toList());
+    }
+
+    private synchronized void setContact(ReplicaConfig voter, Contact contact) {
+        if (threads.get(voter) == Thread.currentThread()) {
+            contacts.put(voter, contact);
+            notifyAll();
+        }
+    }
+
     private void pollVoter(ReplicaConfig voter) {
+        var endpoint = new Endpoint(voter.host(), voter.grpcPort());
         try {
             while (true) {
-                try (var connection = Connection.create(
-                        voter.name(), new Endpoint(voter.host(), voter.grpcPort()), credentials.loadCredentials())) {
-                    pollChannel(voter.name(), connection.channel());
-                } catch (IOException | StatusException | RuntimeException exception) {
-                    // The follower reports a reader that gets no confirmation.
-                    LOG.debug("Cannot poll {}: {}", voter.name(), exception.toString());
+                try (var connection = Connection.create(voter.name(), endpoint, credentials.loadCredentials())) {
+                    pollUntilFailure(voter, connection);
+                } catch (IOException | RuntimeException exception) {
+                    setContact(voter, new Contact(null, 0, exception.toString()));
                 }
                 Thread.sleep(RECONNECT_DELAY);
             }
@@ -88,18 +130,39 @@ final class VoterPoller implements AutoCloseable {
         }
     }
 
-    private void pollChannel(String voter, ManagedChannel channel) throws StatusException, InterruptedException {
-        while (true) {
-            directory.addEpoch(MembersGrpc.newBlockingV2Stub(channel)
-                    .withDeadlineAfter(CALL_TIMEOUT)
-                    .getEpoch(GetEpochRequest.getDefaultInstance())
-                    .getEpoch());
-            for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < EPOCH_INTERVAL.toNanos(); ) {
-                if (!fetchDigests(voter, channel, verifier.awaitQuery(voter, EPOCH_INTERVAL))) {
-                    Thread.sleep(REPEAT_DELAY);
+    private void pollUntilFailure(ReplicaConfig voter, Connection connection) throws InterruptedException {
+        for (int timeoutCount = 0; timeoutCount < MAX_TIMEOUTS_PER_CONNECTION; ) {
+            try {
+                fetchEpoch(voter, connection);
+                timeoutCount = 0;
+                for (long startNanos = System.nanoTime(); System.nanoTime() - startNanos < EPOCH_INTERVAL.toNanos(); ) {
+                    if (!fetchDigests(
+                            voter.name(), connection.channel(), verifier.awaitQuery(voter.name(), EPOCH_INTERVAL))) {
+                        Thread.sleep(REPEAT_DELAY);
+                    }
                 }
+            } catch (StatusException exception) {
+                Status status = exception.getStatus();
+                boolean isTimeout = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
+                setContact(
+                        voter,
+                        new Contact(
+                                null, 0, isTimeout ? "no answer" : status.getCode() + " " + status.getDescription()));
+                timeoutCount += isTimeout ? 1 : MAX_TIMEOUTS_PER_CONNECTION;
             }
         }
+    }
+
+    private void fetchEpoch(ReplicaConfig voter, Connection connection) throws StatusException {
+        long startNanos = System.nanoTime();
+        EpochStatus status = MembersGrpc.newBlockingV2Stub(connection.channel())
+                .withDeadlineAfter(CALL_TIMEOUT)
+                .getEpoch(GetEpochRequest.getDefaultInstance());
+        boolean isServing = status.getState().equals(LogStatus.State.SERVING.name())
+                || status.getState().equals(LogStatus.State.OVERLOADED.name());
+        setContact(
+                voter, new Contact(isServing ? connection : null, System.nanoTime() - startNanos, status.getState()));
+        directory.addEpoch(status.getEpoch());
     }
 
     /** Returns whether the voter had any. */

@@ -19,14 +19,14 @@ import io.seatlog.api.FeedBlock;
 import io.seatlog.api.FeedReplicationGrpc;
 import io.seatlog.api.FeedReport;
 import io.seatlog.api.GetFeedReportRequest;
-import io.seatlog.api.GetStatusRequest;
 import io.seatlog.api.ReadFeedBlocksRequest;
-import io.seatlog.api.ReplicaStatus;
 import io.seatlog.api.ResponseMarker;
-import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.backup.BackupChunk;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
+import io.seatlog.api.members.EpochStatus;
+import io.seatlog.api.members.GetEpochRequest;
+import io.seatlog.api.members.MembersGrpc;
 import io.seatlog.client.ClientCredentials;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.feed.BlockCodec;
@@ -51,7 +51,7 @@ final class VoterProxy implements AutoCloseable {
     /** The feed omits every change, like that of a voter whose commands fail wrongly. */
     volatile boolean dropsChanges;
 
-    /** Fails the unary calls other than GetStatus. */
+    /** Fails the unary calls other than GetEpoch. */
     volatile boolean isCutOff;
 
     private final ManagedChannel channel;
@@ -62,7 +62,7 @@ final class VoterProxy implements AutoCloseable {
                 .createChannelBuilder(voter.host(), voter.grpcPort())
                 .build();
         server = NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-                .addService(new StatusService())
+                .addService(new MembersService())
                 .addService(new BackupService())
                 .addService(new FeedService())
                 .fallbackHandlerRegistry(new UnaryForwarder())
@@ -75,10 +75,10 @@ final class VoterProxy implements AutoCloseable {
         return server.getPort();
     }
 
-    private final class StatusService extends SeatLogGrpc.SeatLogImplBase {
+    private final class MembersService extends MembersGrpc.MembersImplBase {
         @Override
-        public void getStatus(GetStatusRequest request, StreamObserver<ReplicaStatus> responses) {
-            responses.onNext(ReplicaStatus.newBuilder().setState(state).build());
+        public void getEpoch(GetEpochRequest request, StreamObserver<EpochStatus> responses) {
+            responses.onNext(EpochStatus.newBuilder().setState(state).build());
             responses.onCompleted();
         }
     }
