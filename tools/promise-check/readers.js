@@ -1,8 +1,9 @@
 // Runs read replicas beside the cluster, and gives them faults of their own while those of the voters go on.
+import { once } from 'node:events';
 import fs from 'node:fs';
-import net from 'node:net';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { Worker } from 'node:worker_threads';
 import { sendHttpRequest } from './client.js';
 import { waitUntil } from './cluster.js';
 import { emptyDirectory } from './fault-steps.js';
@@ -20,46 +21,6 @@ const OUTAGE_MS = MAX_READER_AGE_MS + 2000;
 const CALM_MS = 4000;
 const RECOVERY_TIMEOUT_MS = 60_000;
 
-/** Relays a reader's connections to one voter. While it is blocked, the bytes wait, as they do behind a cut link. */
-class Relay {
-  /** @type {Set<net.Socket>} */
-  #sockets = new Set();
-  #isBlocked = false;
-
-  /** @param {number} targetPort */
-  constructor(targetPort) {
-    this.server = net.createServer({ noDelay: true }, (inbound) => {
-      const outbound = net.connect({ host: '127.0.0.1', port: targetPort, noDelay: true });
-      this.#copyBytes(inbound, outbound);
-      this.#copyBytes(outbound, inbound);
-    });
-  }
-
-  /** @param {net.Socket} source @param {net.Socket} target */
-  #copyBytes(source, target) {
-    this.#sockets.add(source);
-    source.on('data', (bytes) => target.write(bytes)).on('error', () => {});
-    source.on('close', () => {
-      this.#sockets.delete(source);
-      target.destroy();
-    });
-    if (this.#isBlocked) source.pause();
-  }
-
-  /** @returns {Promise<number>} The port. */
-  startListening() {
-    return new Promise((resolve) =>
-      this.server.listen(0, '127.0.0.1', () => resolve(/** @type {net.AddressInfo} */ (this.server.address()).port)),
-    );
-  }
-
-  /** @param {boolean} isBlocked */
-  setBlocked(isBlocked) {
-    this.#isBlocked = isBlocked;
-    for (const socket of this.#sockets) isBlocked ? socket.pause() : socket.resume();
-  }
-}
-
 class Reader {
   /** @type {ChildProcess | undefined} */
   process;
@@ -72,11 +33,13 @@ class Reader {
     this.httpPort = httpPort + PORT_OFFSET + index;
     this.grpcPort = grpcPort + PORT_OFFSET + index;
     this.directory = cluster.getDataDirectory(this);
-    this.relays = cluster.endpoints.map((voter) => new Relay(voter.grpcPort));
+    const workerData = cluster.endpoints.map((voter) => voter.grpcPort);
+    this.relays = new Worker(new URL('relays.js', import.meta.url), { workerData });
+    this.relayPorts = once(this.relays, 'message');
   }
 
   async writeConfig() {
-    const ports = await Promise.all(this.relays.map((relay) => relay.startListening()));
+    const [ports] = await this.relayPorts;
     const config = fs.readFileSync(this.cluster.configFile, 'utf8');
     fs.writeFileSync(`${this.directory}.toml`, config.replace(/^grpc_port *=.*/gm, () => `grpc_port = ${ports.shift()}`));
   }
@@ -132,9 +95,9 @@ const READER_FAULTS = {
     reader.process?.kill('SIGCONT');
   },
   async 'cut-off'(reader) {
-    for (const relay of reader.relays) relay.setBlocked(true);
+    reader.relays.postMessage(true);
     await sleep(OUTAGE_MS);
-    for (const relay of reader.relays) relay.setBlocked(false);
+    reader.relays.postMessage(false);
   },
 };
 
