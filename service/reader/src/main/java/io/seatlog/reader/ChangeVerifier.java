@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 
 /**
  * Compares the changes that a reader has applied with the voters' digests, range by range. A range is confirmed once a quorum
- * has the same changes. See journal/read-replicas.md. Thread-safe.
+ * has the same changes. See journal/reader-verification.md. Thread-safe.
  */
 final class ChangeVerifier {
     /** Ranges end at multiples of this, so that a voter hashes each once for all readers. */

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * The bytes of one response. Netty's messages and their encoder would cost more than the rest of a stale read; see
- * journal/read-replicas.md. No header has text from a request.
+ * journal/reader-throughput.md. No header has text from a request.
  *
  * @param body shared with other responses until it is written
  */
