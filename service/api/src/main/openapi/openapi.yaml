@@ -450,6 +450,7 @@ paths:
         - {name: section, in: query, description: "The section of seat in the one event.", schema: {type: integer}}
         - {name: seat, in: query, explode: false, description: "Only these seats.", schema: {type: array, items: {type: integer}}}
         - {name: failed, in: query, description: "Which failed commands to include. Default: none.", schema: {enum: [none, recent, all]}}
+        - {name: expiriesMaxTtlMs, in: query, description: "Also list each hold that expires, with the operation expire. At least the longest TTL in use. While the replica looks for the open holds, pages are empty and have hasMore.", schema: {type: integer, minimum: 1, maximum: 86400000}}
         - {name: limit, in: query, description: "1 to 10,000. Default: 1,000.", schema: {type: integer}}
         - {name: waitMs, in: query, description: "For how long to wait for a first change, at most 20,000.", schema: {type: integer}}
       responses:
@@ -827,9 +828,9 @@ components:
         asOfMs: {$ref: "#/components/schemas/TimeMs"}
         stalenessMs: {type: integer, format: int64}
     Change:
-      description: It also has the fields of its command and of its result.
+      description: It also has the fields of its command and of its result. The operation expire has no status, but owner, expiresAtMs, and either seats or cartId and items.
       type: object
-      required: [timestampMs, requestId, operation, status]
+      required: [timestampMs, requestId, operation]
       properties:
         timestampMs: {$ref: "#/components/schemas/TimeMs"}
         requestId: {$ref: "#/components/schemas/RequestId"}

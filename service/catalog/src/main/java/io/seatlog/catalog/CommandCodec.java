@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * varints. No payload of a numbered seat has that bit. Equal commands have equal bytes.
  */
 public final class CommandCodec {
-    private static final int CATALOG_FLAG = 0x80;
+    static final int CATALOG_FLAG = 0x80;
     private static final CatalogOperation[] OPERATIONS = CatalogOperation.values();
 
     private CommandCodec() {}

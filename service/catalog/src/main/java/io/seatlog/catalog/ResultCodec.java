@@ -36,11 +36,11 @@ public final class ResultCodec {
     private static final int EVENT = 0x80;
     private static final int IMPORT = 0xC0;
     private static final int RETIREMENT = 0xC1;
-    private static final int STATE_MASK = 0x07;
-    private static final int HAS_ITEMS = 0x08;
-    private static final int HAS_FREED_ITEMS = 0x10;
+    static final int STATE_MASK = 0x07;
+    static final int HAS_ITEMS = 0x08;
+    static final int HAS_FREED_ITEMS = 0x10;
     private static final int HAS_SCANNED_EVENTS = 0x20;
-    private static final int TIME_BYTES = 6;
+    static final int TIME_BYTES = 6;
     private static final CatalogStatus[] STATUSES = CatalogStatus.values();
     private static final CartState[] CART_STATES = CartState.values();
     private static final EventState[] EVENT_STATES = EventState.values();
@@ -109,7 +109,7 @@ public final class ResultCodec {
         }
     }
 
-    private static boolean hasDeadline(CartState state) {
+    static boolean hasDeadline(CartState state) {
         return state == CartState.HELD || state == CartState.EXPIRED;
     }
 

@@ -1,15 +1,12 @@
 package io.seatlog.cli;
 
 import com.google.protobuf.TextFormat;
-import io.seatlog.api.CartInfo;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.client.Change;
 import io.seatlog.client.Changes;
 import io.seatlog.client.ExpiredHold;
-import io.seatlog.client.ExpirySubscription.Update;
 import io.seatlog.client.SeatCommand;
 import io.seatlog.client.SeatResult;
-import io.seatlog.server.catalog.CatalogJson;
 import io.seatlog.server.feed.ChangeJson;
 import java.io.StringWriter;
 import java.time.Instant;
@@ -28,8 +25,7 @@ final class ChangeFormatter {
 
     private ChangeFormatter() {}
 
-    static String formatText(Update update) {
-        Changes changes = update.changes();
+    static String formatText(Changes changes) {
         var text = new StringBuilder();
         for (Change change : changes.listChanges()) {
             SeatCommand command = change.command();
@@ -60,7 +56,7 @@ final class ChangeFormatter {
                             .replaceFirst("^status: ", ""))
                     .append('\n');
         }
-        for (ExpiredHold hold : update.expiredHolds()) {
+        for (ExpiredHold hold : changes.listExpiredHolds()) {
             text.append(hold.expiresAt())
                     .append(" expire ")
                     .append(hold.cartId() == 0 ? hold.seats() : "cart " + hold.cartId())
@@ -71,35 +67,12 @@ final class ChangeFormatter {
         return text.toString();
     }
 
-    static String formatJson(Update update) {
+    static String formatJson(Changes changes) {
         var text = new StringWriter();
         try (JsonGenerator json = JSON_FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
-            update.changes()
-                    .batches()
-                    .forEach(batch -> ChangeJson.writeChanges(json, batch, () -> json.writeRaw('\n')));
-            update.expiredHolds().forEach(hold -> writeNotice(json, hold));
+            changes.batches().forEach(batch -> ChangeJson.writeChanges(json, batch, () -> json.writeRaw('\n')));
         }
         return text.toString();
-    }
-
-    private static void writeNotice(JsonGenerator json, ExpiredHold hold) {
-        json.writeStartObject()
-                .writeNumberProperty("timestampMs", hold.expiresAt().toEpochMilli())
-                .writeStringProperty("requestId", hold.requestId().toString())
-                .writeStringProperty("operation", "expire");
-        if (hold.cartId() == 0) {
-            json.writeArrayPropertyStart("seats");
-            hold.seats().forEach(json::writeNumber);
-            json.writeEndArray().writeNumberProperty("owner", hold.owner());
-        } else {
-            CartInfo.newBuilder()
-                    .setCartId(hold.cartId())
-                    .setOwner(hold.owner())
-                    .addAllItems(hold.items())
-                    .getAllFields()
-                    .forEach((field, value) -> CatalogJson.writeField(json, field, value));
-        }
-        json.writeEndObject().writeRaw('\n');
     }
 
     private static String formatOperation(SeatCommand command) {

@@ -5,8 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.seatlog.api.ChangeFilter;
 import io.seatlog.client.Changes;
 import io.seatlog.client.CursorExpiredException;
-import io.seatlog.client.ExpirySubscription;
-import io.seatlog.client.ExpirySubscription.Update;
 import io.seatlog.client.FeedQuery;
 import io.seatlog.client.FeedSubscription;
 import io.seatlog.server.feed.QueryParameters;
@@ -18,7 +16,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,10 +25,6 @@ final class WatchCommand extends ClientCommand {
     private static final Duration IDLE_CURSOR_INTERVAL = Duration.ofSeconds(1);
 
     private static final Duration DIAGNOSIS_DELAY = Duration.ofSeconds(3);
-
-    private interface UpdateSource {
-        Optional<Update> pollUpdate(Duration timeout) throws CursorExpiredException, InterruptedException;
-    }
 
     @Option(
             names = "--cursor",
@@ -62,7 +55,7 @@ final class WatchCommand extends ClientCommand {
             names = "--expiries",
             paramLabel = "MAX_TTL",
             converter = DurationConverter.class,
-            description = "Also print the holds that expire, given the longest TTL in use. Not with a filter.")
+            description = "Also print the holds that expire, given the longest TTL in use.")
     private @Nullable Duration maxTtl;
 
     @Option(
@@ -74,17 +67,8 @@ final class WatchCommand extends ClientCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try {
-            if (maxTtl != null) {
-                try (var feed = new ExpirySubscription(connection.loadClientOptions(), createQuery(), maxTtl)) {
-                    return printFeed(feed::pollUpdate, feed::getLastFailure);
-                }
-            }
-            try (var feed = new FeedSubscription(connection.loadClientOptions(), createQuery())) {
-                return printFeed(
-                        timeout -> feed.pollChanges(timeout).map(changes -> new Update(changes, List.of())),
-                        feed::getLastFailure);
-            }
+        try (var feed = new FeedSubscription(connection.loadClientOptions(), createQuery())) {
+            return printFeed(feed);
         } catch (CursorExpiredException e) {
             output.printError(e.getMessage() + "; to rebuild a copy of the seats, see docs/feed.md#copying-the-seats");
             return ExitCode.CURSOR_EXPIRED;
@@ -97,6 +81,7 @@ final class WatchCommand extends ClientCommand {
             filter.setSection(section);
         }
         FeedQuery query = selectStart().withFilter(filter.build());
+        query = maxTtl == null ? query : query.withExpiries(maxTtl);
         return isSuccessfulOnly ? query.withoutFailedCommands() : query;
     }
 
@@ -119,26 +104,25 @@ final class WatchCommand extends ClientCommand {
         }
     }
 
-    private int printFeed(UpdateSource source, Supplier<String> getLastFailure)
-            throws CursorExpiredException, InterruptedException, IOException {
+    private int printFeed(FeedSubscription feed) throws CursorExpiredException, InterruptedException, IOException {
         PrintWriter writer = output.getWriter();
         long startNanos = System.nanoTime();
         long cursorDueNanos = startNanos;
         boolean isLast = false;
         for (boolean isFirst = true; !OutputOptions.hasWriteError(writer) && !isLast; isFirst = false) {
-            Optional<Update> update = isFirst ? pollFirstUpdate(source) : source.pollUpdate(connection.getTimeout());
-            if (update.isEmpty()) {
-                String lastFailure = getLastFailure.get().lines().findFirst().orElse("");
+            Optional<Changes> changes = isFirst ? pollFirstChanges(feed) : feed.pollChanges(connection.getTimeout());
+            if (changes.isEmpty()) {
+                String lastFailure = feed.getLastFailure().lines().findFirst().orElse("");
                 output.printError("the feed has not advanced for "
                         + connection.getTimeout().toMillis() + " ms (" + lastFailure + ")");
                 return ReplicaProbe.selectExitCode(printUnavailableReplicas());
             }
             isLast = duration != null && System.nanoTime() - startNanos >= duration.toNanos();
             if (isLast
-                    || update.get().changes().getCommandCount() > 0
-                    || !update.get().expiredHolds().isEmpty()
+                    || changes.get().getCommandCount() > 0
+                    || !changes.get().listExpiredHolds().isEmpty()
                     || System.nanoTime() - cursorDueNanos >= 0) {
-                printUpdate(writer, update.get());
+                printChanges(writer, changes.get());
                 cursorDueNanos = System.nanoTime() + IDLE_CURSOR_INTERVAL.toNanos();
             }
         }
@@ -146,24 +130,23 @@ final class WatchCommand extends ClientCommand {
     }
 
     /** Names the unavailable replicas early, since the cause can be a configuration that no retry repairs. */
-    private Optional<Update> pollFirstUpdate(UpdateSource source)
+    private Optional<Changes> pollFirstChanges(FeedSubscription feed)
             throws CursorExpiredException, InterruptedException, IOException {
         if (connection.getTimeout().compareTo(DIAGNOSIS_DELAY.multipliedBy(2)) < 0) {
-            return source.pollUpdate(connection.getTimeout());
+            return feed.pollChanges(connection.getTimeout());
         }
         long startNanos = System.nanoTime();
-        Optional<Update> update = source.pollUpdate(DIAGNOSIS_DELAY);
-        if (update.isPresent()) {
-            return update;
+        Optional<Changes> changes = feed.pollChanges(DIAGNOSIS_DELAY);
+        if (changes.isPresent()) {
+            return changes;
         }
         printUnavailableReplicas();
-        return source.pollUpdate(connection.getTimeout().minusNanos(System.nanoTime() - startNanos));
+        return feed.pollChanges(connection.getTimeout().minusNanos(System.nanoTime() - startNanos));
     }
 
     /** A writer continues after a failed write, so the cursor follows only once the changes are known to be written. */
-    private void printUpdate(PrintWriter writer, Update update) {
-        Changes changes = update.changes();
-        writer.print(output.isJson() ? ChangeFormatter.formatJson(update) : ChangeFormatter.formatText(update));
+    private void printChanges(PrintWriter writer, Changes changes) {
+        writer.print(output.isJson() ? ChangeFormatter.formatJson(changes) : ChangeFormatter.formatText(changes));
         if (!OutputOptions.hasWriteError(writer)) {
             output.printResult(
                     "cursor " + changes.cursor(),

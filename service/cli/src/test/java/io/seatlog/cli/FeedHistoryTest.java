@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seatlog.api.CartItem;
 import io.seatlog.api.CatalogRequest;
 import io.seatlog.api.SectionLayout;
+import io.seatlog.client.CartChange;
 import io.seatlog.client.CatalogClient;
+import io.seatlog.client.Changes;
 import io.seatlog.client.ExpiredHold;
-import io.seatlog.client.ExpirySubscription;
 import io.seatlog.client.FeedQuery;
+import io.seatlog.client.FeedSubscription;
 import io.seatlog.client.SeatResult;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
@@ -193,6 +195,26 @@ class FeedHistoryTest {
                             .output())
                     .containsOnlyOnce("\"seats\":[3,4]")
                     .containsPattern("\"operation\":\"expire\".*\"cartId\":9");
+            assertThat(readJson(cluster.createUri(
+                                    "/v1/changes?from=oldest&event=7&expiriesMaxTtlMs=60000&waitMs=20000"))
+                            .path("changes")
+                            .valueStream()
+                            .filter(change ->
+                                    change.path("operation").asString().equals("expire")))
+                    .singleElement()
+                    .matches(notice -> notice.path("cartId").asLong() == 9
+                            && notice.at("/items/0/count").asInt() == 2);
+            try (var feed = new FeedSubscription(
+                    cluster.createClientOptions(), FeedQuery.startAtOldest().withCartColumns())) {
+                List<CartChange> changes = new ArrayList<>();
+                while (changes.size() < 3) {
+                    changes.addAll(feed.pollChanges(TIMEOUT).orElseThrow().listCartChanges());
+                }
+                assertThat(changes.stream()
+                                .map(change -> change.operation() + " " + change.cartId() + " " + change.newOwner()
+                                        + " " + change.items().getFirst().getFirstSeat()))
+                        .containsExactly("HOLD 8 42 0", "PURCHASE 8 42 0", "HOLD 9 42 2");
+            }
         }
     }
 
@@ -200,14 +222,13 @@ class FeedHistoryTest {
             InProcessCluster cluster, FeedQuery query, int noticeCount, Map<String, Integer> noticeCountsByCursor)
             throws Exception {
         List<String> notices = new ArrayList<>();
-        try (var subscription = new ExpirySubscription(cluster.createClientOptions(), query, LONG_TTL)) {
+        try (var subscription = new FeedSubscription(cluster.createClientOptions(), query.withExpiries(LONG_TTL))) {
             while (notices.size() < noticeCount) {
-                ExpirySubscription.Update update =
-                        subscription.pollUpdate(TIMEOUT).orElseThrow();
-                for (ExpiredHold hold : update.expiredHolds()) {
+                Changes changes = subscription.pollChanges(TIMEOUT).orElseThrow();
+                for (ExpiredHold hold : changes.listExpiredHolds()) {
                     notices.add(hold.owner() + " " + hold.seats() + " " + hold.cartId());
                 }
-                noticeCountsByCursor.put(update.changes().cursor(), notices.size());
+                noticeCountsByCursor.put(changes.cursor(), notices.size());
             }
         }
         return notices;

@@ -24,7 +24,9 @@ public record Changes(List<ChangeBatch> batches, String cursor) {
     /** Counts the commands on numbered seats, events and carts. */
     public int getCommandCount() {
         return batches.stream()
-                .mapToInt(batch -> batch.getOperationsCount() + batch.getCatalogChangesCount())
+                .mapToInt(batch -> batch.getOperationsCount()
+                        + batch.getCatalogChangesCount()
+                        + batch.getCartChanges().getCartIdsCount())
                 .sum();
     }
 
@@ -37,6 +39,27 @@ public record Changes(List<ChangeBatch> batches, String cursor) {
     public List<CatalogChange> listCatalogChanges() {
         return batches.stream()
                 .flatMap(batch -> batch.getCatalogChangesList().stream())
+                .toList();
+    }
+
+    /** Returns the successful commands on one cart, in execution order. Requires {@link FeedQuery#withCartColumns}. */
+    public List<CartChange> listCartChanges() {
+        List<CartChange> changes = new ArrayList<>();
+        batches.forEach(batch -> CartChange.decodeColumns(batch.getCartChanges(), changes));
+        return changes;
+    }
+
+    /** Requires {@link FeedQuery#withExpiries}. Like a command, each precedes {@link #cursor} exactly once. */
+    public List<ExpiredHold> listExpiredHolds() {
+        return batches.stream()
+                .flatMap(batch -> batch.getExpiryNoticesList().stream())
+                .map(notice -> new ExpiredHold(
+                        UUID.fromString(notice.getRequestId()),
+                        notice.getOwner(),
+                        Instant.ofEpochMilli(notice.getExpiresAtMs()),
+                        notice.getSeatsList(),
+                        notice.getCartId(),
+                        notice.getItemsList()))
                 .toList();
     }
 

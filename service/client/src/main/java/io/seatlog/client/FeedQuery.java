@@ -55,10 +55,21 @@ public final class FeedQuery {
                 .build());
     }
 
-    /** Starts {@code duration} before {@code cursor} instead, and ends a batch exactly at it. */
-    FeedQuery withReplayBefore(String cursor, Duration duration) {
-        return new FeedQuery(
-                request.toBuilder().clearCursor().setBoundaryCursor(cursor).setBeforeBoundaryMs(duration.toMillis()));
+    /**
+     * Adds {@link Changes#listExpiredHolds}. The replica may first have to read {@code maxTtl} of the feed.
+     *
+     * @param maxTtl at least the longest TTL of any hold or extension; a longer one can expire without a notice
+     */
+    public FeedQuery withExpiries(Duration maxTtl) {
+        if (maxTtl.toMillis() < 1) {
+            throw new IllegalArgumentException("maxTtl is " + maxTtl + "; expected at least 1 ms");
+        }
+        return new FeedQuery(request.toBuilder().setExpiriesMaxTtlMs(maxTtl.toMillis()));
+    }
+
+    /** Moves the successful commands on one cart to {@link Changes#listCartChanges}, which is several times faster. */
+    public FeedQuery withCartColumns() {
+        return new FeedQuery(request.toBuilder().setCartColumns(true));
     }
 
     public FeedQuery withFilter(ChangeFilter filter) {

@@ -203,6 +203,11 @@ public final class FeedSubscription implements AutoCloseable {
         for (FeedCall.ReceivedBatch received = currentCall.pollBatch(Math.min(timeoutNanos, deadlineNanos - nowNanos));
                 received != null;
                 received = currentCall.pollBatch(0)) {
+            if (received.batch().getIsReplaying()) {
+                lag.startCall(received.arrivalNanos());
+                lastFailure = formatEndpoint(currentCall.endpointIndex) + " is still looking for the open holds";
+                return null;
+            }
             continuedBatches.add(received.batch());
             if (!received.batch().getCursor().isEmpty()) {
                 lag.recordCursor(received.batch(), received.arrivalNanos());

@@ -41,6 +41,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     private volatile boolean isSequencerFull;
     private volatile long firstHeadMicros;
     private volatile long executedMicros;
+    private volatile long borrowedBytes;
 
     /** Touches no file before {@link #startFeed} or the first event, which show that the replica owns the directory. */
     public ChangeFeed(FeedOptions options) {
@@ -130,6 +131,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     /** Adds successful changes that another feed has sequenced, in a process that executes nothing. Use one thread. */
     public void addBlock(ChangeBlock block) {
         hasFailedCommands = false;
+        recent.setOtherBytes(borrowedBytes);
         addSequencedBlock(block);
     }
 
@@ -146,6 +148,15 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         return recent.getCapacityBytes() + SequencerThread.MAX_QUEUED_BYTES + INDEX_BYTES;
     }
 
+    /** Returns how much of the feed's memory its readers may use, which shortens the retention of failed commands. */
+    public long getMaxBorrowedBytes() {
+        return recent.getCapacityBytes() / 2;
+    }
+
+    public void setBorrowedBytes(long byteCount) {
+        borrowedBytes = byteCount;
+    }
+
     /** Returns the rank through which the replica needs its log no longer. */
     public long getDurableMicros() {
         RangeSet<Long> safeRanges = TreeRangeSet.create(replicator.getReplicatedRanges());
@@ -160,7 +171,7 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     }
 
     private void checkBacklog(long pendingBytes) {
-        recent.setPendingBytes(pendingBytes);
+        recent.setOtherBytes(pendingBytes + borrowedBytes);
         // A snapshot copies them, and at the end of a stall they all join the backlog.
         isSequencerFull = pendingBytes > recent.getCapacityBytes() / 4;
         long floorMicros = recent.getFloorMicros();

@@ -25,7 +25,7 @@ final class RecentChanges {
     private long floorMicros;
     private long headMicros;
     private long writtenMicros;
-    private long pendingBytes;
+    private long otherBytes;
 
     RecentChanges(long retentionBytes) {
         this.retentionBytes = retentionBytes;
@@ -50,9 +50,9 @@ final class RecentChanges {
         evictBlocks();
     }
 
-    /** The commands that the sequencer holds share the retention. */
-    synchronized void setPendingBytes(long newPendingBytes) {
-        pendingBytes = newPendingBytes;
+    /** Sets what the sequencer and the readers use of the capacity. */
+    synchronized void setOtherBytes(long byteCount) {
+        otherBytes = byteCount;
         evictBlocks();
     }
 
@@ -60,7 +60,7 @@ final class RecentChanges {
         while (!entriesByThrough.isEmpty()
                 && countBytesAfter(floorMicros)
                         > (entriesByThrough.firstKey() <= writtenMicros
-                                ? Math.min(retentionBytes, getCapacityBytes() - pendingBytes)
+                                ? Math.min(retentionBytes, getCapacityBytes() - otherBytes)
                                 : getCapacityBytes())) {
             floorMicros = entriesByThrough.pollFirstEntry().getKey();
         }

@@ -3,6 +3,8 @@ package io.seatlog.server.feed;
 import com.google.protobuf.ByteString;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.ChangeBatchOrBuilder;
+import io.seatlog.api.ExpiryNotice;
 import io.seatlog.api.Operation;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.command.ByteWriter;
@@ -21,27 +23,49 @@ final class ChangeColumns {
     private final ByteWriter requestIds = new ByteWriter(256);
     private final SeatPayload payload = new SeatPayload();
     private final ResultDecoder result = new ResultDecoder();
-    private int catalogBytes;
+    private final CartColumns carts = new CartColumns();
+    private final boolean hasCartColumns;
+    private int messageBytes;
 
-    static int countChanges(ChangeBatch batch) {
-        return batch.getOperationsCount() + batch.getCatalogChangesCount();
+    ChangeColumns(boolean hasCartColumns) {
+        this.hasCartColumns = hasCartColumns;
     }
 
-    int getCommandCount() {
-        return columns.getOperationsCount() + columns.getCatalogChangesCount();
+    /** Includes the notices. */
+    static int countChanges(ChangeBatchOrBuilder batch) {
+        return batch.getOperationsCount()
+                + batch.getCatalogChangesCount()
+                + batch.getCartChanges().getCartIdsCount()
+                + batch.getExpiryNoticesCount();
+    }
+
+    int getChangeCount() {
+        return columns.getOperationsCount()
+                + columns.getCatalogChangesCount()
+                + carts.getChangeCount()
+                + columns.getExpiryNoticesCount();
     }
 
     int estimateBytes() {
         return BYTES_PER_COMMAND * columns.getOperationsCount()
                 + Integer.BYTES * columns.getSeatsCount()
-                + catalogBytes;
+                + carts.estimateBytes()
+                + messageBytes;
+    }
+
+    void addNotice(ExpiryNotice notice) {
+        columns.addExpiryNotices(notice);
+        messageBytes += notice.getSerializedSize();
     }
 
     void addChange(Change change) {
+        if (hasCartColumns && carts.addChange(change)) {
+            return;
+        }
         if (CommandCodec.isCatalogCommand(change)) {
             CatalogChange message = convertCatalogChange(change);
             columns.addCatalogChanges(message);
-            catalogBytes += message.getSerializedSize();
+            messageBytes += message.getSerializedSize();
             return;
         }
         payload.decode(change.readPayload());
@@ -60,18 +84,22 @@ final class ChangeColumns {
                 .addTimestampsMicros(change.getTimestampMicros());
     }
 
-    private static CatalogChange convertCatalogChange(Change change) {
+    private CatalogChange convertCatalogChange(Change change) {
         CatalogRecord record = CatalogRecord.decodeChange(change);
         return CatalogChange.newBuilder()
                 .setRequest(RequestMapper.toRequest(record.command()).toBuilder()
                         .setRequestId(new UUID(change.getRequestIdHigh(), change.getRequestIdLow()).toString()))
                 .setResponse(ResponseMapper.toResponse(record.result()))
                 .setTimestampMicros(change.getTimestampMicros())
+                .setPrecedingCartChangeCount(carts.getChangeCount())
                 .build();
     }
 
     /** Returns a batch without a cursor. */
     ChangeBatch.Builder finishColumns() {
+        if (carts.getChangeCount() > 0) {
+            columns.setCartChanges(carts.buildColumns());
+        }
         return columns.setRequestIds(ByteString.copyFrom(requestIds.getArray(), 0, requestIds.getLength()));
     }
 

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.CatalogRequest;
 import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.ExpiryNotice;
 import io.seatlog.api.Status;
 import io.seatlog.server.catalog.CatalogJson;
 import java.nio.ByteBuffer;
@@ -16,7 +17,7 @@ import tools.jackson.core.JsonGenerator;
 public final class ChangeJson {
     private ChangeJson() {}
 
-    /** Writes one object per change, and runs {@code afterChange} after each. */
+    /** Writes one object per change and notice, and runs {@code afterChange} after each. */
     public static void writeChanges(JsonGenerator json, ChangeBatch batch, Runnable afterChange) {
         ByteBuffer requestIds = batch.getRequestIds().asReadOnlyByteBuffer();
         int seatOffset = 0;
@@ -37,6 +38,14 @@ public final class ChangeJson {
         }
         for (CatalogChange change : batch.getCatalogChangesList()) {
             writeCatalogChange(json, change);
+            afterChange.run();
+        }
+        for (ExpiryNotice notice : batch.getExpiryNoticesList()) {
+            json.writeStartObject()
+                    .writeNumberProperty("timestampMs", notice.getExpiresAtMs())
+                    .writeStringProperty("operation", "expire");
+            CatalogJson.writeFields(json, notice);
+            json.writeEndObject();
             afterChange.run();
         }
     }

@@ -1,6 +1,8 @@
 package io.seatlog.server.feed;
 
 import io.seatlog.api.ChangeFilter;
+import io.seatlog.api.ExpiryNotice;
+import io.seatlog.catalog.CartChangeReader;
 import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.Item;
@@ -9,13 +11,15 @@ import io.seatlog.server.submission.InvalidInputException;
 import java.util.Arrays;
 import java.util.List;
 
-/** A valid {@link ChangeFilter}. */
+/** A valid {@link ChangeFilter}. Not thread-safe. */
 final class ChangeSelection {
     private static final int MAX_ELEMENT_COUNT = 256;
 
     private final long[] sortedEvents;
     private final int section;
     private final long[] sortedSeats;
+    private final CartChangeReader cart = new CartChangeReader();
+    private boolean hasSelectedEvent;
 
     ChangeSelection(ChangeFilter filter) throws InvalidInputException {
         sortedEvents = sortValues("event", filter.getEventsList(), 1, Long.MAX_VALUE);
@@ -72,10 +76,50 @@ final class ChangeSelection {
         if (!CommandCodec.isCatalogCommand(change)) {
             return false;
         }
+        if (cart.decodeChange(change.readPayload(), change.readResult())) {
+            return isCartSelected();
+        }
         CatalogRecord record = CatalogRecord.decodeChange(change);
         return sortedSeats.length == 0
-                ? record.listEvents().stream().anyMatch(event -> Arrays.binarySearch(sortedEvents, event) >= 0)
+                ? record.listEvents().stream().anyMatch(this::isSelectedEvent)
                 : hasSelectedSeat(record.listCartItems());
+    }
+
+    boolean isSelected(ExpiryNotice notice) {
+        if (sortedEvents.length == 0) {
+            return sortedSeats.length == 0
+                    || notice.getSeatsList().stream().anyMatch(seat -> Arrays.binarySearch(sortedSeats, seat) >= 0);
+        }
+        return notice.getItemsList().stream()
+                .anyMatch(item -> sortedSeats.length == 0
+                        ? isSelectedEvent(item.getEvent())
+                        : hasSelectedSeat(
+                                item.getEvent(),
+                                item.getSection(),
+                                item.hasFirstSeat() ? item.getFirstSeat() : Item.NO_SEAT,
+                                item.getCount()));
+    }
+
+    private boolean isSelectedEvent(long event) {
+        return Arrays.binarySearch(sortedEvents, event) >= 0;
+    }
+
+    private boolean isCartSelected() {
+        if (sortedSeats.length == 0) {
+            hasSelectedEvent = false;
+            cart.listEvents(event -> hasSelectedEvent |= isSelectedEvent(event));
+            return hasSelectedEvent;
+        }
+        for (int index = 0; index < cart.getItemCount() + cart.getFreedItemCount(); index++) {
+            if (hasSelectedSeat(
+                    cart.getItemEvent(index),
+                    cart.getItemSection(index),
+                    cart.getItemFirstSeat(index),
+                    cart.getItemSeatCount(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean hasSelectedKey(Change change) {
@@ -89,15 +133,16 @@ final class ChangeSelection {
 
     /** Requires a selection of seats in an event. */
     boolean hasSelectedSeat(List<Item> items) {
-        for (Item item : items) {
-            if (item.event() == sortedEvents[0] && item.section() == section && item.hasSeats()) {
-                int position = Arrays.binarySearch(sortedSeats, item.firstSeat());
-                int index = position >= 0 ? position : -position - 1;
-                if (index < sortedSeats.length && sortedSeats[index] < item.firstSeat() + item.count()) {
-                    return true;
-                }
-            }
+        return items.stream()
+                .anyMatch(item -> hasSelectedSeat(item.event(), item.section(), item.firstSeat(), item.count()));
+    }
+
+    private boolean hasSelectedSeat(long itemEvent, int itemSection, int firstSeat, int seatCount) {
+        if (itemEvent != sortedEvents[0] || itemSection != section || firstSeat == Item.NO_SEAT) {
+            return false;
         }
-        return false;
+        int position = Arrays.binarySearch(sortedSeats, firstSeat);
+        int index = position >= 0 ? position : -position - 1;
+        return index < sortedSeats.length && sortedSeats[index] < firstSeat + seatCount;
     }
 }

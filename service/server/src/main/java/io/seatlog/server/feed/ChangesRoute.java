@@ -8,6 +8,7 @@ import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFilter;
 import io.seatlog.api.WatchRequest;
 import io.seatlog.api.WatchRequest.FailedCommands;
+import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.http.CachePolicy;
@@ -66,7 +67,9 @@ final class ChangesRoute {
     }
 
     private static WatchRequest parseRequest(Request request) throws InvalidInputException {
-        var watch = WatchRequest.newBuilder().setFilter(parseFilter(request));
+        var watch = WatchRequest.newBuilder()
+                .setFilter(parseFilter(request))
+                .setExpiriesMaxTtlMs(parseInteger(request, "expiriesMaxTtlMs", 0, 1, (int) CatalogLimits.MAX_TTL_MS));
         String cursor = request.findQueryParameter("cursor");
         if (cursor != null) {
             // A consumer whose saved cursor is missing must not skip changes silently.
@@ -144,6 +147,12 @@ final class ChangesRoute {
                 ChangeBatch batch = queries.pollBatch(reader, Math.max(1, limit - changeCount));
                 if (batch == null) {
                     return false;
+                }
+                if (batch.getIsReplaying()) {
+                    if (System.nanoTime() - deadlineNanos >= 0) {
+                        return true;
+                    }
+                    continue;
                 }
                 int count = ChangeColumns.countChanges(batch);
                 if (count > 0 || changeCount > 0) {

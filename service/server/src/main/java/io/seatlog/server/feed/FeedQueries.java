@@ -20,6 +20,7 @@ final class FeedQueries {
 
     final ChangeFeed feed;
     final FeedHost host;
+    final ExpiryTrackers expiryTrackers;
     private final CursorCodec cursors;
     private final AtomicLong expiredCursorCount = new AtomicLong();
     private volatile boolean isStopping;
@@ -28,6 +29,7 @@ final class FeedQueries {
         this.feed = feed;
         this.cursors = cursors;
         this.host = host;
+        expiryTrackers = new ExpiryTrackers(feed);
     }
 
     void checkAvailable() throws StatusException {
@@ -44,11 +46,11 @@ final class FeedQueries {
     /** Does not block. */
     FeedReader openReader(WatchRequest request) throws InvalidInputException, StatusException {
         checkAvailable();
-        return new FeedReader(feed, cursors, request, findStartMicros(request));
+        return new FeedReader(feed, expiryTrackers, cursors, request, findStartMicros(request));
     }
 
     private long findStartMicros(WatchRequest request) throws InvalidInputException, StatusException {
-        boolean hasFrom = request.getFromOldest() || request.hasFromMs() || request.hasBeforeBoundaryMs();
+        boolean hasFrom = request.getFromOldest() || request.hasFromMs();
         if (!request.getCursor().isEmpty()) {
             if (hasFrom) {
                 throw new InvalidInputException("from", "present", "none together with a cursor");
@@ -60,13 +62,6 @@ final class FeedQueries {
             return Math.max(0, request.getFromMs() * 1000 - 1);
         }
         try {
-            if (request.hasBeforeBoundaryMs()) {
-                checkTime("before_boundary_ms", request.getBeforeBoundaryMs());
-                long boundaryMicros = cursors.parseCursor(request.getBoundaryCursor());
-                long startMicros =
-                        Math.max(feed.findOldestCursorMicros(), boundaryMicros - request.getBeforeBoundaryMs() * 1000);
-                return Math.min(boundaryMicros, startMicros);
-            }
             return hasFrom ? feed.findOldestCursorMicros() : getCurrentCursorMicros();
         } catch (MissingChangesException exception) {
             throw FeedErrors.convertException(exception);

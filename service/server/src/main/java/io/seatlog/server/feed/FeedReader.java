@@ -3,8 +3,10 @@ package io.seatlog.server.feed;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.seatlog.api.ChangeBatch;
+import io.seatlog.api.ExpiryNotice;
 import io.seatlog.api.WatchRequest;
 import io.seatlog.api.WatchRequest.FailedCommands;
+import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.feed.BlockReader;
 import io.seatlog.feed.ChangeBlock;
 import io.seatlog.feed.ChangeFeed;
@@ -12,6 +14,8 @@ import io.seatlog.feed.ForwardScan;
 import io.seatlog.feed.MissingChangesException;
 import io.seatlog.server.submission.InvalidInputException;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the feed after one consumer's cursor into batches. It may read files, and is not thread-safe. */
@@ -32,7 +36,15 @@ final class FeedReader {
     private final ChangeSelection selection;
     private final ForwardScan scan;
     private final FailedCommands failedCommands;
-    private final long boundaryMicros;
+    private final boolean hasCartColumns;
+    private final ExpiryTrackers trackers;
+    /** 0 without notices. */
+    private final long maxTtlMillis;
+    /** The selected notices through {@link #noticedMicros} that are in no batch. */
+    private final Deque<ExpiryNotice> notices = new ArrayDeque<>();
+
+    private long noticedMicros;
+    private boolean isReplaying;
     /** The last cursor that was returned. */
     private long returnedMicros;
     /** Every selected command through this rank is in a batch. */
@@ -45,10 +57,11 @@ final class FeedReader {
     /** Whether the last batch had no cursor. */
     private boolean isContinuing;
 
+    private boolean isAtRankEnd = true;
     private boolean blockOmitsFailures;
     private boolean hasOmittedFailures;
 
-    FeedReader(ChangeFeed feed, CursorCodec cursors, WatchRequest request, long cursorMicros)
+    FeedReader(ChangeFeed feed, ExpiryTrackers trackers, CursorCodec cursors, WatchRequest request, long cursorMicros)
             throws InvalidInputException {
         this.feed = feed;
         this.cursors = cursors;
@@ -58,7 +71,13 @@ final class FeedReader {
         if (failedCommands == FailedCommands.UNRECOGNIZED) {
             throw new InvalidInputException("failed_commands", request.getFailedCommandsValue(), "0 to 2");
         }
-        boundaryMicros = request.getBoundaryCursor().isEmpty() ? 0 : cursors.parseCursor(request.getBoundaryCursor());
+        hasCartColumns = request.getCartColumns();
+        this.trackers = trackers;
+        maxTtlMillis = request.getExpiriesMaxTtlMs();
+        if (maxTtlMillis < 0 || maxTtlMillis > CatalogLimits.MAX_TTL_MS) {
+            throw new InvalidInputException("expiries_max_ttl_ms", maxTtlMillis, "0 to " + CatalogLimits.MAX_TTL_MS);
+        }
+        noticedMicros = maxTtlMillis == 0 ? Long.MAX_VALUE : cursorMicros;
         returnedMicros = cursorMicros;
         completeMicros = cursorMicros;
     }
@@ -73,25 +92,35 @@ final class FeedReader {
     }
 
     /**
-     * Returns null if there is nothing new. A batch has no cursor if it ends within a rank.
+     * Returns null if there is nothing new. A batch has no cursor if it ends within a rank, or reports a replay.
      *
      * @param maxCommandCount the batch ends at the first possible cursor after this many commands
      * @throws StatusException with the code OUT_OF_RANGE if the cursor has expired, or UNAVAILABLE at a gap
      */
     ChangeBatch.@Nullable Builder pollBatch(int maxCommandCount) throws StatusException {
-        var batch = new ChangeColumns();
+        var batch = new ChangeColumns(hasCartColumns);
         int blockCount = 0;
-        while (changes != null || (batch.getCommandCount() == 0 && blockCount < MAX_BLOCKS_PER_POLL && loadBlock())) {
+        if (!copyNotices(batch)) {
+            return batch.finishColumns();
+        }
+        while (!(isContinuing && isAtRankEnd)
+                && (changes != null
+                        || (batch.getChangeCount() == 0 && blockCount < MAX_BLOCKS_PER_POLL && loadBlock()))) {
             blockCount++;
-            if (!copyChanges(batch, maxCommandCount)) {
+            isAtRankEnd = copyChanges(batch, maxCommandCount);
+            if (!isAtRankEnd || !copyNotices(batch)) {
                 return batch.finishColumns();
             }
             if (changes != null) {
                 break;
             }
         }
-        boolean isDue = batch.getCommandCount() > 0
-                || isCursorOwed()
+        if (isReplaying && completeMicros == returnedMicros) {
+            return ChangeBatch.newBuilder().setIsReplaying(true);
+        }
+        boolean isDue = batch.getChangeCount() > 0
+                || isContinuing
+                || isReplaying
                 || blockCount == MAX_BLOCKS_PER_POLL
                 || completeMicros - returnedMicros >= HEARTBEAT_MICROS;
         return isDue ? addCursor(batch.finishColumns()) : null;
@@ -107,19 +136,23 @@ final class FeedReader {
         return batch;
     }
 
-    /** After a rank that the last batch left open, and at the boundary, a cursor precedes all further changes and errors. */
-    private boolean isCursorOwed() {
-        return isContinuing || (completeMicros == boundaryMicros && returnedMicros < boundaryMicros);
+    /** Adds the notices through the last complete rank. Returns false if the batch is full before that. */
+    private boolean copyNotices(ChangeColumns batch) {
+        while (!notices.isEmpty()
+                && OpenHolds.computeNoticeRank(notices.getFirst().getExpiresAtMs()) <= completeMicros) {
+            if (batch.estimateBytes() >= MAX_BATCH_BYTES) {
+                isContinuing = true;
+                return false;
+            }
+            batch.addNotice(notices.removeFirst());
+        }
+        return true;
     }
 
-    /** Returns false at the head of the feed. */
+    /** Returns false at the head of the feed, and during a replay. */
     private boolean loadBlock() throws StatusException {
-        if (isCursorOwed()) {
-            return false;
-        }
         ChangeFeed.Changes next = readChanges();
-        ChangeBlock block =
-                completeMicros < boundaryMicros ? next.block().selectRange(0, boundaryMicros) : next.block();
+        ChangeBlock block = next.block().selectRange(0, noticedMicros);
         if (block.throughMicros() == completeMicros) {
             return false;
         }
@@ -133,6 +166,9 @@ final class FeedReader {
 
     private ChangeFeed.Changes readChanges() throws StatusException {
         try {
+            if (noticedMicros == completeMicros && !loadNotices()) {
+                return new ChangeFeed.Changes(ChangeBlock.createEmpty(completeMicros, completeMicros), true);
+            }
             boolean needsFailures = needsFailedCommands();
             ChangeFeed.Changes next = needsFailures && completeMicros < feed.getRecentFloorMicros()
                     ? null
@@ -154,6 +190,16 @@ final class FeedReader {
         }
     }
 
+    private boolean loadNotices() throws MissingChangesException, StatusException {
+        ExpiryTracker.Notices next = trackers.readNotices(completeMicros, maxTtlMillis);
+        isReplaying = next == null;
+        if (next != null) {
+            next.notices().stream().filter(selection::isSelected).forEach(notices::add);
+            noticedMicros = next.throughMicros();
+        }
+        return noticedMicros > completeMicros;
+    }
+
     private static Instant formatTime(long micros) {
         return Instant.ofEpochMilli(micros / 1000);
     }
@@ -173,7 +219,7 @@ final class FeedReader {
             if (reader.getRankMicros() > rankMicros) {
                 completeMicros = rankMicros;
                 if (isContinuing
-                        || batch.getCommandCount() >= maxCommandCount
+                        || batch.getChangeCount() >= maxCommandCount
                         || batch.estimateBytes() >= TARGET_BATCH_BYTES) {
                     return true;
                 }

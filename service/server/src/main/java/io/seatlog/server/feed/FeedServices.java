@@ -22,7 +22,7 @@ import java.util.function.IntSupplier;
 public final class FeedServices implements AutoCloseable {
     public static final String DIRECTORY_NAME = "feed";
     public static final List<String> CHANGES_PARAMETERS =
-            List.of("cursor", "from", "event", "section", "seat", "failed", "limit", "waitMs");
+            List.of("cursor", "from", "event", "section", "seat", "failed", "expiriesMaxTtlMs", "limit", "waitMs");
     public static final List<String> OWNERSHIP_PARAMETERS = List.of("event", "section", "seat", "time");
 
     private static final int MIN_HEAP_BYTES_PER_RETAINED_BYTE = 8;
@@ -50,6 +50,7 @@ public final class FeedServices implements AutoCloseable {
         feed.setHeadListener(this::wakeStreams);
         var _ = executor.scheduleWithFixedDelay(
                 this::wakeStreams, WAKE_INTERVAL_MILLIS, WAKE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = executor.scheduleWithFixedDelay(queries.expiryTrackers::removeIdleTrackers, 10, 10, TimeUnit.SECONDS);
     }
 
     public static ChangeFeed createFeed(ClusterConfig config, Path dataDirectory) {

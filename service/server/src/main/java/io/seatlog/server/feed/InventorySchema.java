@@ -1,5 +1,6 @@
 package io.seatlog.server.feed;
 
+import io.seatlog.catalog.CartChangeReader;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.Item;
@@ -18,6 +19,7 @@ import java.util.function.LongConsumer;
 public final class InventorySchema implements ChangeSchema {
     private final SeatPayload seatPayload = new SeatPayload();
     private final SeatResult seatResult = new SeatResult();
+    private final CartChangeReader cart = new CartChangeReader();
 
     /** A numbered seat is its own term. Terms may collide, since every match is verified. */
     static long getEventTerm(long event) {
@@ -59,6 +61,18 @@ public final class InventorySchema implements ChangeSchema {
             }
             return;
         }
+        if (cart.decodeChange(change.readPayload(), change.readResult())) {
+            cart.listEvents(event -> terms.accept(getEventTerm(event)));
+            for (int index = 0; index < cart.getItemCount() + cart.getFreedItemCount(); index++) {
+                listSeatTerms(
+                        cart.getItemEvent(index),
+                        cart.getItemSection(index),
+                        cart.getItemFirstSeat(index),
+                        cart.getItemSeatCount(index),
+                        terms);
+            }
+            return;
+        }
         CatalogRecord record = CatalogRecord.decodeChange(change);
         for (long event : record.listEvents()) {
             terms.accept(getEventTerm(event));
@@ -67,9 +81,13 @@ public final class InventorySchema implements ChangeSchema {
             terms.accept(getCreationTerm(create.eventId()));
         }
         for (Item item : record.listCartItems()) {
-            for (int index = 0; item.hasSeats() && index < item.count(); index++) {
-                terms.accept(getSeatTerm(item.event(), item.section(), item.firstSeat() + index));
-            }
+            listSeatTerms(item.event(), item.section(), item.firstSeat(), item.count(), terms);
+        }
+    }
+
+    private static void listSeatTerms(long event, int section, int firstSeat, int seatCount, LongConsumer terms) {
+        for (int index = 0; firstSeat != Item.NO_SEAT && index < seatCount; index++) {
+            terms.accept(getSeatTerm(event, section, firstSeat + index));
         }
     }
 }

@@ -8,6 +8,7 @@ import io.seatlog.api.Ownership;
 import io.seatlog.api.SeatState;
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogCommand;
+import io.seatlog.catalog.CatalogOperation;
 import io.seatlog.catalog.CatalogResult;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.SoldCart;
@@ -148,11 +149,12 @@ final class OwnershipFinder {
         if (!CommandCodec.isCatalogCommand(change)) {
             return null;
         }
+        if (CommandCodec.findOperation(change) != CatalogOperation.CREATE_EVENT && !selection.isSelected(change)) {
+            return null;
+        }
         CatalogRecord record = CatalogRecord.decodeChange(change);
         CatalogCommand command = record.command();
-        boolean isCreation =
-                command instanceof CatalogCommand.CreateEvent create && create.eventId() == request.getEvent();
-        if (!isCreation && !selection.hasSelectedSeat(record.listCartItems())) {
+        if (command instanceof CatalogCommand.CreateEvent create && create.eventId() != request.getEvent()) {
             return null;
         }
         Ownership.Builder ownership = describeRequest(

@@ -141,7 +141,12 @@ public final class FeedBenchmark {
 
     private void readHistory() throws Exception {
         var request = WatchRequest.newBuilder().setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
-        var reader = new FeedReader(feed, new CursorCodec(CLUSTER_ID), request.build(), 0);
+        var reader = new FeedReader(
+                feed,
+                new ExpiryTrackers(feed),
+                new CursorCodec(CLUSTER_ID),
+                request.setCartColumns(true).build(),
+                0);
         long startNanos = System.nanoTime();
         long changeCount = 0;
         for (var next = reader.pollBatch(Integer.MAX_VALUE); next != null; next = reader.pollBatch(Integer.MAX_VALUE)) {

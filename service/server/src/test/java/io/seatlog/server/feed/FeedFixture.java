@@ -20,6 +20,8 @@ import io.seatlog.feed.FeedOptions;
 import io.seatlog.model.RandomCommands;
 import io.seatlog.seats.SeatCommands;
 import io.seatlog.seats.SeatOperation;
+import io.seatlog.seats.SeatResult;
+import io.seatlog.seats.SeatStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ final class FeedFixture implements AutoCloseable {
     static final long SECOND = 1_000_000;
 
     final ChangeFeed feed;
+    ExpiryTrackers trackers;
     final Inventory inventory = createInventory();
     final CommandApplier applier = new CommandApplier(inventory, 3600 * SECOND);
     private long lastRequestId;
@@ -45,6 +48,7 @@ final class FeedFixture implements AutoCloseable {
                 memoryBytes,
                 Long.MAX_VALUE,
                 Duration.ofDays(1)));
+        trackers = new ExpiryTrackers(feed);
     }
 
     static Inventory createInventory() {
@@ -81,11 +85,13 @@ final class FeedFixture implements AutoCloseable {
         return results;
     }
 
-    void executeCommand(long timestampMicros, SeatOperation operation, long owner, long... seats) {
-        executeBatch(
+    /** Returns whether it has succeeded. */
+    boolean executeCommand(long timestampMicros, SeatOperation operation, long owner, long... seats) {
+        Results results = executeBatch(
                 timestampMicros,
                 addCommand(new BatchBuilder(), operation, owner, seats).build(),
                 null);
+        return new SeatResult().decode(results.readResult(0, new ByteReader())).getStatus() == SeatStatus.OK;
     }
 
     void advanceWatermark(long watermarkMicros) throws InterruptedException {
@@ -108,7 +114,7 @@ final class FeedFixture implements AutoCloseable {
     }
 
     FeedReader openReader(WatchRequest.Builder request, long cursorMicros) throws Exception {
-        return new FeedReader(feed, CURSORS, request.build(), cursorMicros);
+        return new FeedReader(feed, trackers, CURSORS, request.build(), cursorMicros);
     }
 
     static List<ChangeBatch> readBatches(FeedReader reader, int maxCommandCount) throws StatusException {

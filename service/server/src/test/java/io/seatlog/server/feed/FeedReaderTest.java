@@ -4,6 +4,7 @@ import static io.seatlog.api.WatchRequest.FailedCommands.FAILED_COMMANDS_ALL;
 import static io.seatlog.api.WatchRequest.FailedCommands.FAILED_COMMANDS_NONE;
 import static io.seatlog.seats.SeatOperation.HOLD;
 import static io.seatlog.seats.SeatOperation.READ;
+import static io.seatlog.seats.SeatOperation.RELEASE;
 import static io.seatlog.server.feed.FeedFixture.CURSORS;
 import static io.seatlog.server.feed.FeedFixture.SECOND;
 import static io.seatlog.server.feed.FeedFixture.readBatches;
@@ -13,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seatlog.api.ChangeBatch;
 import io.seatlog.api.ChangeFilter;
+import io.seatlog.api.ExpiryNotice;
 import io.seatlog.api.WatchRequest;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
@@ -100,6 +102,67 @@ class FeedReaderTest {
                                 .toList());
             }
             assertThat(lastOwner).isEqualTo(20);
+        }
+    }
+
+    /** Holds {@code seatsPerHold} seats each, all with one expiry. */
+    private static void holdSeats(FeedFixture replica, long timestampMicros, int holdCount, int seatsPerHold) {
+        var builder = new BatchBuilder();
+        for (long index = 0; index < holdCount; index++) {
+            replica.addCommand(
+                    builder,
+                    HOLD,
+                    1 + index,
+                    LongStream.range(seatsPerHold * index, seatsPerHold * (index + 1))
+                            .toArray());
+        }
+        replica.executeBatch(timestampMicros, builder.build(), null);
+    }
+
+    @Test
+    void replayIsReportedAndManyNoticesOfOneRankShareOneCursor() throws Exception {
+        try (var replica = new FeedFixture(directory, 256 << 20)) {
+            holdSeats(replica, SECOND, 20_000, 1);
+            for (long step = 1; step <= 20; step++) {
+                replica.executeCommand(SECOND + step, RELEASE, step, step - 1);
+                replica.advanceWatermark(SECOND + step);
+            }
+            replica.advanceWatermark(20 * SECOND);
+
+            var request = WatchRequest.newBuilder().setExpiriesMaxTtlMs(10_000);
+            List<ChangeBatch> batches = readBatches(replica.openReader(request, 5 * SECOND), 1);
+            assertThat(batches.getFirst().getIsReplaying()).isTrue();
+            assertThat(batches).allMatch(batch -> batch.getSerializedSize() < 512 << 10);
+            List<ChangeBatch> noticeBatches = batches.stream()
+                    .filter(batch -> batch.getExpiryNoticesCount() > 0)
+                    .toList();
+            assertThat(noticeBatches)
+                    .hasSizeGreaterThan(1)
+                    .filteredOn(batch -> !batch.getCursor().isEmpty())
+                    .containsExactly(noticeBatches.getLast());
+            assertThat(noticeBatches.stream()
+                            .flatMap(batch -> batch.getExpiryNoticesList().stream())
+                            .map(ExpiryNotice::getOwner)
+                            .sorted()
+                            .toList())
+                    .isEqualTo(LongStream.rangeClosed(21, 20_000).boxed().toList());
+
+            // Another request continues with the same tracker.
+            assertThat(readBatches(replica.openReader(request, 15 * SECOND), 1))
+                    .isNotEmpty()
+                    .noneMatch(ChangeBatch::getIsReplaying);
+        }
+    }
+
+    @Test
+    void noticesAreRefusedOnceTheOpenHoldsExceedTheirMemory() throws Exception {
+        try (var replica = new FeedFixture(directory, 0)) {
+            holdSeats(replica, SECOND, 10_000, 64);
+            replica.advanceWatermark(2 * SECOND);
+
+            FeedReader reader = replica.openReader(WatchRequest.newBuilder().setExpiriesMaxTtlMs(10_000), SECOND);
+            assertThatThrownBy(() -> readOwners(reader))
+                    .hasMessageContainingAll("RESOURCE_EXHAUSTED", "feed_retention_mib");
         }
     }
 

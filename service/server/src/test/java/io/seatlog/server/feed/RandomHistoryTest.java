@@ -3,8 +3,10 @@ package io.seatlog.server.feed;
 import static io.seatlog.server.feed.FeedFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.api.CartChangeColumns;
 import io.seatlog.api.CatalogChange;
 import io.seatlog.api.ChangeFilter;
+import io.seatlog.api.ExpiryNotice;
 import io.seatlog.api.GetOwnershipRequest;
 import io.seatlog.api.Ownership;
 import io.seatlog.api.Status;
@@ -24,12 +26,19 @@ import io.seatlog.seats.SeatOperation;
 import io.seatlog.seats.SeatState;
 import io.seatlog.seats.StoredSeat;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -47,6 +56,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomHistoryTest {
     private static final int SEAT_COUNT = 6;
     private static final int MAX_ID = 60;
+    private static final long MAX_TTL_MILLIS = 100_000;
     private static final long MAX_INVERSION_MICROS = 3 * SECOND;
 
     /** What any reader can see at a time by which all commands have executed. */
@@ -59,6 +69,8 @@ class RandomHistoryTest {
     private final Map<Long, VisibleState> statesByMillis = new TreeMap<>();
     private final List<SavedBackup> backups = new ArrayList<>();
     private final Map<String, CatalogRecord> successesByRequestId = new HashMap<>();
+    private final Map<String, Long> openHolds = new HashMap<>();
+    private final List<String> expiredHolds = new ArrayList<>();
     private FeedFixture replica;
     private long nowMicros = 10 * SECOND;
 
@@ -101,7 +113,16 @@ class RandomHistoryTest {
             SeatOperation operation = SeatOperation.values()[random.nextInt(SeatOperation.values().length)];
             int maxSeatCount = operation == SeatOperation.READ ? 1 : 1 + random.nextInt(2);
             long[] seats = random.longs(maxSeatCount, 0, SEAT_COUNT).distinct().toArray();
-            replica.executeCommand(timestampMicros, operation, 1L + random.nextInt(2), seats);
+            if (replica.executeCommand(timestampMicros, operation, 1L + random.nextInt(2), seats)
+                    && operation != SeatOperation.READ) {
+                for (long seat : seats) {
+                    StoredSeat stored = replica.inventory.getSeats().getStoredSeat((int) seat);
+                    recordHold(
+                            "seat " + seat,
+                            operation == SeatOperation.HOLD,
+                            stored.state() == SeatState.HELD ? stored.expiresAtMillis() : 0);
+                }
+            }
             return;
         }
         CatalogCommand command = commands.drawCommand(timestampMicros / 1000);
@@ -109,6 +130,12 @@ class RandomHistoryTest {
         commands.recordResult(command, result);
         if (result instanceof CatalogResult.Success && !command.getOperation().isRead()) {
             successesByRequestId.put(replica.getLastRequestId(), new CatalogRecord(command, result));
+            if (command instanceof CatalogCommand.CartCommand cart) {
+                recordHold(
+                        "cart " + cart.cartId(),
+                        command instanceof CatalogCommand.Hold,
+                        ((CatalogResult.CartResult) result).expiresAtMs());
+            }
         }
     }
 
@@ -223,6 +250,113 @@ class RandomHistoryTest {
                     }
                 }
             }
+        }
+    }
+
+    @Test
+    void cartColumnsHaveTheResultsAndTheOrderOfTheMessages() throws Exception {
+        var request = WatchRequest.newBuilder().setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
+        Deque<CatalogChange> expectedChanges = new ArrayDeque<>();
+        FeedFixture.readBatches(replica.openReader(request, 0), 100)
+                .forEach(batch -> expectedChanges.addAll(batch.getCatalogChangesList()));
+        Set<CartChangeColumns.Operation> operations = new HashSet<>();
+        for (var batch : FeedFixture.readBatches(replica.openReader(request.setCartColumns(true), 0), 100)) {
+            CartChangeColumns columns = batch.getCartChanges();
+            Deque<CatalogChange> messages = new ArrayDeque<>(batch.getCatalogChangesList());
+            Iterator<Long> newOwners = columns.getNewOwnersList().iterator();
+            var requestIds = columns.getRequestIds().asReadOnlyByteBuffer();
+            int itemIndex = 0;
+            for (int index = 0; index < columns.getCartIdsCount() || !messages.isEmpty(); ) {
+                CatalogChange expected = expectedChanges.removeFirst();
+                if (!messages.isEmpty() && messages.getFirst().getPrecedingCartChangeCount() == index) {
+                    assertThat(messages.removeFirst().getRequest()).isEqualTo(expected.getRequest());
+                    continue;
+                }
+                CatalogRecord record =
+                        successesByRequestId.get(expected.getRequest().getRequestId());
+                var command = (CatalogCommand.CartCommand) record.command();
+                List<Item> items = new ArrayList<>();
+                while (items.size() < columns.getItemCounts(index) + columns.getFreedItemCounts(index)) {
+                    items.add(new Item(
+                            columns.getItemEvents(itemIndex),
+                            columns.getItemSections(itemIndex),
+                            columns.getItemFirstSeats(itemIndex),
+                            columns.getItemSeatCounts(itemIndex++)));
+                }
+                assertThat(new CatalogResult.CartResult(
+                                columns.getTimesMs(index),
+                                CartState.valueOf(columns.getCartStates(index).name()),
+                                columns.getVersions(index),
+                                columns.getExpiriesMs(index),
+                                items.subList(0, columns.getItemCounts(index)),
+                                items.subList(columns.getItemCounts(index), items.size()),
+                                List.of()))
+                        .isEqualTo(record.result());
+                assertThat(List.of(
+                                new UUID(requestIds.getLong(), requestIds.getLong()).toString(),
+                                columns.getOperations(index).name(),
+                                columns.getCartIds(index),
+                                columns.getOwners(index)))
+                        .isEqualTo(List.of(
+                                expected.getRequest().getRequestId(),
+                                command.getOperation().name(),
+                                command.cartId(),
+                                command.owner()));
+                if (command instanceof CatalogCommand.Transfer transfer) {
+                    assertThat(newOwners.next()).isEqualTo(transfer.newOwner());
+                }
+                operations.add(columns.getOperations(index++));
+            }
+        }
+        assertThat(expectedChanges).isEmpty();
+        assertThat(operations).hasSizeGreaterThanOrEqualTo(7);
+    }
+
+    private List<ExpiryNotice> readNotices(long cursorMicros) throws Exception {
+        var request = WatchRequest.newBuilder().setExpiriesMaxTtlMs(MAX_TTL_MILLIS);
+        List<ExpiryNotice> notices = new ArrayList<>();
+        for (var batch : FeedFixture.readBatches(replica.openReader(request, cursorMicros), 100)) {
+            for (ExpiryNotice notice : batch.getExpiryNoticesList()) {
+                assertThat(OpenHolds.computeNoticeRank(notice.getExpiresAtMs()))
+                        .isGreaterThan(cursorMicros)
+                        .isLessThanOrEqualTo(batch.getCursorMicros());
+                notices.add(notice);
+            }
+            cursorMicros = Math.max(cursorMicros, batch.getCursorMicros());
+        }
+        return notices;
+    }
+
+    @Test
+    void noticesNameEachHoldThatWasLeftOpenFromAnyCursor() throws Exception {
+        replica.advanceWatermark(nowMicros + (MAX_TTL_MILLIS + 10_000) * 1000);
+        List<ExpiryNotice> notices = readNotices(0);
+
+        assertThat(notices.stream()
+                        .flatMap(notice -> notice.getCartId() != 0
+                                ? Stream.of("cart " + notice.getCartId() + " " + notice.getExpiresAtMs())
+                                : notice.getSeatsList().stream()
+                                        .map(seat -> "seat " + seat + " " + notice.getExpiresAtMs())))
+                .hasSizeGreaterThan(20)
+                .containsExactlyInAnyOrderElementsOf(Stream.concat(
+                                expiredHolds.stream(),
+                                openHolds.entrySet().stream().map(hold -> hold.getKey() + " " + hold.getValue()))
+                        .toList());
+        for (int count = 0; count < 10; count++) {
+            long cursorMicros = random.nextLong(nowMicros);
+            replica.trackers = count % 2 == 0 ? new ExpiryTrackers(replica.feed) : replica.trackers;
+            assertThat(readNotices(cursorMicros))
+                    .isEqualTo(notices.stream()
+                            .filter(notice -> OpenHolds.computeNoticeRank(notice.getExpiresAtMs()) > cursorMicros)
+                            .toList());
+        }
+    }
+
+    /** @param expiresAtMs 0 if the command has ended the hold */
+    private void recordHold(String name, boolean isNew, long expiresAtMs) {
+        Long previousMs = expiresAtMs == 0 ? openHolds.remove(name) : openHolds.put(name, expiresAtMs);
+        if (isNew && previousMs != null) {
+            expiredHolds.add(name + " " + previousMs);
         }
     }
 
