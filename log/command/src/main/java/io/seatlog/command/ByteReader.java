@@ -52,7 +52,7 @@ public final class ByteReader {
 
     public long readVarint() {
         int start = position;
-        if (limit - start >= Long.BYTES) {
+        if (start < limit && data.length - start >= Long.BYTES) {
             if (data[start] >= 0) {
                 position = start + 1;
                 return data[start];
@@ -60,8 +60,9 @@ public final class ByteReader {
             // Decoding a whole word avoids a mispredicted branch on the length.
             long word = Long.reverseBytes((long) ByteWriter.LONG_VIEW.get(data, start));
             long finalByteFlags = ~word & VARINT_CONTINUATION_BITS;
-            if (finalByteFlags != 0) {
-                position = start + (Long.numberOfTrailingZeros(finalByteFlags) >>> 3) + 1;
+            int end = start + (Long.numberOfTrailingZeros(finalByteFlags) >>> 3) + 1;
+            if (finalByteFlags != 0 && end <= limit) {
+                position = end;
                 return Long.compress(word & (finalByteFlags ^ (finalByteFlags - 1)), ~VARINT_CONTINUATION_BITS);
             }
         }
@@ -78,6 +79,24 @@ public final class ByteReader {
             }
         }
         throw new IllegalArgumentException("varint before offset " + position + " is longer than 10 bytes");
+    }
+
+    /** Advances past {@code count} varints, with no branch that depends on their lengths unless they exceed a word. */
+    public void skipVarints(int count) {
+        while (count > 0 && limit - position >= Long.BYTES) {
+            long finalByteFlags =
+                    ~Long.reverseBytes((long) ByteWriter.LONG_VIEW.get(data, position)) & VARINT_CONTINUATION_BITS;
+            int finalByteCount = Long.bitCount(finalByteFlags);
+            if (finalByteCount >= count) {
+                position += (Long.numberOfTrailingZeros(Long.expand(1L << (count - 1), finalByteFlags)) >>> 3) + 1;
+                return;
+            }
+            position += Long.BYTES;
+            count -= finalByteCount;
+        }
+        while (count > 0) {
+            count -= readByte() < 0x80 ? 1 : 0;
+        }
     }
 
     /** Reads a varint that must equal {@code expected}, such as a format version. */
@@ -109,7 +128,7 @@ public final class ByteReader {
     }
 
     public void copyRemainingTo(ByteWriter target) {
-        target.writeBytes(data, position, limit - position);
+        target.writeShortBytes(data, position, limit - position);
         position = limit;
     }
 

@@ -70,6 +70,18 @@ public final class ByteWriter {
         length += byteCount;
     }
 
+    /** Like {@link #writeBytes}, but faster for up to 16 bytes of varying length. */
+    public void writeShortBytes(byte[] source, int offset, int byteCount) {
+        if (byteCount > 2 * Long.BYTES || source.length - offset < 2 * Long.BYTES) {
+            writeBytes(source, offset, byteCount);
+            return;
+        }
+        ensureCapacity(2 * Long.BYTES);
+        LONG_VIEW.set(data, length, (long) LONG_VIEW.get(source, offset));
+        LONG_VIEW.set(data, length + Long.BYTES, (long) LONG_VIEW.get(source, offset + Long.BYTES));
+        length += byteCount;
+    }
+
     public int getLength() {
         return length;
     }

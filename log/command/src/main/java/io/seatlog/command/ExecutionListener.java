@@ -9,6 +9,11 @@ public interface ExecutionListener {
      */
     default void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {}
 
+    /** Replaces {@link #onExecuted} for commands that share no key with any unexecuted command with a lower timestamp. */
+    default void onExecutedEarly(int coordinator, long timestampMicros, Batch batch, Results results) {
+        onExecuted(coordinator, timestampMicros, batch, results);
+    }
+
     /** Reports that every instance through {@code watermarkMicros} has executed. */
     default void onWatermarkAdvanced(long watermarkMicros) {}
 
@@ -54,6 +59,12 @@ public interface ExecutionListener {
             public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
                 first.onExecuted(coordinator, timestampMicros, batch, results);
                 second.onExecuted(coordinator, timestampMicros, batch, results);
+            }
+
+            @Override
+            public void onExecutedEarly(int coordinator, long timestampMicros, Batch batch, Results results) {
+                first.onExecutedEarly(coordinator, timestampMicros, batch, results);
+                second.onExecutedEarly(coordinator, timestampMicros, batch, results);
             }
 
             @Override

@@ -2,8 +2,11 @@ package io.seatlog.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -67,5 +70,27 @@ class ByteEncodingTest {
                 .isThrownBy(() -> ByteReader.wrap(HexFormat.of().parseHex("80".repeat(11)))
                         .readVarint())
                 .withMessageContaining("longer than 10 bytes");
+    }
+
+    @Property(seed = "1")
+    void skipsAndCopiesVarintsWithinTheLimit(@ForAll long seed) {
+        var random = new Random(seed);
+        var output = new ByteWriter(1);
+        int count = random.nextInt(12);
+        for (int index = 0; index < count; index++) {
+            output.writeVarint(random.nextLong() >>> random.nextInt(Long.SIZE));
+        }
+        byte[] varints = output.toByteArray();
+        byte[] data = Arrays.copyOf(varints, varints.length + random.nextInt(20));
+        var input = ByteReader.wrap(data);
+        input.skipVarints(count);
+        assertThat(input.getPosition()).isEqualTo(varints.length);
+
+        var copy = new ByteWriter(1);
+        input.reset(data, 0, varints.length).copyRemainingTo(copy);
+        assertThat(copy.toByteArray()).isEqualTo(varints);
+
+        input.reset(data, 0, Math.max(0, varints.length - 1)).skipVarints(count - 1);
+        assertThatThrownBy(input::readVarint).isInstanceOf(IllegalArgumentException.class);
     }
 }

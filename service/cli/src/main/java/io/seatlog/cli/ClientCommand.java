@@ -37,6 +37,10 @@ abstract class ClientCommand implements Callable<Integer> {
                 output.printError(String.valueOf(failure.getStatus().getDescription()));
                 return ExitCode.EXECUTED_WITH_FAILURE;
             }
+            if (failure.getStatus().getCode() == Status.Code.OUT_OF_RANGE) {
+                output.printError(String.valueOf(failure.getStatus().getDescription()));
+                return ExitCode.CURSOR_EXPIRED;
+            }
             output.printError("the read failed: " + ReplicaProbe.describeFailure(failure.getStatus()));
             return ReplicaProbe.selectExitCode(printUnavailableReplicas());
         }

@@ -68,6 +68,19 @@ class FeedHistoryTest {
         }
     }
 
+    /** Reads from the oldest change. A page can end early on a slow machine. */
+    private static List<JsonNode> readPages(InProcessCluster cluster, String parameters) throws Exception {
+        List<JsonNode> changes = new ArrayList<>();
+        for (String start = "from=oldest"; ; ) {
+            JsonNode page = readJson(cluster.createUri("/v1/changes?" + start + "&" + parameters));
+            page.path("changes").forEach(changes::add);
+            if (!page.path("hasMore").asBoolean()) {
+                return changes;
+            }
+            start = "cursor=" + page.path("cursor").asString();
+        }
+    }
+
     /** Returns a time after every command so far, and before every later one. */
     private static long separateCommands(InProcessCluster cluster) throws Exception {
         long timeMillis = cluster.waitForCurrentSeatMap(0).getAsOf().toEpochMilli();
@@ -106,9 +119,7 @@ class FeedHistoryTest {
                     < endMillis) {
                 Thread.sleep(200);
             }
-            assertThat(readJson(cluster.createUri("/v1/changes?from=oldest&event=7&section=0&seat=1"))
-                            .at("/changes/1")
-                            .toString())
+            assertThat(readPages(cluster, "event=7&section=0&seat=1").get(1).toString())
                     .contains(
                             "\"operation\":\"purchase\",\"cartId\":9,\"owner\":42",
                             "\"items\":[{\"event\":7,\"section\":0,\"firstSeat\":0,\"count\":2}]",
@@ -195,10 +206,7 @@ class FeedHistoryTest {
                             .output())
                     .containsOnlyOnce("\"seats\":[3,4]")
                     .containsPattern("\"operation\":\"expire\".*\"cartId\":9");
-            assertThat(readJson(cluster.createUri(
-                                    "/v1/changes?from=oldest&event=7&expiriesMaxTtlMs=60000&waitMs=20000"))
-                            .path("changes")
-                            .valueStream()
+            assertThat(readPages(cluster, "event=7&expiriesMaxTtlMs=60000").stream()
                             .filter(change ->
                                     change.path("operation").asString().equals("expire")))
                     .singleElement()

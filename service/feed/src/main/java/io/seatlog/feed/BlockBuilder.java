@@ -6,28 +6,28 @@ import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import java.util.Arrays;
-import java.util.function.Predicate;
 
 /** Encodes changes, in the order of the feed, into a {@link ChangeBlock}. Reusable, and not thread-safe. */
-public final class BlockBuilder {
+final class BlockBuilder {
     private static final long NO_RUN = Long.MIN_VALUE;
 
     private final ByteWriter[] columns = new ByteWriter[COLUMN_COUNT];
     private int changeCount;
+    private long runTimestampMillis;
     private long runRankMicros = NO_RUN;
     private long runTimestampMicros;
     private long runMaxLagMillis;
 
-    public BlockBuilder() {
+    BlockBuilder() {
         Arrays.setAll(columns, _ -> new ByteWriter(32));
     }
 
-    public int getChangeCount() {
-        return changeCount;
+    boolean isEmpty() {
+        return columns[ChangeBlock.SHAPES].getLength() == 0;
     }
 
     /** Whether the block should end at the next rank. */
-    public boolean isFull() {
+    boolean isFull() {
         int byteCount = 0;
         for (ByteWriter column : columns) {
             byteCount += column.getLength();
@@ -35,31 +35,43 @@ public final class BlockBuilder {
         return byteCount >= ChangeBlock.TARGET_BYTES;
     }
 
-    public void addChange(Change change) {
-        addChange(change, change.getKeyCount());
-    }
-
-    private void addChange(Change change, int keyCount) {
-        int flags = (change.isSuccessful() ? ChangeBlock.SUCCESS_FLAG : 0) | addRunIfNew(change);
-        long requestIdHigh = change.getRequestIdHigh();
-        columns[ChangeBlock.REQUEST_AGES].writeSignedVarint(
-                runTimestampMicros / 1000 - Command.decodeRequestMillis(requestIdHigh));
-        columns[ChangeBlock.REQUEST_BITS].writeUnsigned(requestIdHigh, Short.BYTES);
-        columns[ChangeBlock.REQUEST_BITS].writeLong(change.getRequestIdLow());
-        long previousKey = 0;
-        for (int index = 0; index < keyCount; index++) {
-            long key = change.getKey(index);
-            columns[ChangeBlock.KEYS].writeSignedVarint(key - previousKey);
-            previousKey = key;
+    /** @param areKeysStored see {@link ChangeSchema#areKeysNeeded} */
+    void addChange(EncodedChange change, boolean areKeysStored) {
+        int flags = addRunIfNew(change);
+        ByteReader result = change.readResult();
+        ByteWriter transients = columns[ChangeBlock.TRANSIENTS];
+        if (!change.isSuccessful) {
+            columns[ChangeBlock.SHAPES].writeByte(flags);
+            transients.writeLong(change.requestIdHigh);
+            transients.writeLong(change.requestIdLow);
+            copyKeys(change, transients);
+            copyPayload(change, transients);
+            transients.writeVarint(result.getRemaining());
+            result.copyRemainingTo(transients);
+            return;
         }
-        columns[ChangeBlock.SHAPES].writeVarint((long) keyCount << ChangeBlock.FLAG_BITS | flags);
-        addBytes(change.readPayload(), ChangeBlock.PAYLOADS);
-        addBytes(change.readResult(), ChangeBlock.RESULTS);
+        flags |= ChangeBlock.SUCCESS_FLAG | (areKeysStored ? ChangeBlock.STORED_KEYS_FLAG : 0);
+        columns[ChangeBlock.SHAPES].writeVarint((long) result.getRemaining() << ChangeBlock.FLAG_BITS | flags);
+        columns[ChangeBlock.REQUEST_AGES].writeSignedVarint(
+                runTimestampMillis - Command.decodeRequestMillis(change.requestIdHigh));
+        columns[ChangeBlock.REQUEST_BITS].writeUnsigned(change.requestIdHigh, Short.BYTES);
+        columns[ChangeBlock.REQUEST_BITS].writeLong(change.requestIdLow);
+        copyKeys(change, areKeysStored ? columns[ChangeBlock.KEYS] : transients);
+        copyPayload(change, columns[ChangeBlock.PAYLOADS]);
+        result.copyRemainingTo(columns[ChangeBlock.RESULTS]);
         changeCount++;
     }
 
+    private static void copyKeys(EncodedChange change, ByteWriter column) {
+        column.writeShortBytes(change.keyData, change.keyStart, change.keyEnd - change.keyStart);
+    }
+
+    private static void copyPayload(EncodedChange change, ByteWriter column) {
+        column.writeShortBytes(change.payloadData, change.payloadStart, change.payloadEnd - change.payloadStart);
+    }
+
     /** Returns the flag for the shape. */
-    private int addRunIfNew(Change change) {
+    private int addRunIfNew(EncodedChange change) {
         if (change.getRankMicros() == runRankMicros
                 && change.getTimestampMicros() == runTimestampMicros
                 && change.getMaxLagMillis() == runMaxLagMillis) {
@@ -67,6 +79,7 @@ public final class BlockBuilder {
         }
         runRankMicros = change.getRankMicros();
         runTimestampMicros = change.getTimestampMicros();
+        runTimestampMillis = runTimestampMicros / 1000;
         runMaxLagMillis = change.getMaxLagMillis();
         columns[ChangeBlock.RUNS].writeVarint(runTimestampMicros);
         columns[ChangeBlock.RUNS].writeVarint(runRankMicros - runTimestampMicros);
@@ -74,31 +87,8 @@ public final class BlockBuilder {
         return ChangeBlock.NEW_RUN_FLAG;
     }
 
-    private void addBytes(ByteReader source, int column) {
-        columns[ChangeBlock.SHAPES].writeVarint(source.getRemaining());
-        source.copyRemainingTo(columns[column]);
-    }
-
-    public void addChanges(ChangeBlock block, Predicate<Change> filter) {
-        var reader = new BlockReader(block);
-        while (reader.moveToNext()) {
-            if (filter.test(reader)) {
-                addChange(reader);
-            }
-        }
-    }
-
-    /** Adds what the disk stores of {@code block}. */
-    public void addSuccessfulChanges(ChangeBlock block, ChangeSchema schema) {
-        var reader = new BlockReader(block);
-        while (reader.moveToNext()) {
-            if (reader.isSuccessful()) {
-                addChange(reader, schema.areKeysNeeded(reader) ? reader.getKeyCount() : 0);
-            }
-        }
-    }
-
-    public void addBlock(ChangeBlock block) {
+    /** Either all blocks or none must be {@linkplain ChangeBlock#selectStoredPart stored parts}. */
+    void addBlock(ChangeBlock block) {
         for (int column = 0; column < COLUMN_COUNT; column++) {
             columns[column].writeBytes(block.columns()[column], 0, block.columns()[column].length);
         }
@@ -107,8 +97,8 @@ public final class BlockBuilder {
     }
 
     /** Returns the changes that were added since the last call. */
-    public ChangeBlock buildBlock(long afterMicros, long throughMicros) {
-        if (changeCount == 0) {
+    ChangeBlock buildBlock(long afterMicros, long throughMicros) {
+        if (isEmpty()) {
             return ChangeBlock.createEmpty(afterMicros, throughMicros);
         }
         byte[][] arrays = new byte[COLUMN_COUNT][];

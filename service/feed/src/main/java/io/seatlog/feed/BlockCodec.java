@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /**
  * The form of a {@link ChangeBlock} in files and between replicas: one {@linkplain Frames frame}. Its content is the
- * range and the change count and, unless that is 0, each column's length, stored length and bytes. A column is compressed
+ * range, and then 0 for an empty block, or else the change count plus 1 and each column's length, stored length and bytes. A column is compressed
  * with Zstandard if the lengths differ.
  */
 public final class BlockCodec {
@@ -27,14 +27,19 @@ public final class BlockCodec {
     static void writeContent(ChangeBlock block, boolean isCompressed, ByteWriter output) {
         output.writeVarint(block.afterMicros());
         output.writeVarint(block.throughMicros() - block.afterMicros());
-        output.writeVarint(block.changeCount());
-        for (int column = 0; column < ChangeBlock.COLUMN_COUNT && block.changeCount() > 0; column++) {
+        output.writeVarint(block.isEmpty() ? 0 : block.changeCount() + 1L);
+        for (int column = 0; column < ChangeBlock.COLUMN_COUNT && !block.isEmpty(); column++) {
             byte[] bytes = block.columns()[column];
-            byte[] storedBytes = isCompressed && column != ChangeBlock.REQUEST_BITS ? compressIfSmaller(bytes) : bytes;
+            byte[] storedBytes = isCompressed && isCompressible(column) ? compressIfSmaller(bytes) : bytes;
             output.writeVarint(bytes.length);
             output.writeVarint(storedBytes.length);
             output.writeBytes(storedBytes, 0, storedBytes.length);
         }
+    }
+
+    /** Keys would shrink by a byte per change, for a tenth of the feed's CPU time. */
+    private static boolean isCompressible(int column) {
+        return column != ChangeBlock.REQUEST_BITS && column != ChangeBlock.KEYS;
     }
 
     private static byte[] compressIfSmaller(byte[] bytes) {
@@ -55,8 +60,8 @@ public final class BlockCodec {
     static ChangeBlock readContent(ByteReader content) {
         long afterMicros = content.readVarint();
         long throughMicros = afterMicros + content.readVarint();
-        int changeCount = (int) content.readVarint();
-        if (changeCount == 0) {
+        int changeCount = (int) content.readVarint() - 1;
+        if (changeCount < 0) {
             return ChangeBlock.createEmpty(afterMicros, throughMicros);
         }
         byte[][] columns = new byte[ChangeBlock.COLUMN_COUNT][];

@@ -2,37 +2,44 @@ package io.seatlog.feed;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.Arrays;
-
 /**
  * The changes with ranks in {@code (afterMicros, throughMicros]}, sorted by rank and then in execution order. Immutable.
  *
  * <p>Like values are adjacent, which makes them compress. No column refers to an earlier block, so blocks concatenate.
+ * Keys and payloads have the encoding of a {@link io.seatlog.command.Batch}.
  *
+ * @param changeCount of the successful commands
  * @param columns by the constants of this class; all numbers are varints
  */
 public record ChangeBlock(long afterMicros, long throughMicros, int changeCount, byte[][] columns) {
     /** Producers end a block at the next rank after this size. A rank is never split, so a block can be larger. */
     static final int TARGET_BYTES = 128 << 10;
 
-    /** Per change: the key count shifted by {@link #FLAG_BITS} with the flags, and the lengths of payload and result. */
+    /** Per command: the flags, and for a successful one the length of its result above {@link #FLAG_BITS}. */
     static final int SHAPES = 0;
-    /** Per change with {@link #NEW_RUN_FLAG}: the timestamp, the rank's distance from it, and the lag. */
+    /** Per command with {@link #NEW_RUN_FLAG}: the timestamp, the rank's distance from it, and the lag. */
     static final int RUNS = 1;
-    /** Per change: the timestamp in milliseconds minus the time in the request ID. */
+    /** Per successful command, like the next four: the timestamp in milliseconds minus the time in the request ID. */
     static final int REQUEST_AGES = 2;
-    /** Per change: the other 10 bytes of the request ID, which are random. */
+    /** The other 10 bytes of the request ID, which are random. */
     static final int REQUEST_BITS = 3;
-    /** Each key as its difference from the previous key of the same change. */
+    /** Only with {@link #STORED_KEYS_FLAG}. */
     static final int KEYS = 4;
 
     static final int PAYLOADS = 5;
     static final int RESULTS = 6;
-    static final int COLUMN_COUNT = 7;
+    /**
+     * What stays in memory only: the other keys, and the request ID, keys, payload, result length and result of each failed
+     * command. Without it, readers skip those commands.
+     */
+    static final int TRANSIENTS = 7;
+
+    static final int COLUMN_COUNT = 8;
 
     static final int SUCCESS_FLAG = 1;
     static final int NEW_RUN_FLAG = 2;
-    static final int FLAG_BITS = 2;
+    static final int STORED_KEYS_FLAG = 4;
+    static final int FLAG_BITS = 3;
 
     private static final byte[][] EMPTY_COLUMNS = new byte[COLUMN_COUNT][0];
 
@@ -46,7 +53,26 @@ public record ChangeBlock(long afterMicros, long throughMicros, int changeCount,
     }
 
     public int countBytes() {
-        return Arrays.stream(columns).mapToInt(column -> column.length).sum();
+        int byteCount = 0;
+        for (byte[] column : columns) {
+            byteCount += column.length;
+        }
+        return byteCount;
+    }
+
+    /** Whether it has no command, not even a failed one. */
+    boolean isEmpty() {
+        return columns[SHAPES].length == 0;
+    }
+
+    /** Returns what the disk stores of this block, without a copy. */
+    public ChangeBlock selectStoredPart() {
+        if (changeCount == 0) {
+            return createEmpty(afterMicros, throughMicros);
+        }
+        byte[][] storedColumns = columns.clone();
+        storedColumns[TRANSIENTS] = EMPTY_COLUMNS[TRANSIENTS];
+        return new ChangeBlock(afterMicros, throughMicros, changeCount, storedColumns);
     }
 
     /** Returns the part of this block that lies in {@code (minAfterMicros, maxThroughMicros]}. */
@@ -55,8 +81,13 @@ public record ChangeBlock(long afterMicros, long throughMicros, int changeCount,
             return this;
         }
         var builder = new BlockBuilder();
-        builder.addChanges(
-                this, change -> change.getRankMicros() > minAfterMicros && change.getRankMicros() <= maxThroughMicros);
-        return builder.buildBlock(Math.max(afterMicros, minAfterMicros), Math.min(throughMicros, maxThroughMicros));
+        for (var reader = new BlockReader(this); reader.moveToNext() && reader.getRankMicros() <= maxThroughMicros; ) {
+            if (reader.getRankMicros() > minAfterMicros) {
+                builder.addChange(reader, reader.areKeysStored());
+            }
+        }
+        ChangeBlock part =
+                builder.buildBlock(Math.max(afterMicros, minAfterMicros), Math.min(throughMicros, maxThroughMicros));
+        return columns[TRANSIENTS].length == 0 ? part.selectStoredPart() : part;
     }
 }

@@ -87,6 +87,12 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
     }
 
     @Override
+    public void onExecutedEarly(int coordinator, long timestampMicros, Batch batch, Results results) {
+        startFeed();
+        sequencer.onExecutedEarly(coordinator, timestampMicros, batch, results);
+    }
+
+    @Override
     public void onWatermarkAdvanced(long watermarkMicros) {
         startFeed();
         executedMicros = watermarkMicros;
@@ -210,6 +216,11 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
             throw explainMissingRank(cursorMicros + 1);
         }
         return new Changes(block, false);
+    }
+
+    /** Whether the directory has been read. */
+    boolean isOpen() {
+        return writer.getStore() != null;
     }
 
     /** Returns the durable part of the feed. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts executed commands by a rank that all replicas agree on, so that one number is a cursor on any of them.
@@ -35,6 +36,7 @@ final class ChangeSequencer implements ExecutionListener {
     private static final Comparator<Group> FEED_ORDER =
             Comparator.comparingLong(Group::rankMicros).thenComparingLong(Group::sequence);
 
+    private final ChangeSchema schema;
     private final ExecutedChange change;
     private final Consumer<ChangeBlock> output;
     private final BlockBuilder builder = new BlockBuilder();
@@ -51,12 +53,27 @@ final class ChangeSequencer implements ExecutionListener {
 
     /** @param output gets adjacent blocks, except that a snapshot causes a gap, followed by a block with an empty range */
     ChangeSequencer(ChangeSchema schema, Consumer<ChangeBlock> output) {
+        this.schema = schema;
         change = new ExecutedChange(schema);
         this.output = output;
     }
 
     @Override
     public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
+        Group group = addInstance(timestampMicros, batch, results);
+        if (group != null) {
+            unindexedGroups.add(group);
+        }
+    }
+
+    /** No later command on their keys has a lower timestamp, so only those with a raised rank can raise another. */
+    @Override
+    public void onExecutedEarly(int coordinator, long timestampMicros, Batch batch, Results results) {
+        var _ = addInstance(timestampMicros, batch, results);
+    }
+
+    /** Returns the commands whose rank is {@code timestampMicros}, if any. */
+    private @Nullable Group addInstance(long timestampMicros, Batch batch, Results results) {
         checkState(
                 timestampMicros > watermarkMicros,
                 "timestampMicros %s is not above the watermark %s",
@@ -66,21 +83,19 @@ final class ChangeSequencer implements ExecutionListener {
         change.loadInstance(timestampMicros, batch, results);
         while (change.moveToNext()) {
             long rankMicros = ranks.computeRank(change, timestampMicros);
-            change.setRankMicros(rankMicros);
+            change.rankMicros = rankMicros;
             if (rankMicros == timestampMicros) {
-                builder.addChange(change);
+                builder.addChange(change, schema.areKeysNeeded(change));
             } else {
                 ranks.addRank(change, rankMicros);
                 raisedBuildersByRank
                         .computeIfAbsent(rankMicros, _ -> new BlockBuilder())
-                        .addChange(change);
+                        .addChange(change, schema.areKeysNeeded(change));
             }
-        }
-        if (builder.getChangeCount() > 0) {
-            unindexedGroups.add(addGroup(timestampMicros, builder));
         }
         raisedBuildersByRank.forEach((rankMicros, changes) -> addGroup(rankMicros, changes));
         raisedBuildersByRank.clear();
+        return builder.isEmpty() ? null : addGroup(timestampMicros, builder);
     }
 
     private void indexGroupsAbove(long timestampMicros) {

@@ -1,32 +1,31 @@
 package io.seatlog.feed;
 
 import io.seatlog.command.Batch;
-import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.Outcome;
 import io.seatlog.command.Results;
 import java.util.stream.IntStream;
 
 /** Presents the commands of an executed instance that belong in the feed, one at a time. */
-final class ExecutedChange implements Change {
+final class ExecutedChange extends EncodedChange {
     private final ChangeSchema schema;
-    private final BatchReader commands = new BatchReader();
+    private final ByteReader commands = new ByteReader();
     private final ByteReader result = new ByteReader();
+    private byte[] data = {};
     private Results results = Results.createUniform(IntStream.empty(), Outcome.EXECUTED);
     private int resultIndex;
-    private long timestampMicros;
-    private long maxLagMillis;
-    private long rankMicros;
-    private boolean isSuccessful;
+    private int commandIndex;
 
     ExecutedChange(ChangeSchema schema) {
         this.schema = schema;
     }
 
     void loadInstance(long newTimestampMicros, Batch batch, Results newResults) {
-        commands.load(batch);
+        data = batch.data();
+        commands.reset(data, 0, data.length);
         results = newResults;
         resultIndex = -1;
+        commandIndex = -1;
         timestampMicros = newTimestampMicros;
         maxLagMillis = batch.isFromEarlierRelease() ? NO_LAG_RULE : batch.maxLagMillis();
     }
@@ -34,9 +33,14 @@ final class ExecutedChange implements Change {
     /** Skips reads, retries and refusals. Returns false after the last command. */
     boolean moveToNext() {
         while (++resultIndex < results.getCount()) {
+            for (int nextIndex = results.getCommandIndex(resultIndex); commandIndex < nextIndex; commandIndex++) {
+                requestIdHigh = commands.readLong();
+                requestIdLow = commands.readLong();
+                loadKeys(data, commands);
+                loadPayload(data, commands);
+            }
             if (results.getOutcome(resultIndex) == Outcome.EXECUTED) {
-                ChangeSchema.Kind kind =
-                        schema.classifyCommand(commands.moveTo(results.getCommandIndex(resultIndex)), readResult());
+                ChangeSchema.Kind kind = schema.classifyCommand(this, readResult());
                 if (kind != ChangeSchema.Kind.IGNORED) {
                     isSuccessful = kind == ChangeSchema.Kind.SUCCESSFUL;
                     return true;
@@ -46,57 +50,8 @@ final class ExecutedChange implements Change {
         return false;
     }
 
-    void setRankMicros(long newRankMicros) {
-        rankMicros = newRankMicros;
-    }
-
-    @Override
-    public long getRankMicros() {
-        return rankMicros;
-    }
-
-    @Override
-    public long getTimestampMicros() {
-        return timestampMicros;
-    }
-
-    @Override
-    public long getMaxLagMillis() {
-        return maxLagMillis;
-    }
-
-    @Override
-    public boolean isSuccessful() {
-        return isSuccessful;
-    }
-
     @Override
     public ByteReader readResult() {
         return results.readResult(resultIndex, result);
-    }
-
-    @Override
-    public long getRequestIdHigh() {
-        return commands.getRequestIdHigh();
-    }
-
-    @Override
-    public long getRequestIdLow() {
-        return commands.getRequestIdLow();
-    }
-
-    @Override
-    public int getKeyCount() {
-        return commands.getKeyCount();
-    }
-
-    @Override
-    public long getKey(int index) {
-        return commands.getKey(index);
-    }
-
-    @Override
-    public ByteReader readPayload() {
-        return commands.readPayload();
     }
 }

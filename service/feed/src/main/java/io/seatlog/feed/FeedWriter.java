@@ -24,7 +24,6 @@ final class FeedWriter {
 
     private final FeedOptions options;
     private final RecentChanges recent;
-    private final ChangeSchema schema;
     private final BlockBuilder builder = new BlockBuilder();
     private final StepTimer timer = new StepTimer();
     private final AtomicLong requestedMicros = new AtomicLong();
@@ -40,7 +39,6 @@ final class FeedWriter {
     FeedWriter(FeedOptions options, RecentChanges recent) {
         this.options = options;
         this.recent = recent;
-        schema = options.schemas().get();
     }
 
     void startThread() {
@@ -154,7 +152,7 @@ final class FeedWriter {
             if (block == null) {
                 break;
             }
-            builder.addSuccessfulChanges(block, schema);
+            builder.addBlock(block.selectStoredPart());
             cursorMicros = block.throughMicros();
         }
         return builder.buildBlock(afterMicros, cursorMicros);

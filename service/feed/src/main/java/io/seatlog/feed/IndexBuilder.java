@@ -9,6 +9,7 @@ import org.agrona.collections.LongArrayList;
 /** The index of a segment that is being written, in memory. Readers see only the committed blocks. */
 final class IndexBuilder implements SegmentIndex {
     private static final int MIN_PAGE_BYTES = 16 << 10;
+    private static final int FILTER_SIZE = 4096;
     private static final int MAX_TERM_COUNT = 1_000_000;
 
     private final ChangeSchema schema;
@@ -97,11 +98,15 @@ final class IndexBuilder implements SegmentIndex {
     public synchronized BitSet findPages(long[] terms) {
         int[] hashes =
                 Arrays.stream(terms).mapToInt(IndexFile::hashTerm).sorted().toArray();
+        boolean[] filter = new boolean[FILTER_SIZE];
+        Arrays.stream(hashes).forEach(hash -> filter[hash & (FILTER_SIZE - 1)] = true);
         var pages = new BitSet();
         for (int page = 0; page < committedTable.getPageCount(); page++) {
             for (int index = termOffsets.getInt(page), end = termOffsets.getInt(page + 1); index < end; index++) {
-                if (Arrays.binarySearch(hashes, termHashes.getInt(index)) >= 0) {
+                int hash = termHashes.getInt(index);
+                if (filter[hash & (FILTER_SIZE - 1)] && Arrays.binarySearch(hashes, hash) >= 0) {
                     pages.set(page);
+                    break;
                 }
             }
         }

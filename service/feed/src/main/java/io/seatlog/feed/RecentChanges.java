@@ -43,7 +43,7 @@ final class RecentChanges {
             floorMicros = startMicros;
         }
         headMicros = block.throughMicros();
-        if (block.changeCount() > 0) {
+        if (!block.isEmpty()) {
             entriesByThrough.put(headMicros, new Entry(block, endByteOffset));
             endByteOffset += OVERHEAD_BYTES_PER_BLOCK + block.countBytes();
         }

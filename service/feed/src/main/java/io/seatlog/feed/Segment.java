@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
     static final Pattern FILE_NAME = Pattern.compile("([0-9]{12})\\.segment");
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     final Path file;
     private volatile SegmentIndex index;

@@ -66,6 +66,11 @@ final class SequencerThread implements ExecutionListener {
     }
 
     @Override
+    public void onExecutedEarly(int coordinator, long timestampMicros, Batch batch, Results results) {
+        addEvent(batch.getByteCount(), () -> sequencer.onExecutedEarly(coordinator, timestampMicros, batch, results));
+    }
+
+    @Override
     public void onWatermarkAdvanced(long watermarkMicros) {
         addEvent(0, () -> sequencer.onWatermarkAdvanced(watermarkMicros));
     }

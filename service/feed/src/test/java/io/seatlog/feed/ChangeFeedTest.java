@@ -211,7 +211,7 @@ class ChangeFeedTest {
                 assertThat(listScannedIds(replica, key)).contains(key).hasSizeLessThan(3_000);
 
                 List<Long> ids = new ArrayList<>();
-                var scan = new ForwardScan(replica.feed, new long[] {key});
+                var scan = new ForwardScan(replica.feed, new long[] {key}, false);
                 for (long cursorMicros = 0; cursorMicros < replica.feed.getHeadMicros(); ) {
                     ChangeBlock block = scan.readChanges(cursorMicros).block();
                     ids.addAll(TestCommands.listIds(block));

@@ -4,6 +4,9 @@ import static io.seatlog.feed.TestCommands.SECOND;
 import static io.seatlog.feed.TestCommands.executeCommands;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seatlog.command.Batch;
+import io.seatlog.command.ExecutionListener;
+import io.seatlog.command.Results;
 import io.seatlog.feed.ChangeSchema.Kind;
 import io.seatlog.feed.TestCommands.TestCommand;
 import java.util.ArrayList;
@@ -184,6 +187,28 @@ class ChangeSequencerTest {
         for (long cursorMicros = watermarkMicros; cursorMicros < 90 * SECOND; cursorMicros += SECOND) {
             assertThat(laggard.readIds(cursorMicros)).isEqualTo(source.readIds(cursorMicros));
         }
+    }
+
+    @Example
+    void earlyCommandPassesOnTheRankThatItWasRaisedTo() {
+        var replica = new TestReplica();
+        var earlyListener = new ExecutionListener() {
+            @Override
+            public void onExecuted(int coordinator, long timestampMicros, Batch batch, Results results) {
+                replica.sequencer.onExecutedEarly(coordinator, timestampMicros, batch, results);
+            }
+        };
+        replica.executeCommand(5 * SECOND, 1, 1);
+        executeCommands(
+                earlyListener,
+                2 * SECOND,
+                List.of(TestCommand.createSuccessful(2, 1, 2), TestCommand.createSuccessful(3, 3)));
+        replica.executeCommand(3 * SECOND, 4, 2);
+        replica.executeCommand(SECOND, 5, 4);
+        replica.advanceWatermark(6 * SECOND);
+
+        assertThat(replica.readIds(0)).containsExactly(5L, 3L, 1L, 2L, 4L);
+        assertThat(replica.readIds(4 * SECOND)).containsExactly(1L, 2L, 4L);
     }
 
     @Example

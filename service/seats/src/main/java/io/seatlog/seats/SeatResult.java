@@ -34,6 +34,14 @@ public final class SeatResult {
         result.writeUnsigned(expiresAtMillis, ByteWriter.countUnsignedBytes(expiresAtMillis));
     }
 
+    /** Reads a whole result, and returns whether it is OK and not that of a read. */
+    public static boolean isSuccessfulChange(ByteReader result) {
+        int byteCount = result.getRemaining();
+        return byteCount > 0
+                && byteCount <= Long.BYTES
+                && (result.readUnsigned(byteCount) & ((1 << STATUS_BITS) - 1)) == SeatStatus.OK.ordinal();
+    }
+
     /**
      * Reads a whole result, and returns this decoder.
      *

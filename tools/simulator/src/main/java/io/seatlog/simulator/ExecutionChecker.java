@@ -48,6 +48,7 @@ final class ExecutionChecker {
     final class ReplicaView implements ExecutionListener {
         private final int replica;
         private final BitSet executedPositions = new BitSet();
+        private final Map<Long, Long> earlyMicrosBySeat = new HashMap<>();
         private final Supplier<Snapshot> getRestoredSnapshot;
 
         private ReplicaView(int replica, Supplier<Snapshot> getRestoredSnapshot) {
@@ -63,6 +64,7 @@ final class ExecutionChecker {
                 Reply reply = Reply.readEntry(results, entry);
                 context.trace().printEvent(() -> "R" + replica + " executes " + id + ", " + execution.request);
                 addExecution(execution);
+                checkEarlyExecutions(execution);
                 if (!reply.equals(execution.reply)) {
                     throw new Violation(
                             Property.SEQUENTIAL_REPLAY,
@@ -76,10 +78,35 @@ final class ExecutionChecker {
         }
 
         @Override
+        public void onExecutedEarly(int coordinator, long timestampMicros, Batch batch, Results results) {
+            onExecuted(coordinator, timestampMicros, batch, results);
+            for (int entry = 0; entry < results.getCount(); entry++) {
+                for (long seat : history.findRequest(batch, results.getCommandIndex(entry)).seats) {
+                    earlyMicrosBySeat.merge(seat, timestampMicros, Math::max);
+                }
+            }
+        }
+
+        /** The ranks of the change feed would otherwise differ between replicas. */
+        private void checkEarlyExecutions(Execution execution) {
+            for (long seat : execution.request.seats) {
+                if (execution.id.instance.timestamp() < earlyMicrosBySeat.getOrDefault(seat, 0L)) {
+                    throw new Violation(
+                            Property.EXECUTION_ORDER,
+                            "R%d executes %s after an early command with a later timestamp on seat %d",
+                            replica,
+                            execution.id,
+                            seat);
+                }
+            }
+        }
+
+        @Override
         public void onSnapshotRestored(long watermarkMicros, long horizonMicros) {
             Snapshot snapshot = getRestoredSnapshot.get();
             context.trace().printEvent(() -> "R" + replica + " HOST restores the snapshot at " + watermarkMicros);
             executedPositions.clear();
+            earlyMicrosBySeat.clear();
             for (Execution execution : executions) {
                 BitSet indexes = snapshot.executedCommands().get(execution.id.instance);
                 if (execution.id.instance.timestamp() <= snapshot.watermark()

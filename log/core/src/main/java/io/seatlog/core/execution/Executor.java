@@ -51,6 +51,7 @@ public final class Executor {
     private final List<OrderedBatch> orderedBatches = new ArrayList<>();
 
     private final List<InstanceId> orderedIds = new ArrayList<>();
+    private final BitSet earlyBatchIndexes = new BitSet();
 
     /** The executed commands of instances above the watermark. Snapshots share the values, so they are immutable. */
     private final NavigableMap<InstanceId, BitSet> executedCommands = new TreeMap<>();
@@ -322,6 +323,7 @@ public final class Executor {
             return;
         }
         checkState(hasState, "instance %s executes without the state of its epoch", node.id);
+        earlyBatchIndexes.set(orderedBatches.size(), selection != null);
         Batch batch = node.proposal.batch();
         var executed = new BitSet();
         if (selection == null) {
@@ -353,7 +355,11 @@ public final class Executor {
             executedCommandCount += results.getCount();
             resultRecorder.addResults(config.getEpoch().number(), id, results);
             Batch batch = orderedBatches.get(index).batch();
-            listener.onExecuted(id.coordinator(), id.timestamp(), batch, results);
+            if (earlyBatchIndexes.get(index)) {
+                listener.onExecutedEarly(id.coordinator(), id.timestamp(), batch, results);
+            } else {
+                listener.onExecuted(id.coordinator(), id.timestamp(), batch, results);
+            }
             if (isOwn(id)) {
                 ownResults.reportResults(id.timestamp(), batch, results, newWatermark);
                 joiner.onOwnResults(id.timestamp(), results);

@@ -66,8 +66,8 @@ final class FeedReader {
         this.feed = feed;
         this.cursors = cursors;
         selection = new ChangeSelection(request.getFilter());
-        scan = new ForwardScan(feed, selection.listTerms());
         failedCommands = request.getFailedCommands();
+        scan = new ForwardScan(feed, selection.listTerms(), failedCommands != FailedCommands.FAILED_COMMANDS_NONE);
         if (failedCommands == FailedCommands.UNRECOGNIZED) {
             throw new InvalidInputException("failed_commands", request.getFailedCommandsValue(), "0 to 2");
         }

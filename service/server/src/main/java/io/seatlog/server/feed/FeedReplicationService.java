@@ -13,7 +13,6 @@ import io.seatlog.api.FeedReplicationGrpc;
 import io.seatlog.api.FeedReport;
 import io.seatlog.api.GetFeedReportRequest;
 import io.seatlog.api.ReadFeedBlocksRequest;
-import io.seatlog.feed.BlockBuilder;
 import io.seatlog.feed.BlockCodec;
 import io.seatlog.feed.ChangeBlock;
 import io.seatlog.feed.ChangeFeed;
@@ -87,7 +86,6 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
     }
 
     private final class BlockSource implements FeedStreams.Source<FeedBlock> {
-        private final InventorySchema schema = new InventorySchema();
         private final long throughMicros;
         private long cursorMicros;
 
@@ -123,11 +121,9 @@ final class FeedReplicationService extends FeedReplicationGrpc.FeedReplicationIm
         private ByteString encodeRecentBlock(ChangeBlock block) {
             return encodedBlocks
                     .asMap()
-                    .computeIfAbsent(Range.openClosed(block.afterMicros(), block.throughMicros()), _ -> {
-                        var builder = new BlockBuilder();
-                        builder.addSuccessfulChanges(block, schema);
-                        return encodeBlock(builder.buildBlock(block.afterMicros(), block.throughMicros()));
-                    });
+                    .computeIfAbsent(
+                            Range.openClosed(block.afterMicros(), block.throughMicros()),
+                            _ -> encodeBlock(block.selectStoredPart()));
         }
 
         private static ByteString encodeBlock(ChangeBlock block) {

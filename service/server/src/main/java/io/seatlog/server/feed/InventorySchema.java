@@ -12,13 +12,11 @@ import io.seatlog.feed.ChangeSchema;
 import io.seatlog.seats.SeatOperation;
 import io.seatlog.seats.SeatPayload;
 import io.seatlog.seats.SeatResult;
-import io.seatlog.seats.SeatStatus;
 import java.util.function.LongConsumer;
 
 /** Describes the commands on numbered seats, events and carts to the feed. The terms are part of the index's format. */
 public final class InventorySchema implements ChangeSchema {
     private final SeatPayload seatPayload = new SeatPayload();
-    private final SeatResult seatResult = new SeatResult();
     private final CartChangeReader cart = new CartChangeReader();
 
     /** A numbered seat is its own term. Terms may collide, since every match is verified. */
@@ -42,10 +40,13 @@ public final class InventorySchema implements ChangeSchema {
             }
             return ResultCodec.isSuccess(result.readByte()) ? Kind.SUCCESSFUL : Kind.FAILED;
         }
+        if (SeatResult.isSuccessfulChange(result)) {
+            return Kind.SUCCESSFUL;
+        }
         if (!seatPayload.decode(command.readPayload()) || seatPayload.getOperation() == SeatOperation.READ) {
             return Kind.IGNORED;
         }
-        return seatResult.decode(result).getStatus() == SeatStatus.OK ? Kind.SUCCESSFUL : Kind.FAILED;
+        return Kind.FAILED;
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.BatchBuilder;
 import io.seatlog.command.ByteWriter;
+import io.seatlog.command.Results;
 import io.seatlog.feed.ChangeFeed;
 import io.seatlog.feed.FeedOptions;
 import io.seatlog.seats.SeatCommands;
@@ -23,15 +24,18 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
  * Writes a history through a real inventory and feed, and reports its size, the feed's CPU time, the speed of one reader
  * and the latency of ownership queries. Arguments: an empty directory, {@code seats} or {@code carts}, and the command count.
  *
- * <p>Timestamps advance as at 400,000 commands/s, and every fifth instance executes early. Each hold is released, or each
+ * <p>Timestamps advance as at 400,000 commands/s, and every fifth instance executes early; with {@code -Dinversions=true}, as if without lookahead. Each hold is released, or each
  * tenth cart purchased, 50 instances later. Owners and cart IDs are random below 2^32 and 2^40.
  */
 public final class FeedBenchmark {
@@ -43,6 +47,7 @@ public final class FeedBenchmark {
     private static final long BATCH_MICROS = 1_200;
     private static final long TTL_MILLIS = 600_000;
 
+    private final boolean hasInversions = Boolean.getBoolean("inversions");
     private final boolean hasCarts;
     private final ChangeFeed feed;
     private final CommandApplier applier = new CommandApplier(new Inventory(SEAT_COUNT, 60_000_000), 1_000_000);
@@ -61,32 +66,54 @@ public final class FeedBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         var benchmark = new FeedBenchmark(Path.of(arguments[0]), arguments[1].equals("carts"));
-        long commandCount = benchmark.writeHistory(Long.parseLong(arguments[2]));
-        for (Thread thread : Thread.getAllStackTraces().keySet()) {
-            if (thread.getName().startsWith("feed-")) {
-                long cpuNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
-                System.out.printf("%s: %d ns of CPU per command%n", thread.getName(), cpuNanos / commandCount);
-            }
+        benchmark.createEvents();
+        long batchCount = Long.parseLong(arguments[2]) / (2 * HOLDS_PER_BATCH);
+        // The first half warms up the compiler.
+        benchmark.writeHistory(0, batchCount / 2);
+        Map<String, Long> startNanos = measureFeedThreads();
+        benchmark.writeHistory(batchCount / 2, batchCount);
+        measureFeedThreads()
+                .forEach((name, nanos) -> System.out.printf(
+                        "%s: %d ns of CPU per command%n",
+                        name, (nanos - startNanos.get(name)) / (batchCount * HOLDS_PER_BATCH)));
+        for (int pass = 0; pass < 2; pass++) {
+            var read = new FutureTask<>(benchmark::readHistory);
+            Thread.ofPlatform().name("consumer").start(read);
+            System.out.println(read.get());
         }
-        benchmark.readHistory();
         benchmark.queryOwnership();
         benchmark.feed.close();
     }
 
-    private long writeHistory(long commandCount) throws InterruptedException {
+    private static Map<String, Long> measureFeedThreads() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("feed-"))
+                .collect(Collectors.toMap(
+                        Thread::getName,
+                        thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())));
+    }
+
+    private void createEvents() {
         for (long event = 1; hasCarts && event <= EVENT_COUNT; event++) {
             int sectionCapacity = event == 1 ? 1_000_000 : 400;
             addCommand(new CatalogCommand.CreateEvent(
                     event, Collections.nCopies(10, Section.createSeated(sectionCapacity, 20))));
         }
-        long batchCount = commandCount / (2 * HOLDS_PER_BATCH);
-        for (long index = 0; index < batchCount; index++) {
+    }
+
+    private void writeHistory(long firstBatchIndex, long endBatchIndex) throws InterruptedException {
+        for (long index = firstBatchIndex; index < endBatchIndex; index++) {
             addCommands(index, true);
             addCommands(index - RELEASE_DELAY_BATCHES, false);
             nowMicros += BATCH_MICROS;
             long timestampMicros = nowMicros + (index % 5 == 0 ? 25 * BATCH_MICROS + 1 : 0);
             Batch commands = batch.build();
-            feed.onExecuted(0, timestampMicros, commands, applier.applyBatch(commands, timestampMicros, null));
+            Results results = applier.applyBatch(commands, timestampMicros, null);
+            if (timestampMicros > nowMicros && !hasInversions) {
+                feed.onExecutedEarly(0, timestampMicros, commands, results);
+            } else {
+                feed.onExecuted(0, timestampMicros, commands, results);
+            }
             feed.onWatermarkAdvanced(nowMicros);
             applier.expireResults(nowMicros);
             while (feed.isRefusing()) {
@@ -96,7 +123,6 @@ public final class FeedBenchmark {
         while (feed.getDurableMicros() < nowMicros) {
             Thread.sleep(10);
         }
-        return batchCount * 2 * HOLDS_PER_BATCH;
     }
 
     /** Draws the same values for the holds of a batch and for their ends. */
@@ -139,7 +165,7 @@ public final class FeedBenchmark {
                 payload);
     }
 
-    private void readHistory() throws Exception {
+    private String readHistory() throws Exception {
         var request = WatchRequest.newBuilder().setFailedCommands(WatchRequest.FailedCommands.FAILED_COMMANDS_NONE);
         var reader = new FeedReader(
                 feed,
@@ -149,24 +175,30 @@ public final class FeedBenchmark {
                 0);
         long startNanos = System.nanoTime();
         long changeCount = 0;
+        long parseNanos = 0;
         for (var next = reader.pollBatch(Integer.MAX_VALUE); next != null; next = reader.pollBatch(Integer.MAX_VALUE)) {
-            changeCount += ChangeColumns.countChanges(
-                    ChangeBatch.parseFrom(next.build().toByteArray()));
+            byte[] bytes = next.build().toByteArray();
+            parseNanos -= System.nanoTime();
+            changeCount += ChangeColumns.countChanges(ChangeBatch.parseFrom(bytes));
+            parseNanos += System.nanoTime();
         }
-        System.out.printf(
-                "%,d changes, %.1f bytes each with the index; one thread reads, serializes and parses %,.0f per second%n",
-                changeCount,
-                (double) feed.collectStatistics().diskBytes() / changeCount,
-                changeCount * 1e9 / (System.nanoTime() - startNanos));
+        return "%,d changes, %.1f bytes each with the index; %d ns each to read and serialize, and %d to parse"
+                .formatted(
+                        changeCount,
+                        (double) feed.collectStatistics().diskBytes() / changeCount,
+                        (System.nanoTime() - startNanos - parseNanos) / changeCount,
+                        parseNanos / changeCount);
     }
 
-    /** Seat 0 never changes, so its query searches every segment. */
+    /** Seat 0 never changes, so its query searches every segment. Event 1 has half of the carts. */
     private void queryOwnership() throws Exception {
         double[] latenciesMillis = new double[200];
         for (int index = 0; index < latenciesMillis.length; index++) {
             var request = GetOwnershipRequest.newBuilder();
             if (hasCarts) {
-                request.setEvent(random.nextInt(1, EVENT_COUNT)).setSection(0).setSeat(random.nextInt(400));
+                request.setEvent(index % 2 == 0 ? 1 : random.nextInt(1, EVENT_COUNT))
+                        .setSection(0)
+                        .setSeat(random.nextInt(400));
             } else {
                 request.setSeat(index % 2 == 0 ? 0 : random.nextInt(SEAT_COUNT));
             }
