@@ -7,6 +7,7 @@ import io.seatlog.catalog.CatalogCommand.EventCommand;
 import io.seatlog.catalog.CatalogCommand.Exchange;
 import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
+import io.seatlog.catalog.CatalogCommand.Release;
 import io.seatlog.catalog.CatalogCommand.RetireLimitGroup;
 import io.seatlog.catalog.CatalogCommand.Transfer;
 import java.util.Arrays;
@@ -60,6 +61,12 @@ public final class CatalogKeys {
     /** Replaces the content with the keys of {@code command}, and returns this list. */
     public CatalogKeys load(CatalogCommand command) {
         keyCount = 0;
+        if (command instanceof Hold hold && hold.items().size() == 1) {
+            return setKeys(hold.items().getFirst().event(), hold.cartId(), hold.owner());
+        }
+        if (command instanceof Release release && release.events().size() == 1) {
+            return setKeys(release.events().getFirst(), release.cartId(), release.owner());
+        }
         switch (command) {
             case CartCommand cartCommand -> addCartKeys(cartCommand);
             case EventCommand eventCommand -> {
@@ -78,6 +85,15 @@ public final class CatalogKeys {
             }
         }
         sortAndRemoveDuplicates();
+        return this;
+    }
+
+    /** The most frequent commands need no sorting. */
+    private CatalogKeys setKeys(long eventId, long cartId, long owner) {
+        keys[0] = getEventKey(eventId);
+        keys[1] = getCartKey(cartId);
+        keys[2] = getOwnerKey(owner);
+        keyCount = 3;
         return this;
     }
 

@@ -35,9 +35,12 @@ final class Fields {
     }
 
     static <T> List<T> readList(ByteReader input, Function<ByteReader, T> readElement) {
-        int count = input.readCount();
-        if (count <= 1) {
-            return count == 0 ? List.of() : List.of(readElement.apply(input));
+        return readElements(input, input.readCount(), readElement);
+    }
+
+    private static <T> List<T> readElements(ByteReader input, int count, Function<ByteReader, T> readElement) {
+        if (count == 0) {
+            return List.of();
         }
         List<T> elements = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
@@ -54,7 +57,8 @@ final class Fields {
     }
 
     static List<Long> readIds(ByteReader input) {
-        return readList(input, ByteReader::readVarint);
+        int count = input.readCount();
+        return count == 1 ? List.of(input.readVarint()) : readElements(input, count, ByteReader::readVarint);
     }
 
     static void writeItems(ByteWriter output, List<Item> items) {
@@ -69,7 +73,8 @@ final class Fields {
     }
 
     static List<Item> readItems(ByteReader input) {
-        return readList(input, Fields::readItem);
+        int count = input.readCount();
+        return count == 1 ? List.of(readItem(input)) : readElements(input, count, Fields::readItem);
     }
 
     private static Item readItem(ByteReader input) {

@@ -22,10 +22,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Flips one bit in any of the catalog's arrays. Later commands, also after a restore, must get their result or throw. */
+/** Flips one bit in any of the catalog's arrays, or in an event. Later commands, also after a restore, must get their result or throw. */
 @Tag("slow")
 class CatalogBitFlipTest {
     private static final int COMMAND_COUNT = 400;
+
+    private record NumberField(Object event, Field field) {}
 
     @Test
     void aFlippedBitDecidesNoResult() throws ReflectiveOperationException {
@@ -68,6 +70,14 @@ class CatalogBitFlipTest {
         collectArrays(catalog, "", arraysByField, Collections.newSetFromMap(new IdentityHashMap<>()));
         List<Object> arrays = List.copyOf(arraysByField.values()).get(random.nextInt(arraysByField.size()));
         Object array = arrays.get(random.nextInt(arrays.size()));
+        if (array instanceof NumberField(Object event, Field field)) {
+            if (field.getType() == long.class) {
+                field.setLong(event, field.getLong(event) ^ 1L << random.nextInt(Long.SIZE));
+            } else {
+                field.setInt(event, field.getInt(event) ^ 1 << random.nextInt(Integer.SIZE));
+            }
+            return;
+        }
         int[] usedIndexes = IntStream.range(0, Array.getLength(array))
                 .filter(index -> Array.getLong(array, index) != 0)
                 .toArray();
@@ -104,6 +114,9 @@ class CatalogBitFlipTest {
                         && !field.getType().getSimpleName().contains("Prefetch")) {
                     field.setAccessible(true);
                     collectArrays(field.get(value), field.toString(), arraysByField, visited);
+                    if (value.getClass().getSimpleName().equals("Event") && Modifier.isPrivate(field.getModifiers())) {
+                        arraysByField.computeIfAbsent(field.toString(), _ -> new ArrayList<>()).add(new NumberField(value, field));
+                    }
                 }
             }
         }

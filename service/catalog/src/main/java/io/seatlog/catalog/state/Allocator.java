@@ -6,7 +6,6 @@ import io.seatlog.catalog.CatalogResult.Failure;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
-import io.seatlog.catalog.state.Event.Field;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +53,7 @@ final class Allocator {
             if (failure != null) {
                 return failure;
             }
-            if (event.getField(Field.CART_COUNT) >= event.getField(Field.MAX_CARTS)
+            if (event.getCartCount() >= event.getMaxCarts()
                     && (oldCart == null || oldCart.findItem(event.getSlot()) < 0)) {
                 return blameItem(CatalogStatus.TOO_MANY_CARTS, item, index);
             }

@@ -126,8 +126,9 @@ final class CartIndex {
         }
     }
 
-    void prefetchHeader(PrefetchList list, int hash) {
-        list.addWord(segments[getSegmentIndex(hash)], 0);
+    /** For a prefetch. */
+    long loadHeader(int hash) {
+        return segments[getSegmentIndex(hash)].length;
     }
 
     /** Needs the header. A probe often continues in the next line. */
@@ -135,7 +136,7 @@ final class CartIndex {
         long[] segment = segments[getSegmentIndex(hash)];
         int index = 1 + Segments.computeHome(hash, segment.length - 1);
         list.addWord(segment, index);
-        list.addWord(segment, index + PrefetchList.LINE_WORDS - 2);
+        list.addWord(segment, index + PrefetchList.LINE_WORDS / 2);
     }
 
     void clearEntries() {

@@ -14,15 +14,25 @@ final class CartItems {
     }
 
     static List<Item> listItems(EventTable events, Cart cart, int startIndex, boolean includesScanned) {
+        if (cart.itemCount == 1 && startIndex == 0) {
+            Event event = events.getItemEvent(cart.items[0]);
+            return isListed(cart, cart.items[0], event, includesScanned)
+                    ? List.of(event.unpackItem(cart.items[0]))
+                    : List.of();
+        }
         List<Item> items = new ArrayList<>(cart.itemCount - startIndex);
         for (int index = startIndex; index < cart.itemCount; index++) {
             long item = cart.items[index];
             Event event = events.getItemEvent(item);
-            if (includesScanned ? !event.isArchived() : isActive(cart, item, event)) {
+            if (isListed(cart, item, event, includesScanned)) {
                 items.add(event.unpackItem(item));
             }
         }
         return items;
+    }
+
+    private static boolean isListed(Cart cart, long item, Event event, boolean includesScanned) {
+        return includesScanned ? !event.isArchived() : isActive(cart, item, event);
     }
 
     static List<Long> listScannedEvents(EventTable events, Cart cart) {

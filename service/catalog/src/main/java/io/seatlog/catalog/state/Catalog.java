@@ -15,7 +15,6 @@ import io.seatlog.catalog.CatalogResult.Failure;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.CatalogView;
 import io.seatlog.catalog.ResultCodec;
-import io.seatlog.catalog.state.Event.Field;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
@@ -182,9 +181,9 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     public synchronized void rewindTime(long millis) {
         for (Event event : tables.events.listEvents()) {
             if (event.getPendingOpeningMs(event.getTimeMs()) == 0) {
-                event.setField(Field.OPENS_AT_MS, 0);
+                event.setState(event.getFinalState(), 0);
             }
-            event.setField(Field.TIME_MS, Math.max(1, event.getTimeMs() - millis));
+            event.setTimeMs(Math.max(1, event.getTimeMs() - millis));
         }
         var cart = new Cart();
         for (int slot = 1; slot <= tables.carts.store.getLastSlot(); slot++) {

@@ -6,7 +6,6 @@ import io.seatlog.catalog.CatalogView.EventSummary;
 import io.seatlog.catalog.CatalogView.SectionMap;
 import io.seatlog.catalog.CatalogView.SectionSummary;
 import io.seatlog.catalog.Item;
-import io.seatlog.catalog.state.Event.Field;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +42,7 @@ final class CatalogReader {
         return new EventSummary(
                 event.getId(),
                 event.getState(timeMs),
-                event.getField(Field.VERSION),
+                event.getVersion(),
                 event.getPendingOpeningMs(timeMs),
                 groupSlot == 0 ? 0 : Math.max(0, tables.groups.getId(groupSlot)),
                 groupSlot == 0 ? 0 : tables.groups.getTicketLimit(groupSlot),

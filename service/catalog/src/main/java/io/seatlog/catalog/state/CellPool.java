@@ -1,6 +1,5 @@
 package io.seatlog.catalog.state;
 
-import io.seatlog.command.CheckValues;
 import io.seatlog.command.CorruptedStateException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -116,14 +115,17 @@ final class CellPool {
         return page;
     }
 
-    /** Two independent chains halve the latency, and the fixed length avoids a loop. */
+    /** The multipliers are odd, and have mixed bits in each window of 32, so a flipped bit changes the upper half. Unlike a chain of hashes, the products overlap. */
     private int computeCheck(long[] page, int slot) {
         int offset = getOffset(slot);
-        long first = CheckValues.addWord(CheckValues.startCheck(slot), page[offset]);
-        long second = CheckValues.addWord(checkedWordCount > 6 ? page[offset + 6] : 0, 1);
-        first = CheckValues.addWord(CheckValues.addWord(first, page[offset + 1]), page[offset + 2]);
-        second = CheckValues.addWord(CheckValues.addWord(second, page[offset + 3]), page[offset + 4]);
-        return CheckValues.finishCheck(first + CheckValues.addWord(second, page[offset + 5]));
+        long sum = (page[offset] + slot + 1) * 0x9E3779B97F4A7C15L
+                + page[offset + 1] * 0xD6E8FEB86659FD93L
+                + page[offset + 2] * 0xBF58476D1CE4E5B9L
+                + page[offset + 3] * 0x94D049BB133111EBL
+                + page[offset + 4] * 0xC2B2AE3D27D4EB4FL
+                + page[offset + 5] * 0xFF51AFD7ED558CCDL
+                + (checkedWordCount > 6 ? page[offset + 6] * 0xC4CEB9FE1A85EC53L : 0);
+        return (int) (sum >>> Integer.SIZE);
     }
 
     int getLink(int slot, int link) {

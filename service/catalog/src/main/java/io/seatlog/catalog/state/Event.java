@@ -2,33 +2,39 @@ package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
+import io.seatlog.command.CorruptedStateException;
 import org.jspecify.annotations.Nullable;
 
-/** One event, or its tombstone once it is archived. Only commands with the event's key may use it, unless noted. */
+/**
+ * One event, or its tombstone once it is archived. Only commands with the event's key may use it, unless noted. The
+ * {@link EventTable} calls {@link #verifyFields} at each lookup.
+ */
 final class Event {
-    /** The numbers of an event, each with a parity bit. */
-    enum Field {
-        /** Constant, so readable without the key. */
-        ID,
-        /** Constant. The index in the {@link EventTable}, which differs between replicas. */
-        SLOT,
-        /** Constant. The slot in {@link LimitGroups}, or 0. */
-        GROUP_SLOT,
-        STATE,
-        /** Never decreases. Every hold whose deadline is not later has been reclaimed. */
-        TIME_MS,
-        OPENS_AT_MS,
-        MAX_CARTS,
-        /** The held, sold and refunded carts with an item in this event. */
-        CART_COUNT,
-        HELD_CART_COUNT,
-        VERSION
-    }
-
-    private static final int FIELD_COUNT = Field.values().length;
     private static final EventState[] STATES = EventState.values();
 
-    private final long[] fields = new long[FIELD_COUNT];
+    // These three are constant, and so readable without the key.
+    private final long id;
+    /** The index in the {@link EventTable}, which differs between replicas. */
+    private final int slot;
+    /** The slot in {@link LimitGroups}, or 0. */
+    private int groupSlot;
+
+    private int stateOrdinal;
+    private int maxCarts;
+
+    /** The held, sold and refunded carts with an item in this event. */
+    private int cartCount;
+
+    private int heldCartCount;
+
+    /** Never decreases. Every hold whose deadline is not later has been reclaimed. */
+    private long timeMs;
+
+    private long opensAtMs;
+    private long version;
+
+    /** The sum of the fields above. Each change adds its difference, and so keeps earlier damage detectable. */
+    private long checkSum;
 
     /** Null once the event is archived. */
     @Nullable
@@ -44,66 +50,108 @@ final class Event {
     long namingNumber;
 
     Event(long id, int slot) {
-        setField(Field.ID, id);
-        setField(Field.SLOT, slot);
+        this.id = id;
+        this.slot = slot;
+        checkSum = id + slot;
     }
 
-    /** Returns a sum of words from the objects that a command reads first, for a prefetch. */
-    long loadHeaders() {
-        return fields[0] + fields[FIELD_COUNT - 1] + holds.length + (seats == null ? 0 : seats.loadHeaders());
-    }
-
-    long getField(Field field) {
-        return Parity.getLong(fields, field.ordinal());
-    }
-
-    void setField(Field field, long value) {
-        Parity.setLong(fields, field.ordinal(), value);
-    }
-
-    void addToField(Field field, long difference) {
-        Parity.addLong(fields, field.ordinal(), difference);
+    void verifyFields() {
+        if (id + slot + groupSlot + stateOrdinal + maxCarts + cartCount + heldCartCount + timeMs + opensAtMs + version
+                != checkSum) {
+            throw new CorruptedStateException("the event in slot " + slot);
+        }
     }
 
     long getId() {
-        return getField(Field.ID);
+        return id;
     }
 
     int getSlot() {
-        return (int) getField(Field.SLOT);
+        return slot;
     }
 
     int getGroupSlot() {
-        return (int) getField(Field.GROUP_SLOT);
+        return groupSlot;
+    }
+
+    void setGroupSlot(int value) {
+        checkSum += value - (long) groupSlot;
+        groupSlot = value;
+    }
+
+    int getMaxCarts() {
+        return maxCarts;
+    }
+
+    void setMaxCarts(int value) {
+        checkSum += value - (long) maxCarts;
+        maxCarts = value;
+    }
+
+    int getCartCount() {
+        return cartCount;
+    }
+
+    int getHeldCartCount() {
+        return heldCartCount;
+    }
+
+    void addCartCounts(int difference, int heldDifference) {
+        checkSum += (long) difference + heldDifference;
+        cartCount += difference;
+        heldCartCount += heldDifference;
+        if ((cartCount | heldCartCount) < 0) {
+            throw new IllegalStateException(
+                    "event " + id + " has " + cartCount + " carts, of which " + heldCartCount + " are held");
+        }
     }
 
     long getTimeMs() {
-        return getField(Field.TIME_MS);
+        return timeMs;
+    }
+
+    void setTimeMs(long value) {
+        checkSum += value - timeMs;
+        timeMs = value;
+    }
+
+    long getVersion() {
+        return version;
+    }
+
+    void setVersion(long value) {
+        checkSum += value - version;
+        version = value;
     }
 
     boolean isArchived() {
-        return getField(Field.STATE) == EventState.ARCHIVED.ordinal();
+        return stateOrdinal == EventState.ARCHIVED.ordinal();
     }
 
     EventState getState(long nowMs) {
-        return getPendingOpeningMs(nowMs) > 0 ? EventState.CLOSED : STATES[(int) getField(Field.STATE)];
+        return opensAtMs > nowMs ? EventState.CLOSED : STATES[stateOrdinal];
+    }
+
+    /** Returns the state from the opening time on. */
+    EventState getFinalState() {
+        return STATES[stateOrdinal];
     }
 
     /** Returns the time after {@code nowMs} at which the event opens by itself, or 0. */
     long getPendingOpeningMs(long nowMs) {
-        long opensAtMs = getField(Field.OPENS_AT_MS);
         return opensAtMs > nowMs ? opensAtMs : 0;
     }
 
-    /** @param opensAtMs 0 unless {@code state} is OPEN */
-    void setState(EventState state, long opensAtMs) {
-        setField(Field.STATE, state.ordinal());
-        setField(Field.OPENS_AT_MS, opensAtMs);
+    /** @param openingMs 0 unless {@code state} is OPEN */
+    void setState(EventState state, long openingMs) {
+        checkSum += openingMs - opensAtMs + state.ordinal() - stateOrdinal;
+        stateOrdinal = state.ordinal();
+        opensAtMs = openingMs;
     }
 
     EventSeats getSeats() {
         if (seats == null) {
-            throw new IllegalStateException("event " + getId() + " has no seats; its state is " + getState(0));
+            throw new IllegalStateException("event " + id + " has no seats; its state is " + getState(0));
         }
         return seats;
     }
@@ -113,6 +161,6 @@ final class Event {
         int offset = PackedItem.getOffset(item);
         int section = layout.findSection(offset);
         int firstSeat = layout.isGeneral(section) ? Item.NO_SEAT : offset - layout.getStart(section);
-        return new Item(getId(), section, firstSeat, PackedItem.getCount(item));
+        return new Item(id, section, firstSeat, PackedItem.getCount(item));
     }
 }

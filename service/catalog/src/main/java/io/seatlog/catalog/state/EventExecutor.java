@@ -17,7 +17,6 @@ import io.seatlog.catalog.CatalogResult.RetirementResult;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
-import io.seatlog.catalog.state.Event.Field;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,7 @@ final class EventExecutor {
     }
 
     private static long computeReservation(Event event) {
-        return computeReservation(event.getSeats().layout.getCapacity(), event.getField(Field.MAX_CARTS));
+        return computeReservation(event.getSeats().layout.getCapacity(), event.getMaxCarts());
     }
 
     CatalogResult executeCommand(EventCommand command, long timestampMs) {
@@ -83,7 +82,7 @@ final class EventExecutor {
         occupancy.advanceTime(event, nowMs);
         CatalogStatus status = checkEvent(command, event, nowMs);
         if (status != CatalogStatus.OK) {
-            return new Failure(status, event.getId(), -1, event.getField(Field.VERSION), null, event.getState(nowMs));
+            return new Failure(status, event.getId(), -1, event.getVersion(), null, event.getState(nowMs));
         }
         switch (command) {
             case CreateEvent _, ReadEvent _ -> {
@@ -101,7 +100,7 @@ final class EventExecutor {
             case CancelEvent _ -> event.setState(EventState.CANCELLED, 0);
             case ArchiveEvent _ -> archiveEvent(event);
         }
-        event.addToField(Field.VERSION, 1);
+        event.setVersion(event.getVersion() + 1);
         tables.events.markStatus(event);
         return createResult(event, nowMs);
     }
@@ -119,14 +118,14 @@ final class EventExecutor {
         if (event.getState(nowMs) == EventState.CANCELLED && !(command instanceof ArchiveEvent)) {
             return CatalogStatus.EVENT_CANCELLED;
         }
-        return command.version() == 0 || command.version() == event.getField(Field.VERSION)
+        return command.version() == 0 || command.version() == event.getVersion()
                 ? CatalogStatus.OK
                 : CatalogStatus.VERSION_MISMATCH;
     }
 
     private static EventResult createResult(Event event, long nowMs) {
         return new EventResult(
-                nowMs, event.getState(nowMs), event.getField(Field.VERSION), event.getPendingOpeningMs(nowMs));
+                nowMs, event.getState(nowMs), event.getVersion(), event.getPendingOpeningMs(nowMs));
     }
 
     private CatalogResult createEvent(CreateEvent create, long nowMs) {
@@ -149,13 +148,13 @@ final class EventExecutor {
         Event event = tables.events.getOrCreateEvent(create.eventId());
         tables.events.setLayout(event, create.sections());
         event.setState(create.opensAtMs() != 0 ? EventState.OPEN : create.state(), create.opensAtMs());
-        event.setField(Field.MAX_CARTS, maxCarts);
-        event.setField(Field.VERSION, 1);
+        event.setMaxCarts((int) maxCarts);
+        event.setVersion(1);
         if (create.ticketLimit() != 0) {
             groupSlot = groups.getOrCreateSlot(create.limitGroup() != 0 ? create.limitGroup() : -create.eventId());
             groups.setTicketLimit(groupSlot, create.ticketLimit());
             groups.addUnarchivedEvents(groupSlot, 1);
-            event.setField(Field.GROUP_SLOT, groupSlot);
+            event.setGroupSlot(groupSlot);
         }
         occupancy.advanceTime(event, nowMs);
         tables.events.markStatus(event);

@@ -36,18 +36,20 @@ final class EventPrefetcher {
         count += table.hasSlot(eventSlot) ? 1 : 0;
     }
 
-    /** Also loads what the list has already. */
+    /** Loads the events, and adds their seats to the list, which the caller must load. */
     void prefetchEvents() {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += table.getEvent(eventSlots[index]).changeCount;
+            Event event = table.peekEvent(eventSlots[index]);
+            sum += event.getSlot() + event.getVersion() + event.holds.length;
         }
         for (int index = 0; index < count; index++) {
-            sum += table.getEvent(eventSlots[index]).loadHeaders();
+            EventSeats seats = table.peekEvent(eventSlots[index]).seats;
+            sum += seats == null ? 0 : seats.loadHeaders();
         }
         list.consumeSum(sum);
         for (int index = 0; index < count; index++) {
-            Event event = table.getEvent(eventSlots[index]);
+            Event event = table.peekEvent(eventSlots[index]);
             HoldQueue.prefetchTail(list, event.holds);
             EventSeats seats = event.seats;
             if (seats != null && sections[index] == NO_SECTION) {
@@ -56,7 +58,6 @@ final class EventPrefetcher {
                 seats.prefetchItem(list, sections[index], positions[index], areSales[index]);
             }
         }
-        list.loadWords();
         count = 0;
     }
 }

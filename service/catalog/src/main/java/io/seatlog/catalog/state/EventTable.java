@@ -5,7 +5,6 @@ import io.seatlog.catalog.CatalogKeys;
 import io.seatlog.catalog.CommandCodec;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Section;
-import io.seatlog.catalog.state.Event.Field;
 import io.seatlog.command.ByteReader;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.RecordTable;
@@ -65,7 +64,7 @@ final class EventTable implements RecordTable {
     }
 
     List<Event> listEvents() {
-        return Arrays.asList(events).subList(1, eventCount + 1);
+        return IntStream.rangeClosed(1, eventCount).mapToObj(this::getEvent).toList();
     }
 
     int getEventCount() {
@@ -92,6 +91,13 @@ final class EventTable implements RecordTable {
     }
 
     Event getEvent(int slot) {
+        Event event = events[slot];
+        event.verifyFields();
+        return event;
+    }
+
+    /** For a prefetch: verifies nothing. */
+    Event peekEvent(int slot) {
         return events[slot];
     }
 
@@ -110,8 +116,9 @@ final class EventTable implements RecordTable {
         return slot != 0 ? slot : getOrCreateEvent(eventId).getSlot();
     }
 
+    /** Verifies nothing, since another thread of a restore may be changing the event. */
     synchronized Event getOrCreateEvent(long eventId) {
-        Event event = findEvent(eventId);
+        Event event = events[slots.findSlot(eventId)];
         if (event == null) {
             event = new Event(eventId, ++eventCount);
             if (eventCount == events.length) {
@@ -165,6 +172,7 @@ final class EventTable implements RecordTable {
     @Override
     public void writePartition(int partition, BlockSink sink) {
         for (Event event : partitions.get(partition)) {
+            event.verifyFields();
             writeStatus(event, sink);
             writeDefinition(event, sink);
         }
@@ -193,9 +201,10 @@ final class EventTable implements RecordTable {
 
     private void writeStatus(Event event, BlockSink sink) {
         ByteWriter output = startRecord(STATUS, event, sink);
-        for (Field field : List.of(Field.STATE, Field.VERSION, Field.TIME_MS, Field.OPENS_AT_MS)) {
-            output.writeVarint(event.getField(field));
-        }
+        output.writeVarint(event.getFinalState().ordinal());
+        output.writeVarint(event.getVersion());
+        output.writeVarint(event.getTimeMs());
+        output.writeVarint(event.getPendingOpeningMs(0));
     }
 
     private void writeDefinition(Event event, BlockSink sink) {
@@ -211,7 +220,7 @@ final class EventTable implements RecordTable {
         }
         CommandCodec.writePayload(payload, new CreateEvent(event.getId(), seats.layout.listDefinitions()));
         ByteWriter output = startRecord(LAYOUT, event, sink);
-        output.writeVarint(event.getField(Field.MAX_CARTS));
+        output.writeVarint(event.getMaxCarts());
         output.writeVarint(payload.getLength());
         output.writeBytes(payload.getArray(), 0, payload.getLength());
         for (int pool = 1; pool <= seats.getChannels().size(); pool++) {
@@ -272,16 +281,17 @@ final class EventTable implements RecordTable {
             Event event = getOrCreateEvent(block.readVarint());
             switch (type) {
                 case STATUS -> {
-                    for (Field field : List.of(Field.STATE, Field.VERSION, Field.TIME_MS, Field.OPENS_AT_MS)) {
-                        event.setField(field, block.readVarint());
-                    }
+                    EventState state = EventState.values()[(int) block.readVarint()];
+                    event.setVersion(block.readVarint());
+                    event.setTimeMs(block.readVarint());
+                    event.setState(state, block.readVarint());
                 }
                 case GROUP -> {
-                    event.setField(Field.GROUP_SLOT, groups.getOrCreateSlot(block.readSignedVarint()));
+                    event.setGroupSlot(groups.getOrCreateSlot(block.readSignedVarint()));
                     groups.setTicketLimit(event.getGroupSlot(), (int) block.readVarint());
                 }
                 case LAYOUT -> {
-                    event.setField(Field.MAX_CARTS, block.readVarint());
+                    event.setMaxCarts((int) block.readVarint());
                     var create =
                             (CreateEvent) CommandCodec.readPayload(ByteReader.wrap(block.readBytes(block.readCount())));
                     setLayout(event, create.sections());
@@ -323,7 +333,7 @@ final class EventTable implements RecordTable {
     /** Completes each event, with all its seats free. */
     void finishRestore() {
         for (Event event : listEvents()) {
-            if (event.getField(Field.VERSION) == 0) {
+            if (event.getVersion() == 0) {
                 throw new IllegalArgumentException("event " + event.getId() + " has no status record");
             }
             if (event.getState(0) == EventState.ARCHIVED) {

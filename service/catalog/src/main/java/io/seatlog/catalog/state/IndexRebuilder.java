@@ -67,6 +67,7 @@ final class IndexRebuilder {
                 prefetcher.addOffset(PackedItem.getEventSlot(item), PackedItem.getOffset(item), true);
             }
             prefetcher.prefetchEvents();
+            prefetchList.loadWords();
             for (int index = 0; index < count; index++) {
                 cells.loadCart(slots[index], cart);
                 for (int itemIndex = 0; itemIndex < cart.itemCount; itemIndex++) {

@@ -50,8 +50,8 @@ final class LimitCounts implements RecordTable {
     }
 
     /** @param ownerHash see {@link CatalogKeys#hashId} */
-    void prefetchHeader(PrefetchList list, int ownerHash) {
-        list.addWord(segments[ownerHash & (segments.length - 1)], 0);
+    long loadHeader(int ownerHash) {
+        return segments[ownerHash & (segments.length - 1)].length;
     }
 
     /** Needs the header. A probe often continues in the next line. */

@@ -1,13 +1,15 @@
 package io.seatlog.catalog.state;
 
 import io.seatlog.catalog.CartState;
-import io.seatlog.catalog.state.Event.Field;
 import java.util.HashSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** Keeps what events derive from their carts: the taken seats, the cart counts and the deadlines. */
 final class Occupancy {
+    /** A queue is compacted at this size. Each entry then costs a cache miss, and a current one costs it repeatedly. */
+    private static final int ENTRIES_PER_HOLD = 4;
+
     private static final int MIN_QUEUE_SLACK = 16;
 
     private final CatalogTables tables;
@@ -29,7 +31,7 @@ final class Occupancy {
         if (nowMs <= event.getTimeMs() || event.isArchived()) {
             return;
         }
-        event.setField(Field.TIME_MS, nowMs);
+        event.setTimeMs(nowMs);
         tables.events.markStatus(event);
         if (HoldQueue.getDeadline(event.holds, 0) <= nowMs) {
             reclaimExpiredHolds(event, nowMs);
@@ -82,15 +84,15 @@ final class Occupancy {
 
     /** Counts a cart that has entered the event. A held cart needs its slot. */
     void addCart(Event event, Cart cart) {
-        event.addToField(Field.CART_COUNT, 1);
+        event.addCartCounts(1, 0);
         if (cart.state == CartState.HELD) {
-            event.addToField(Field.HELD_CART_COUNT, 1);
+            event.addCartCounts(0, 1);
             addDeadline(event, cart);
         }
     }
 
     void addDeadline(Event event, Cart cart) {
-        if (HoldQueue.getSize(event.holds) > 2 * event.getField(Field.HELD_CART_COUNT) + MIN_QUEUE_SLACK) {
+        if (HoldQueue.getSize(event.holds) > ENTRIES_PER_HOLD * event.getHeldCartCount() + MIN_QUEUE_SLACK) {
             removeStaleDeadlines(event);
         }
         tables.events.setHolds(event, HoldQueue.ensureCapacity(event.holds));
@@ -100,7 +102,7 @@ final class Occupancy {
     private void removeStaleDeadlines(Event event) {
         retainDeadlines(event, _ -> true);
         // A cart that was exchanged out of the event and back has several equal entries.
-        if (HoldQueue.getSize(event.holds) > event.getField(Field.HELD_CART_COUNT) + MIN_QUEUE_SLACK / 2) {
+        if (HoldQueue.getSize(event.holds) > event.getHeldCartCount() + MIN_QUEUE_SLACK / 2) {
             retainDeadlines(event, new HashSet<Integer>()::add);
         }
     }
@@ -128,15 +130,15 @@ final class Occupancy {
     }
 
     void removeCart(Event event, boolean isHeld) {
-        event.addToField(Field.CART_COUNT, -1);
+        event.addCartCounts(-1, 0);
         if (isHeld) {
             endHold(event);
         }
     }
 
     void endHold(Event event) {
-        event.addToField(Field.HELD_CART_COUNT, -1);
-        if (event.getField(Field.HELD_CART_COUNT) > 0) {
+        event.addCartCounts(0, -1);
+        if (event.getHeldCartCount() > 0) {
             return;
         }
         if (event.holds.length == HoldQueue.MIN_LENGTH) {

@@ -117,7 +117,6 @@ final class Prefetcher {
     /** Prefetches for the commands since the last call. */
     void prefetchCommands() {
         prefetchRoots();
-        prefetchEntries();
         prefetchCells();
         prefetchEvents();
         prefetchLimits();
@@ -126,9 +125,15 @@ final class Prefetcher {
     }
 
     private void prefetchRoots() {
+        long sum = 0;
         for (int index = 0; index < cartCount; index++) {
-            store.cartsById.prefetchHeader(list, cartHashes[index]);
-            tables.counts.prefetchHeader(list, ownerHashes[index]);
+            sum += store.cartsById.loadHeader(cartHashes[index]) + tables.counts.loadHeader(ownerHashes[index]);
+        }
+        list.consumeSum(sum);
+        int newCartCount = 0;
+        for (int index = 0; index < cartCount; index++) {
+            store.cartsById.prefetchEntries(list, cartHashes[index]);
+            newCartCount += cartFlags[index] & CREATES;
             if ((cartFlags[index] & USES_HELD_INDEX) != 0) {
                 store.heldByOwner.prefetchBucket(list, ownerHashes[index]);
             }
@@ -138,15 +143,6 @@ final class Prefetcher {
         }
         for (int index = 0; index < itemCount; index++) {
             tables.events.prefetchSlot(list, eventIds[index]);
-        }
-        list.loadWords();
-    }
-
-    private void prefetchEntries() {
-        int newCartCount = 0;
-        for (int index = 0; index < cartCount; index++) {
-            store.cartsById.prefetchEntries(list, cartHashes[index]);
-            newCartCount += cartFlags[index] & CREATES;
         }
         store.cells.prefetchFreeCells(list, store.freeSlots, newCartCount);
         list.loadWords();
@@ -158,8 +154,9 @@ final class Prefetcher {
             int slot = (flags & CREATES) != 0 ? 0 : CartIndex.getSlot(store.cartsById.findMatch(cartHashes[index], 0));
             cartSlots[index] = slot;
             store.cells.prefetchCell(list, slot);
-            if ((flags & USES_HELD_INDEX) != 0) {
-                store.cells.prefetchCell(list, store.heldByOwner.getRoot(ownerHashes[index]));
+            int heldRoot = (flags & USES_HELD_INDEX) == 0 ? 0 : store.heldByOwner.getRoot(ownerHashes[index]);
+            if (heldRoot != slot) {
+                store.cells.prefetchCell(list, heldRoot);
             }
             if ((flags & USES_SOLD_INDEX) != 0) {
                 store.cells.prefetchCell(list, store.soldByOwner.getRoot(ownerHashes[index]));
@@ -190,7 +187,7 @@ final class Prefetcher {
         for (int index = 0; index < itemCount; index++) {
             int groupSlot = eventSlots[index] == 0
                     ? 0
-                    : tables.events.getEvent(eventSlots[index]).getGroupSlot();
+                    : tables.events.peekEvent(eventSlots[index]).getGroupSlot();
             if (groupSlot != 0) {
                 tables.groups.prefetchGroup(list, groupSlot);
                 tables.counts.prefetchEntry(list, ownerHashes[cartIndexes[index]], groupSlot);
