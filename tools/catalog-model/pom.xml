@@ -15,5 +15,9 @@
       <groupId>io.seatlog</groupId>
       <artifactId>seatlog-catalog</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.agrona</groupId>
+      <artifactId>agrona</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -2,6 +2,7 @@ package io.seatlog.model;
 
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.CreateEvent;
+import io.seatlog.catalog.CatalogCommand.Extend;
 import io.seatlog.catalog.CatalogCommand.Hold;
 import io.seatlog.catalog.CatalogCommand.ReadEvent;
 import io.seatlog.catalog.CatalogOperation;
@@ -31,8 +32,10 @@ public record CatalogBug(Kind kind, CatalogOperation operation) {
         FALSE_FAILURE,
         /** The command reads event 1, whatever its keys are. */
         ACCESS_WITHOUT_KEY,
-        /** A hold takes only its first item. The model shares this bug and the next two. */
+        /** A hold takes only its first item. The model shares this bug and the next three. */
         PARTIAL_CART,
+        /** A hold or an extension gets a tenth of its TTL. */
+        SHORTENED_HOLD,
         /** An event gets twice its ticket limit. */
         RAISED_LIMIT,
         /** General admission gets twice its capacity. */
@@ -49,6 +52,15 @@ public record CatalogBug(Kind kind, CatalogOperation operation) {
                     hold.channel(),
                     hold.notAfterMs(),
                     List.of(hold.items().getFirst()));
+        }
+        if (kind == Kind.SHORTENED_HOLD && command.getOperation() == operation) {
+            return switch (command) {
+                case Hold hold ->
+                    new Hold(hold.cartId(), hold.owner(), Math.ceilDiv(hold.ttlMs(), 10), hold.channel(), hold.notAfterMs(), hold.items());
+                case Extend extend ->
+                    new Extend(extend.cartId(), extend.owner(), extend.events(), extend.version(), Math.ceilDiv(extend.ttlMs(), 10));
+                default -> command;
+            };
         }
         if ((kind == Kind.RAISED_LIMIT || kind == Kind.RAISED_CAPACITY) && command instanceof CreateEvent create) {
             List<Section> sections = create.sections().stream()

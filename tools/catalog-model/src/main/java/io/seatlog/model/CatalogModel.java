@@ -26,22 +26,23 @@ import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.catalog.SoldCart;
 import io.seatlog.model.ModelCart.Line;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.Queue;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** Computes the result that each catalog command must have, with one object per event and cart. Not thread-safe. */
 public final class CatalogModel {
     private final ModelEvents events;
     private final ModelLimits limits = new ModelLimits();
     private final ModelAllocator allocator;
-    private final Map<Long, List<ModelCart>> cartsById = new HashMap<>();
-    private final PriorityQueue<ModelCart> releasedCarts =
-            new PriorityQueue<>(Comparator.comparingLong(cart -> cart.keepUntilMs));
-    private long cartCount;
+
+    /** The latest cart of each ID. */
+    private final Long2ObjectHashMap<ModelCart> cartsById = new Long2ObjectHashMap<>();
+
+    /** In the order of their release. */
+    private final Queue<ModelCart> releasedCarts = new ArrayDeque<>();
 
     // Of the current command.
     private final List<ModelEvent> namedEvents = new ArrayList<>();
@@ -80,11 +81,11 @@ public final class CatalogModel {
     /** Adds one of those carts before the first command on it or its owner, unless the model has it. */
     public void adoptSoldCart(SoldCart soldCart) {
         if (!cartsById.containsKey(soldCart.cartId())) {
-            var cart = new ModelCart(soldCart.cartId(), cartCount++, soldCart.owner(), 0, 0);
+            var cart = new ModelCart(soldCart.cartId(), soldCart.owner(), 0, 0);
             cart.state = CartState.SOLD;
-            soldCart.items().forEach(item -> cart.lines.add(new Line(events.getEvent(item.event()), item, "")));
+            cart.lines = soldCart.items().stream().map(item -> new Line(events.getEvent(item.event()), item, "")).toList();
             cart.lines.forEach(line -> limits.addBought(cart.owner, line, 1));
-            cartsById.put(cart.id, new ArrayList<>(List.of(cart)));
+            addCart(cart);
         }
     }
 
@@ -101,8 +102,14 @@ public final class CatalogModel {
     public void dropReleasedCarts(long timeMs) {
         while (!releasedCarts.isEmpty() && releasedCarts.element().keepUntilMs <= timeMs) {
             ModelCart cart = releasedCarts.remove();
-            cartsById.computeIfPresent(cart.id, (_, carts) -> carts.remove(cart) && carts.isEmpty() ? null : carts);
+            if (cart.earlierCart == null) {
+                cartsById.remove(cart.id, cart);
+            }
         }
+    }
+
+    private void addCart(ModelCart cart) {
+        cart.earlierCart = cartsById.put(cart.id, cart);
     }
 
     private void nameEvents(List<Long> eventIds, long timestampMs) {
@@ -119,9 +126,13 @@ public final class CatalogModel {
     }
 
     private List<ModelCart> findCarts(long cartId) {
+        ModelCart latestCart = cartsById.get(cartId);
+        if (latestCart == null) {
+            return List.of();
+        }
         List<ModelCart> sharingCarts = new ArrayList<>(1);
         List<ModelCart> recentCarts = new ArrayList<>(0);
-        for (ModelCart cart : cartsById.getOrDefault(cartId, List.of())) {
+        for (ModelCart cart = latestCart; cart != null; cart = cart.earlierCart) {
             boolean isRecent = nowMs < cart.getVisibleUntilMs();
             if ((isRecent || cart.wasSold()) && sharesEvent(cart)) {
                 sharingCarts.add(cart);
@@ -142,12 +153,15 @@ public final class CatalogModel {
     }
 
     private CartResult executeCartCommand(CartCommand command, long timestampMs, long startMs) {
-        List<Long> eventIds = new ArrayList<>(command.events());
+        List<Long> eventIds = command.events();
         if (command instanceof Exchange exchange) {
+            eventIds = new ArrayList<>(eventIds);
             eventIds.addAll(Item.listEvents(exchange.items()));
         }
         nameEvents(eventIds, Math.max(timestampMs, limits.getOwnerTimeMs(command.owner())));
-        eventIds.forEach(events::getEvent);
+        if (namedEvents.size() < eventIds.size()) {
+            eventIds.forEach(events::getEvent);
+        }
         if (command instanceof Hold hold) {
             return holdCart(hold, startMs);
         }
@@ -174,21 +188,21 @@ public final class CatalogModel {
             throw new Rejection(CatalogStatus.NOT_AFTER_TOO_FAR);
         }
         long keepUntilMs = hold.notAfterMs() == 0 ? nowMs + 60_000 : hold.notAfterMs() + 1;
-        var cart = new ModelCart(hold.cartId(), cartCount++, hold.owner(), nowMs, keepUntilMs);
+        var cart = new ModelCart(hold.cartId(), hold.owner(), nowMs, keepUntilMs);
         cart.lines = allocator.replaceLines(cart, hold.items(), hold.channel(), nowMs, false);
         cart.deadlineMs = Math.max(nowMs, startMs) + hold.ttlMs();
-        cartsById.computeIfAbsent(cart.id, _ -> new ArrayList<>(1)).add(cart);
+        addCart(cart);
         startHold(cart);
         return new CartResult(nowMs, cart.state, 1, cart.deadlineMs, cart.listActiveItems(), List.of(), List.of());
     }
 
     private void startHold(ModelCart cart) {
-        cart.listEvents().forEach(event -> event.holds.add(cart));
+        cart.listFirstLines().forEach(line -> line.event.holds.addHold(cart, line));
         limits.addHold(cart);
     }
 
     private void endHold(ModelCart cart) {
-        cart.listEvents().forEach(event -> event.holds.remove(cart));
+        cart.lines.forEach(line -> line.event.holds.removeHold(line));
         limits.removeHold(cart);
     }
 
@@ -236,9 +250,9 @@ public final class CatalogModel {
                             .equals(soldCart.items());
             throw new Rejection(isSame ? CatalogStatus.ALREADY_PURCHASED : CatalogStatus.CART_EXISTS);
         }
-        var cart = new ModelCart(soldCart.cartId(), cartCount++, soldCart.owner(), nowMs, nowMs);
+        var cart = new ModelCart(soldCart.cartId(), soldCart.owner(), nowMs, nowMs);
         cart.lines = allocator.replaceLines(cart, soldCart.items(), "", nowMs, true);
-        cartsById.computeIfAbsent(cart.id, _ -> new ArrayList<>(1)).add(cart);
+        addCart(cart);
         sellCart(cart);
     }
 

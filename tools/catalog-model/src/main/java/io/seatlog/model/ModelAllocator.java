@@ -5,7 +5,6 @@ import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
 import io.seatlog.model.ModelCart.Line;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +26,7 @@ final class ModelAllocator {
         List<Line> oldLines = cart.lines.isEmpty()
                 ? List.of()
                 : cart.lines.stream().filter(Line::isActive).toList();
-        Map<Long, Integer> demands = new LinkedHashMap<>();
+        Map<Long, Integer> demands = new LinkedHashMap<>(2);
         for (Line line : oldLines) {
             if (line.isCharged && line.event.group != 0) {
                 demands.merge(line.event.group, -line.item.count(), Integer::sum);
@@ -39,7 +38,7 @@ final class ModelAllocator {
                 demands.merge(event.group, items.get(index).count(), Integer::sum);
             }
         }
-        Map<Long, Integer> allowedCounts = checkLimits(cart.owner, items, demands, nowMs);
+        Map<Long, Integer> allowedCounts = demands.isEmpty() ? Map.of() : checkLimits(cart.owner, items, demands, nowMs);
         oldLines.forEach(line -> line.setFree(true));
         try {
             List<Line> lines = takeSeats(items, channel);
@@ -61,7 +60,7 @@ final class ModelAllocator {
         if (status != CatalogStatus.OK) {
             throw new Rejection(status, item, index);
         }
-        if (!cart.isInEvent(event) && event.soldCartCount + event.holds.size() >= event.maxCarts) {
+        if (!cart.isInEvent(event) && event.soldCartCount + event.holds.getCount() >= event.maxCarts) {
             throw new Rejection(CatalogStatus.TOO_MANY_CARTS, item, index);
         }
         return event;
@@ -69,7 +68,7 @@ final class ModelAllocator {
 
     /** Returns how many seats the owner may have before the command, per group of the new items. */
     private Map<Long, Integer> checkLimits(long owner, List<Item> items, Map<Long, Integer> demands, long nowMs) {
-        Map<Long, Integer> allowedCounts = new LinkedHashMap<>();
+        Map<Long, Integer> allowedCounts = new LinkedHashMap<>(2);
         demands.forEach((group, demand) -> {
             for (int index = 0; index < items.size(); index++) {
                 ModelEvent event = events.getEvent(items.get(index).event());
@@ -106,6 +105,6 @@ final class ModelAllocator {
                 lines[index].setFree(false);
             }
         }
-        return new ArrayList<>(Arrays.asList(lines));
+        return List.of(lines);
     }
 }

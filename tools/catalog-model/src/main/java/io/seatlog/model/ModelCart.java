@@ -4,6 +4,7 @@ import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.Item;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A cart of the model. */
 final class ModelCart {
@@ -13,6 +14,12 @@ final class ModelCart {
         final String channel;
         boolean isCharged = true;
         boolean isScanned;
+
+        // For ModelHolds.
+        @Nullable ModelCart heldCart;
+        @Nullable Line previous;
+        @Nullable Line next;
+        long deadlineMs;
 
         Line(ModelEvent event, Item item, String channel) {
             this.event = event;
@@ -30,18 +37,19 @@ final class ModelCart {
     }
 
     final long id;
-    final long sequence;
     final long createdAtMs;
     final long keepUntilMs;
-    List<Line> lines = new ArrayList<>(1);
+    List<Line> lines = List.of();
     long owner;
     long version = 1;
     CartState state = CartState.HELD;
     long deadlineMs;
 
-    ModelCart(long id, long sequence, long owner, long createdAtMs, long keepUntilMs) {
+    /** An earlier cart with the same ID. */
+    @Nullable ModelCart earlierCart;
+
+    ModelCart(long id, long owner, long createdAtMs, long keepUntilMs) {
         this.id = id;
-        this.sequence = sequence;
         this.owner = owner;
         this.createdAtMs = createdAtMs;
         this.keepUntilMs = keepUntilMs;
@@ -52,12 +60,23 @@ final class ModelCart {
     }
 
     boolean isInEvent(ModelEvent event) {
-        for (Line line : lines) {
-            if (line.event == event) {
-                return true;
+        return findFirstLine(event) != null;
+    }
+
+    /** Returns the first line of each event. */
+    List<Line> listFirstLines() {
+        return lines.size() == 1
+                ? lines
+                : lines.stream().filter(line -> line == findFirstLine(line.event)).toList();
+    }
+
+    private @Nullable Line findFirstLine(ModelEvent event) {
+        for (int index = 0; index < lines.size(); index++) {
+            if (lines.get(index).event == event) {
+                return lines.get(index);
             }
         }
-        return false;
+        return null;
     }
 
     List<ModelEvent> listEvents() {
@@ -67,6 +86,9 @@ final class ModelCart {
     }
 
     List<Item> listActiveItems() {
+        if (lines.size() == 1) {
+            return lines.getFirst().isActive() ? List.of(lines.getFirst().item) : List.of();
+        }
         List<Item> items = new ArrayList<>(lines.size());
         for (Line line : lines) {
             if (line.isActive()) {

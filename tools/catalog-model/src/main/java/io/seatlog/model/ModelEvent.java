@@ -4,11 +4,9 @@ import io.seatlog.catalog.CatalogCommand.CreateEvent;
 import io.seatlog.catalog.CatalogStatus;
 import io.seatlog.catalog.EventState;
 import io.seatlog.catalog.Item;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /** An event of the model. */
 final class ModelEvent {
@@ -22,9 +20,8 @@ final class ModelEvent {
     final List<ModelSection> sections;
     final Set<String> channels = new HashSet<>();
 
-    /** The carts that hold seats here. Remove a cart before changing its deadline. */
-    final TreeSet<ModelCart> holds = new TreeSet<>(
-            Comparator.<ModelCart>comparingLong(cart -> cart.deadlineMs).thenComparingLong(cart -> cart.sequence));
+    /** Remove a cart before changing its deadline or its lines. */
+    final ModelHolds holds = new ModelHolds();
 
     EventState state;
     long opensAtMs;
@@ -57,8 +54,8 @@ final class ModelEvent {
             return;
         }
         timeMs = Math.max(timeMs, nowMs);
-        while (!holds.isEmpty() && holds.first().deadlineMs <= timeMs) {
-            for (ModelCart.Line line : holds.removeFirst().lines) {
+        for (ModelCart cart = holds.pollExpiredCart(timeMs); cart != null; cart = holds.pollExpiredCart(timeMs)) {
+            for (ModelCart.Line line : cart.lines) {
                 if (line.event == this) {
                     line.setFree(true);
                 }

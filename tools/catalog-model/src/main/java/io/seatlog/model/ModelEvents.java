@@ -20,10 +20,11 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** The events and limit groups of the model, and the commands on them. */
 final class ModelEvents {
-    final Map<Long, ModelEvent> eventsById = new HashMap<>();
+    final Long2ObjectHashMap<ModelEvent> eventsById = new Long2ObjectHashMap<>();
     private final Map<Long, Integer> limitsByGroup = new HashMap<>();
     private final Set<Long> retiredGroups = new HashSet<>();
     private long unreservedSeats;

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** The seats that count against each owner's limits. */
 final class ModelLimits {
@@ -14,26 +16,29 @@ final class ModelLimits {
     private final Map<Key, Integer> boughtCounts = new HashMap<>();
 
     /** The held carts with a limited event that were not credited. */
-    private final Map<Long, List<ModelCart>> heldCarts = new HashMap<>();
+    private final Long2ObjectHashMap<List<ModelCart>> heldCarts = new Long2ObjectHashMap<>();
 
     /** The latest deadline that was credited to each owner. */
-    private final Map<Long, Long> ownerTimes = new HashMap<>();
+    private final Long2LongHashMap ownerTimes = new Long2LongHashMap(0);
 
     long getOwnerTimeMs(long owner) {
-        return ownerTimes.getOrDefault(owner, 0L);
+        return ownerTimes.get(owner);
     }
 
     void addHold(ModelCart cart) {
         for (Line line : cart.lines) {
             if (line.event.group != 0) {
-                heldCarts.computeIfAbsent(cart.owner, _ -> new ArrayList<>(1)).add(cart);
+                heldCarts.computeIfAbsent(cart.owner, (long _) -> new ArrayList<>(1)).add(cart);
                 return;
             }
         }
     }
 
     void removeHold(ModelCart cart) {
-        heldCarts.computeIfPresent(cart.owner, (_, carts) -> carts.remove(cart) && carts.isEmpty() ? null : carts);
+        List<ModelCart> carts = heldCarts.get(cart.owner);
+        if (carts != null && carts.remove(cart) && carts.isEmpty()) {
+            heldCarts.remove(cart.owner);
+        }
     }
 
     void addBought(long owner, Line line, int sign) {
@@ -62,14 +67,14 @@ final class ModelLimits {
 
     /** Credits the earliest holds until the owner has at most {@code maxCount} seats in the group. */
     void creditHolds(long owner, long group, int maxCount) {
-        while (countSeats(owner, group, 0) > maxCount) {
+        while (heldCarts.containsKey(owner) && countSeats(owner, group, 0) > maxCount) {
             ModelCart earliest = heldCarts.getOrDefault(owner, List.of()).stream()
                     .filter(cart -> countInGroup(cart, group) > 0)
                     .min(Comparator.<ModelCart>comparingLong(cart -> cart.deadlineMs)
                             .thenComparingLong(cart -> cart.id)
                             .thenComparingLong(cart -> cart.createdAtMs))
                     .orElseThrow();
-            ownerTimes.merge(owner, earliest.deadlineMs, Math::max);
+            ownerTimes.put(owner, Math.max(ownerTimes.get(owner), earliest.deadlineMs));
             removeHold(earliest);
         }
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 final class ModelSection {
     final Section layout;
     private final BitSet rowEnds = new BitSet();
+    private final BitSet freeGeneralSaleSeats = new BitSet();
     private final Map<String, BitSet> freeSeats = new HashMap<>();
     private final Map<String, Integer> freeQuantities = new HashMap<>();
     private final Map<Integer, String> channelsBySeat = new HashMap<>();
@@ -35,7 +36,7 @@ final class ModelSection {
     }
 
     private BitSet getFreeSeats(String channel) {
-        return freeSeats.computeIfAbsent(channel, _ -> new BitSet());
+        return channel.isEmpty() ? freeGeneralSaleSeats : freeSeats.computeIfAbsent(channel, _ -> new BitSet());
     }
 
     String getChannel(int seat) {
@@ -43,7 +44,7 @@ final class ModelSection {
     }
 
     int countFreeSeats() {
-        return freeSeats.values().stream().mapToInt(BitSet::cardinality).sum()
+        return freeGeneralSaleSeats.cardinality() + freeSeats.values().stream().mapToInt(BitSet::cardinality).sum()
                 + freeQuantities.values().stream().mapToInt(count -> count).sum();
     }
 

@@ -59,6 +59,15 @@ class CatalogSimulationTest {
                 .isEqualTo(Property.CATALOG_INVARIANT);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"HOLD", "EXTEND"})
+    void aShortenedHoldIsFound(CatalogOperation operation) {
+        assertThat(findViolation(new CatalogBug(Kind.SHORTENED_HOLD, operation)))
+                .get()
+                .extracting(Violation::getProperty)
+                .isEqualTo(Property.HOLD_DURATION);
+    }
+
     private static Scenario drawScenario(long seed) {
         return Scenario.drawScenario(new SeededRandom(seed), Scenario.drawRelaying(seed));
     }

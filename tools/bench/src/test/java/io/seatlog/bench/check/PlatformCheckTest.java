@@ -97,6 +97,13 @@ class PlatformCheckTest {
                 .containsKey(ViolationKind.WRONG_RESULT);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"HOLD", "EXTEND"})
+    void aShortenedHoldIsAViolation(CatalogOperation operation) {
+        assertThat(runWorkload(2, 500, new CatalogBug(Kind.SHORTENED_HOLD, operation)).violationCounts())
+                .containsKey(ViolationKind.WRONG_RESULT);
+    }
+
     private CheckReport runWorkload(int eventCount, int rate, CatalogBug bug) {
         var platform = new PlatformCatalog(eventCount, 1);
         Catalog catalog = loadCatalog(platform);
