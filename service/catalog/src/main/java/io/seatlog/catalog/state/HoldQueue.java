@@ -37,35 +37,51 @@ final class HoldQueue {
     static void addEntry(long[] queue, long deadlineMs, int cartSlot) {
         int index = getSize(queue);
         Parity.setLong(queue, 0, index + 1);
-        insertEntry(queue, index, deadlineMs, cartSlot);
+        siftUp(queue, index, deadlineMs, cartSlot);
     }
 
-    /** Adds an entry to the heap of the first {@code size} entries, and changes neither later ones nor the stored size. */
-    static void insertEntry(long[] queue, int size, long deadlineMs, int cartSlot) {
-        int index = size;
-        for (; index > 0 && Parity.getLong(queue, 1 + 2 * ((index - 1) / 2)) > deadlineMs; index = (index - 1) / 2) {
-            moveEntry(queue, (index - 1) / 2, index);
+    static void clearEntries(long[] queue) {
+        Parity.setLong(queue, 0, 0);
+    }
+
+    /** Gives an entry slot 0, which is no cart's. */
+    static void markEntry(long[] queue, int index) {
+        Parity.setLong(queue, 2 + 2 * index, 0);
+    }
+
+    /** Removes the marked entries of a range. One that moves out of the range meanwhile stays, and is stale. */
+    static void removeMarkedEntries(long[] queue, int start, int end) {
+        for (int index = end - 1; index >= start; index--) {
+            while (index < getSize(queue) && getCartSlot(queue, index) == 0) {
+                removeEntry(queue, index);
+            }
         }
-        setEntry(queue, index, deadlineMs, cartSlot);
     }
 
-    static void truncateEntries(long[] queue, int size) {
-        Parity.setLong(queue, 0, size);
-    }
-
-    static void removeFirst(long[] queue) {
+    static void removeEntry(long[] queue, int removedIndex) {
         int size = getSize(queue) - 1;
         long deadlineMs = getDeadline(queue, size);
         int cartSlot = getCartSlot(queue, size);
-        truncateEntries(queue, size);
-        int index = 0;
-        while (true) {
+        Parity.setLong(queue, 0, size);
+        if (removedIndex == size) {
+            return;
+        }
+        int index = removedIndex;
+        while (2 * index + 1 < size) {
             int child = 2 * index + (getDeadline(queue, 2 * index + 2) < getDeadline(queue, 2 * index + 1) ? 2 : 1);
             if (getDeadline(queue, child) >= deadlineMs) {
                 break;
             }
             moveEntry(queue, child, index);
             index = child;
+        }
+        siftUp(queue, index, deadlineMs, cartSlot);
+    }
+
+    private static void siftUp(long[] queue, int gapIndex, long deadlineMs, int cartSlot) {
+        int index = gapIndex;
+        for (; index > 0 && Parity.getLong(queue, 1 + 2 * ((index - 1) / 2)) > deadlineMs; index = (index - 1) / 2) {
+            moveEntry(queue, (index - 1) / 2, index);
         }
         setEntry(queue, index, deadlineMs, cartSlot);
     }

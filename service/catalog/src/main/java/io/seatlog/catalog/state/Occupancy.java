@@ -1,13 +1,16 @@
 package io.seatlog.catalog.state;
 
+import static io.seatlog.catalog.state.PrefetchList.WINDOW_SIZE;
+
 import io.seatlog.catalog.CartState;
+import io.seatlog.catalog.CatalogKeys;
 import java.util.HashSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** Keeps what events derive from their carts: the taken seats, the cart counts and the deadlines. */
 final class Occupancy {
-    /** A queue is compacted at this size. Each entry then costs a cache miss, and a current one costs it repeatedly. */
+    /** From this size, stale entries are removed. Each entry that is examined costs a cache miss. */
     private static final int ENTRIES_PER_HOLD = 4;
 
     private static final int MIN_QUEUE_SLACK = 16;
@@ -17,6 +20,7 @@ final class Occupancy {
     private final Consumer<Cart> onExpired;
     private final Cart otherCart = new Cart();
     private final PrefetchList prefetchList = new PrefetchList();
+    private long sweepCount;
 
     Occupancy(CatalogTables tables, Consumer<Cart> onExpired) {
         this.tables = tables;
@@ -41,7 +45,7 @@ final class Occupancy {
     private void reclaimExpiredHolds(Event event, long nowMs) {
         for (long deadlineMs; (deadlineMs = HoldQueue.getDeadline(event.holds, 0)) <= nowMs; ) {
             boolean isCurrent = loadHold(event, deadlineMs, HoldQueue.getCartSlot(event.holds, 0), otherCart);
-            HoldQueue.removeFirst(event.holds);
+            HoldQueue.removeEntry(event.holds, 0);
             if (isCurrent) {
                 reclaimItems(otherCart, event);
                 // The cart's record stays as it is, so this needs neither its key nor a change mark.
@@ -53,7 +57,7 @@ final class Occupancy {
 
     /** Loads the cart of an entry of the event's {@link HoldQueue}, and returns whether it still takes seats there. */
     boolean loadHold(Event event, long deadlineMs, int cartSlot, Cart cart) {
-        if (store.cells.getDeadline(cartSlot) != deadlineMs) {
+        if (cartSlot == 0 || store.cells.getDeadline(cartSlot) != deadlineMs) {
             return false;
         }
         store.loadCart(cartSlot, cart);
@@ -92,41 +96,38 @@ final class Occupancy {
     }
 
     void addDeadline(Event event, Cart cart) {
-        if (HoldQueue.getSize(event.holds) > ENTRIES_PER_HOLD * event.getHeldCartCount() + MIN_QUEUE_SLACK) {
-            removeStaleDeadlines(event);
+        int size = HoldQueue.getSize(event.holds);
+        long maxSize = (long) ENTRIES_PER_HOLD * event.getHeldCartCount() + MIN_QUEUE_SLACK;
+        if (size > 2 * maxSize) {
+            // A cart that was exchanged out of the event and back has equal entries, which only a whole pass finds.
+            removeStaleDeadlines(event, 0, size, new HashSet<Integer>()::add);
+        } else if (size > maxSize) {
+            // A whole pass over a hot event would stop execution for milliseconds.
+            int windowCount = Math.ceilDiv(size, WINDOW_SIZE);
+            int end = size - CatalogKeys.hashId(++sweepCount) % windowCount * WINDOW_SIZE;
+            removeStaleDeadlines(event, Math.max(0, end - WINDOW_SIZE), end, _ -> true);
         }
         tables.events.setHolds(event, HoldQueue.ensureCapacity(event.holds));
         HoldQueue.addEntry(event.holds, cart.deadlineMs, cart.slot);
     }
 
-    private void removeStaleDeadlines(Event event) {
-        retainDeadlines(event, _ -> true);
-        // A cart that was exchanged out of the event and back has several equal entries.
-        if (HoldQueue.getSize(event.holds) > event.getHeldCartCount() + MIN_QUEUE_SLACK / 2) {
-            retainDeadlines(event, new HashSet<Integer>()::add);
-        }
-    }
-
-    /** Keeps the current entries whose slot {@code filter} accepts. The new heap never reaches an entry that is unread. */
-    private void retainDeadlines(Event event, IntPredicate filter) {
+    /** Removes the entries of a range that are stale, or whose slot {@code filter} rejects. */
+    private void removeStaleDeadlines(Event event, int start, int end, IntPredicate filter) {
         long[] holds = event.holds;
-        int oldSize = HoldQueue.getSize(holds);
-        int size = 0;
-        for (int start = 0; start < oldSize; start += PrefetchList.WINDOW_SIZE) {
-            int end = Math.min(oldSize, start + PrefetchList.WINDOW_SIZE);
-            for (int index = start; index < end; index++) {
+        for (int windowStart = start; windowStart < end; windowStart += WINDOW_SIZE) {
+            int windowEnd = Math.min(end, windowStart + WINDOW_SIZE);
+            for (int index = windowStart; index < windowEnd; index++) {
                 store.cells.prefetchCell(prefetchList, HoldQueue.getCartSlot(holds, index));
             }
             prefetchList.loadWords();
-            for (int index = start; index < end; index++) {
-                long deadlineMs = HoldQueue.getDeadline(holds, index);
+            for (int index = windowStart; index < windowEnd; index++) {
                 int cartSlot = HoldQueue.getCartSlot(holds, index);
-                if (loadHold(event, deadlineMs, cartSlot, otherCart) && filter.test(cartSlot)) {
-                    HoldQueue.insertEntry(holds, size++, deadlineMs, cartSlot);
+                if (!loadHold(event, HoldQueue.getDeadline(holds, index), cartSlot, otherCart) || !filter.test(cartSlot)) {
+                    HoldQueue.markEntry(holds, index);
                 }
             }
         }
-        HoldQueue.truncateEntries(holds, size);
+        HoldQueue.removeMarkedEntries(holds, start, end);
     }
 
     void removeCart(Event event, boolean isHeld) {
@@ -142,7 +143,7 @@ final class Occupancy {
             return;
         }
         if (event.holds.length == HoldQueue.MIN_LENGTH) {
-            HoldQueue.truncateEntries(event.holds, 0);
+            HoldQueue.clearEntries(event.holds);
         } else {
             tables.events.setHolds(event, HoldQueue.EMPTY);
         }

@@ -1,24 +1,30 @@
 package io.seatlog.catalog.state;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The slots of released and expired carts, by the time from which they are invisible. A slot may have been reused since. */
 final class RemovalQueue {
     private static final int INTERVAL_SHIFT = 8;
+    private static final int CACHE_SIZE = 16;
 
     private final TreeMap<Long, LongStack> slotsByInterval = new TreeMap<>();
-    private long lastInterval = -1;
-    private LongStack lastSlots = new LongStack();
+
+    // Consecutive carts alternate between a few intervals. No interval is 0.
+    private final long[] cachedIntervals = new long[CACHE_SIZE];
+    private final LongStack[] cachedSlots = new LongStack[CACHE_SIZE];
+
     private long addedCount;
 
     void addCart(Cart cart) {
         long interval = (cart.getVisibleUntilMs() >>> INTERVAL_SHIFT) + 1;
-        if (interval != lastInterval) {
-            lastInterval = interval;
-            lastSlots = slotsByInterval.computeIfAbsent(interval, _ -> new LongStack());
+        int index = (int) interval & (CACHE_SIZE - 1);
+        if (cachedIntervals[index] != interval) {
+            cachedIntervals[index] = interval;
+            cachedSlots[index] = slotsByInterval.computeIfAbsent(interval, _ -> new LongStack());
         }
-        lastSlots.pushValue(cart.slot);
+        cachedSlots[index].pushValue(cart.slot);
         addedCount++;
     }
 
@@ -41,13 +47,13 @@ final class RemovalQueue {
         }
         if (first.getValue().isEmpty()) {
             slotsByInterval.pollFirstEntry();
-            lastInterval = -1;
+            Arrays.fill(cachedIntervals, 0);
         }
         return count;
     }
 
     void clearSlots() {
         slotsByInterval.clear();
-        lastInterval = -1;
+        Arrays.fill(cachedIntervals, 0);
     }
 }

@@ -119,6 +119,24 @@ class LargeCatalogTest extends CatalogDriver {
     }
 
     @Test
+    void eachHoldOfALongQueueExpiresAtItsDeadline() {
+        expect(OK, new CreateEvent(1, List.of(Section.createGeneral(10_000))));
+        List<Long> deadlines = new ArrayList<>();
+        for (long cartId = 1; cartId <= 30_000; cartId++) {
+            nowMs++;
+            long ttlMs = 1L + random.nextInt(8_000);
+            expect(OK, new Hold(cartId, cartId, ttlMs, List.of(Item.ofCount(1, 0, 1))));
+            if (random.nextInt(20) == 0) {
+                deadlines.add(nowMs + ttlMs);
+            } else {
+                expect(OK, new Release(cartId, cartId, List.of(1L), 0));
+            }
+            deadlines.removeIf(deadlineMs -> deadlineMs <= nowMs);
+            assertThat(getCounts(1, 0).get(1)).isEqualTo(deadlines.size());
+        }
+    }
+
+    @Test
     void aRestoreOnSeveralThreadsGivesTheSameState() {
         int eventCount = 500;
         int cartCount = 240_000;
