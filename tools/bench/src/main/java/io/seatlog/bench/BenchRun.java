@@ -180,7 +180,7 @@ final class BenchRun {
                 ownsCluster,
                 ownsCluster
                         && faults.getFaults().stream().noneMatch(fault -> fault.action() == Fault.Action.CLOCK_OFFSET),
-                index -> workload instanceof GeneratedWorkload generated && !isOwnRegion(generated.getRegion(index)));
+                this::isSentElsewhere);
         List<RegionLoad> loads = new ArrayList<>();
         ExecutorService threads = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
                 .setNameFormat("load-%d")
@@ -222,6 +222,14 @@ final class BenchRun {
         }
     }
 
+    private boolean isSentElsewhere(long index) {
+        return switch (workload) {
+            case GeneratedWorkload generated -> !isOwnRegion(generated.getRegion(index));
+            case PlatformWorkload platform -> !isOwnRegion(platform.getRegion(index));
+            default -> false;
+        };
+    }
+
     private boolean isOwnRegion(int region) {
         return share == null || config.replicas().get(region).name().equals(share.region());
     }
@@ -232,16 +240,17 @@ final class BenchRun {
     }
 
     private PlatformWorkload loadPlatform(LoadSource.Generated load) throws IOException, InterruptedException {
-        if (share != null || options.clients().countConnections(0, 1) > 0) {
-            throw new IllegalArgumentException(
-                    "the workload platform cannot be combined with --region, --interface or --connections");
-        }
         try (var network = new ClientNetwork(cluster, false);
                 var loader = new CatalogLoader(
                         new ClientOptions(network.createEndpoints(0))
                                 .withCredentials(ClusterCredentials.loadCredentials(config)),
                         listener::onPhase)) {
-            PlatformCatalog catalog = loader.loadCatalog(load.eventCount());
+            PlatformCatalog catalog = share == null
+                    ? loader.loadCatalog(load.eventCount())
+                    : loader.loadSharedCatalog(
+                            load.eventCount(),
+                            share.startUnixMillis(),
+                            config.getReplicaNames().indexOf(share.region()));
             return new PlatformWorkload(
                     catalog,
                     load.traffic(),

@@ -56,9 +56,20 @@ public record CatalogBug(Kind kind, CatalogOperation operation) {
         if (kind == Kind.SHORTENED_HOLD && command.getOperation() == operation) {
             return switch (command) {
                 case Hold hold ->
-                    new Hold(hold.cartId(), hold.owner(), Math.ceilDiv(hold.ttlMs(), 10), hold.channel(), hold.notAfterMs(), hold.items());
+                    new Hold(
+                            hold.cartId(),
+                            hold.owner(),
+                            Math.ceilDiv(hold.ttlMs(), 10),
+                            hold.channel(),
+                            hold.notAfterMs(),
+                            hold.items());
                 case Extend extend ->
-                    new Extend(extend.cartId(), extend.owner(), extend.events(), extend.version(), Math.ceilDiv(extend.ttlMs(), 10));
+                    new Extend(
+                            extend.cartId(),
+                            extend.owner(),
+                            extend.events(),
+                            extend.version(),
+                            Math.ceilDiv(extend.ttlMs(), 10));
                 default -> command;
             };
         }

@@ -83,7 +83,9 @@ public final class CatalogModel {
         if (!cartsById.containsKey(soldCart.cartId())) {
             var cart = new ModelCart(soldCart.cartId(), soldCart.owner(), 0, 0);
             cart.state = CartState.SOLD;
-            cart.lines = soldCart.items().stream().map(item -> new Line(events.getEvent(item.event()), item, "")).toList();
+            cart.lines = soldCart.items().stream()
+                    .map(item -> new Line(events.getEvent(item.event()), item, ""))
+                    .toList();
             cart.lines.forEach(line -> limits.addBought(cart.owner, line, 1));
             addCart(cart);
         }

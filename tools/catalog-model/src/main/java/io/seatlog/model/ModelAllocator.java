@@ -38,7 +38,8 @@ final class ModelAllocator {
                 demands.merge(event.group, items.get(index).count(), Integer::sum);
             }
         }
-        Map<Long, Integer> allowedCounts = demands.isEmpty() ? Map.of() : checkLimits(cart.owner, items, demands, nowMs);
+        Map<Long, Integer> allowedCounts =
+                demands.isEmpty() ? Map.of() : checkLimits(cart.owner, items, demands, nowMs);
         oldLines.forEach(line -> line.setFree(true));
         try {
             List<Line> lines = takeSeats(items, channel);

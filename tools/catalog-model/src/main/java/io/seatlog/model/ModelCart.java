@@ -16,9 +16,15 @@ final class ModelCart {
         boolean isScanned;
 
         // For ModelHolds.
-        @Nullable ModelCart heldCart;
-        @Nullable Line previous;
-        @Nullable Line next;
+        @Nullable
+        ModelCart heldCart;
+
+        @Nullable
+        Line previous;
+
+        @Nullable
+        Line next;
+
         long deadlineMs;
 
         Line(ModelEvent event, Item item, String channel) {
@@ -46,7 +52,8 @@ final class ModelCart {
     long deadlineMs;
 
     /** An earlier cart with the same ID. */
-    @Nullable ModelCart earlierCart;
+    @Nullable
+    ModelCart earlierCart;
 
     ModelCart(long id, long owner, long createdAtMs, long keepUntilMs) {
         this.id = id;
@@ -67,7 +74,9 @@ final class ModelCart {
     List<Line> listFirstLines() {
         return lines.size() == 1
                 ? lines
-                : lines.stream().filter(line -> line == findFirstLine(line.event)).toList();
+                : lines.stream()
+                        .filter(line -> line == findFirstLine(line.event))
+                        .toList();
     }
 
     private @Nullable Line findFirstLine(ModelEvent event) {

@@ -28,7 +28,9 @@ final class ModelLimits {
     void addHold(ModelCart cart) {
         for (Line line : cart.lines) {
             if (line.event.group != 0) {
-                heldCarts.computeIfAbsent(cart.owner, (long _) -> new ArrayList<>(1)).add(cart);
+                heldCarts
+                        .computeIfAbsent(cart.owner, (long _) -> new ArrayList<>(1))
+                        .add(cart);
                 return;
             }
         }

@@ -44,7 +44,8 @@ final class ModelSection {
     }
 
     int countFreeSeats() {
-        return freeGeneralSaleSeats.cardinality() + freeSeats.values().stream().mapToInt(BitSet::cardinality).sum()
+        return freeGeneralSaleSeats.cardinality()
+                + freeSeats.values().stream().mapToInt(BitSet::cardinality).sum()
                 + freeQuantities.values().stream().mapToInt(count -> count).sum();
     }
 

@@ -115,7 +115,9 @@ class CatalogBitFlipTest {
                     field.setAccessible(true);
                     collectArrays(field.get(value), field.toString(), arraysByField, visited);
                     if (value.getClass().getSimpleName().equals("Event") && Modifier.isPrivate(field.getModifiers())) {
-                        arraysByField.computeIfAbsent(field.toString(), _ -> new ArrayList<>()).add(new NumberField(value, field));
+                        arraysByField
+                                .computeIfAbsent(field.toString(), _ -> new ArrayList<>())
+                                .add(new NumberField(value, field));
                     }
                 }
             }

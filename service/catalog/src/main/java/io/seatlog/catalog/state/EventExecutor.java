@@ -124,8 +124,7 @@ final class EventExecutor {
     }
 
     private static EventResult createResult(Event event, long nowMs) {
-        return new EventResult(
-                nowMs, event.getState(nowMs), event.getVersion(), event.getPendingOpeningMs(nowMs));
+        return new EventResult(nowMs, event.getState(nowMs), event.getVersion(), event.getPendingOpeningMs(nowMs));
     }
 
     private CatalogResult createEvent(CreateEvent create, long nowMs) {

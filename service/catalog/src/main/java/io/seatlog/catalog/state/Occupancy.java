@@ -122,7 +122,8 @@ final class Occupancy {
             prefetchList.loadWords();
             for (int index = windowStart; index < windowEnd; index++) {
                 int cartSlot = HoldQueue.getCartSlot(holds, index);
-                if (!loadHold(event, HoldQueue.getDeadline(holds, index), cartSlot, otherCart) || !filter.test(cartSlot)) {
+                if (!loadHold(event, HoldQueue.getDeadline(holds, index), cartSlot, otherCart)
+                        || !filter.test(cartSlot)) {
                     HoldQueue.markEntry(holds, index);
                 }
             }

@@ -27,13 +27,7 @@ public final class CatalogSender extends LibrarySender<CatalogBatchClient> {
         super(new CatalogBatchClient(options, new CatalogResultHandler() {
             @Override
             public void onResult(long tag, CatalogResponse response, int attemptCount) {
-                Status status = response.getStatus();
-                boolean hasResult = RESULT_STATUSES.contains(status);
-                handler.onResult(
-                        tag,
-                        status,
-                        hasResult ? ResponseMapper.toResult(response).hashCode() : 0,
-                        attemptCount);
+                handler.onResult(tag, response.getStatus(), computeDetail(response), attemptCount);
             }
 
             @Override
@@ -41,6 +35,12 @@ public final class CatalogSender extends LibrarySender<CatalogBatchClient> {
                 handler.onGroupStart();
             }
         }));
+    }
+
+    static long computeDetail(CatalogResponse response) {
+        return RESULT_STATUSES.contains(response.getStatus())
+                ? ResponseMapper.toResult(response).hashCode()
+                : 0;
     }
 
     @Override

@@ -98,7 +98,7 @@ public final class Connector {
     FullHttpRequest createHttpRequest(DirectCommand command) {
         byte[] body = command.formatJson();
         var request = new DefaultFullHttpRequest(
-                HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/commands", Unpooled.wrappedBuffer(body));
+                HttpVersion.HTTP_1_1, HttpMethod.POST, command.getHttpPath(), Unpooled.wrappedBuffer(body));
         request.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         return addHeaders(request);
     }

@@ -13,17 +13,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 
-/** One command, in the form that each interface needs. */
-final class DirectCommand {
-    final long tag;
-
+/** A command on numbered seats. */
+final class DirectSeatCommand implements DirectCommand {
+    private final long tag;
     private final UUID requestId;
     private final Operation operation;
     private final int[] seats;
     private final long owner;
     private final long ttlMillis;
 
-    DirectCommand(long tag, UUID requestId, SeatRequest request) {
+    DirectSeatCommand(long tag, UUID requestId, SeatRequest request) {
         this.tag = tag;
         this.requestId = requestId;
         operation = request.operation;
@@ -42,16 +41,27 @@ final class DirectCommand {
                 .build();
     }
 
-    byte[] formatJson() {
+    @Override
+    public long getTag() {
+        return tag;
+    }
+
+    @Override
+    public String getHttpPath() {
+        return "/v1/commands";
+    }
+
+    @Override
+    public byte[] formatJson() {
         return ("{\"requestId\":\"" + requestId + "\",\"operation\":\"" + operation + "\",\"seats\":"
                         + Arrays.toString(seats) + ",\"owner\":" + owner + ",\"ttlMs\":" + ttlMillis + "}")
                 .getBytes(US_ASCII);
     }
 
-    static CommandBatch buildBatch(long firstSequence, List<DirectCommand> commands) {
+    static CommandBatch buildBatch(long firstSequence, List<DirectSeatCommand> commands) {
         CommandBatch.Builder batch = CommandBatch.newBuilder().setFirstSequence(firstSequence);
         ByteBuffer requestIds = ByteBuffer.allocate(2 * Long.BYTES * commands.size());
-        for (DirectCommand command : commands) {
+        for (DirectSeatCommand command : commands) {
             requestIds
                     .putLong(command.requestId.getMostSignificantBits())
                     .putLong(command.requestId.getLeastSignificantBits());

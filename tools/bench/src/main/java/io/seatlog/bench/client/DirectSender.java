@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.seatlog.api.Status;
 import io.seatlog.bench.workload.SeatRequest;
+import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.client.ResultHandler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each command once, on the next of many connections to one replica. It neither retries nor fails over. */
 public final class DirectSender implements CommandSender {
@@ -43,6 +45,9 @@ public final class DirectSender implements CommandSender {
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private int bufferedCount;
     private int nextConnection;
+
+    /** A read over HTTP has no request ID, so the checker could not find it in the history. Reads take this stream instead. */
+    private @Nullable DirectConnection readConnection;
 
     /** @param interfaces the connections use these in turn */
     public DirectSender(
@@ -96,11 +101,32 @@ public final class DirectSender implements CommandSender {
 
     @Override
     public void submit(long tag, long requestIdHigh, long requestIdLow, SeatRequest request) {
-        inFlightCount.incrementAndGet();
-        buffers.get(nextConnection % loops.size())
-                .computeIfAbsent(connections.get(nextConnection), _ -> new ArrayList<>())
-                .add(new DirectCommand(tag, new UUID(requestIdHigh, requestIdLow), request));
+        bufferInTurn(new DirectSeatCommand(tag, new UUID(requestIdHigh, requestIdLow), request));
+    }
+
+    @Override
+    public void submit(long tag, long requestIdHigh, long requestIdLow, CatalogCommand command) {
+        var direct = new DirectCatalogCommand(tag, new UUID(requestIdHigh, requestIdLow), command);
+        if (!command.getOperation().isRead() || !interfaces.contains(ClientInterface.HTTP)) {
+            bufferInTurn(direct);
+            return;
+        }
+        if (readConnection == null) {
+            readConnection = new GrpcConnection(connector, loops.getFirst(), true, this::reportResult);
+        }
+        bufferCommand(0, readConnection, direct);
+    }
+
+    private void bufferInTurn(DirectCommand command) {
+        bufferCommand(nextConnection % loops.size(), connections.get(nextConnection), command);
         nextConnection = (nextConnection + 1) % connectionCount;
+    }
+
+    private void bufferCommand(int loopIndex, DirectConnection connection, DirectCommand command) {
+        inFlightCount.incrementAndGet();
+        buffers.get(loopIndex)
+                .computeIfAbsent(connection, _ -> new ArrayList<>())
+                .add(command);
         if (++bufferedCount == MAX_BUFFERED_COMMANDS) {
             flush();
         }
@@ -139,6 +165,9 @@ public final class DirectSender implements CommandSender {
         }
         for (int index = 0; index < connections.size(); index++) {
             loops.get(index % loops.size()).execute(connections.get(index)::closeConnection);
+        }
+        if (readConnection != null) {
+            loops.getFirst().execute(readConnection::closeConnection);
         }
         long deadlineNanos = System.nanoTime() + CLOSE_TIMEOUT.toNanos();
         while (inFlightCount.get() > 0 && System.nanoTime() - deadlineNanos < 0) {

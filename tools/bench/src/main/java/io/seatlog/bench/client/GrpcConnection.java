@@ -1,21 +1,25 @@
 package io.seatlog.bench.client;
 
+import com.google.common.collect.Lists;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.netty.channel.EventLoop;
-import io.seatlog.api.Command;
+import io.seatlog.api.CatalogGrpc;
+import io.seatlog.api.CatalogRequestBatch;
+import io.seatlog.api.CatalogResponseBatch;
 import io.seatlog.api.CommandBatch;
 import io.seatlog.api.GetStatusRequest;
-import io.seatlog.api.Result;
 import io.seatlog.api.ResultBatch;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.Status;
 import io.seatlog.client.ResultHandler;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +32,8 @@ final class GrpcConnection implements DirectConnection {
     private final ResultHandler handler;
     private final Future<?> connectFuture;
     private final Long2LongHashMap tagsBySequence = new Long2LongHashMap(NO_TAG);
-    private @Nullable ClientCall<CommandBatch, ResultBatch> stream;
+    private @Nullable ClientCall<CommandBatch, ResultBatch> seatStream;
+    private @Nullable ClientCall<CatalogRequestBatch, CatalogResponseBatch> catalogStream;
     private long nextSequence;
 
     GrpcConnection(Connector connector, EventLoop loop, boolean isStream, ResultHandler handler) {
@@ -48,40 +53,66 @@ final class GrpcConnection implements DirectConnection {
         return channel.getState(false) == ConnectivityState.READY;
     }
 
+    /** All commands of a connection have the same type. */
     @Override
     public void sendCommands(List<DirectCommand> commands) {
         if (!isStream) {
             commands.forEach(this::callUnary);
             return;
         }
-        CommandBatch batch = DirectCommand.buildBatch(nextSequence, commands);
+        long firstSequence = nextSequence;
         for (DirectCommand command : commands) {
-            tagsBySequence.put(nextSequence++, command.tag);
+            tagsBySequence.put(nextSequence++, command.getTag());
         }
-        if (stream == null) {
-            stream = openStream();
+        if (commands.getFirst() instanceof DirectSeatCommand) {
+            if (seatStream == null) {
+                seatStream = openStream(SeatLogGrpc.getSubmitStreamMethod(), this::reportSeatResults);
+            }
+            seatStream.sendMessage(DirectSeatCommand.buildBatch(
+                    firstSequence, Lists.transform(commands, DirectSeatCommand.class::cast)));
+        } else {
+            if (catalogStream == null) {
+                catalogStream = openStream(CatalogGrpc.getSubmitStreamMethod(), this::reportCatalogResults);
+            }
+            catalogStream.sendMessage(DirectCatalogCommand.buildBatch(
+                    firstSequence, Lists.transform(commands, DirectCatalogCommand.class::cast)));
         }
-        stream.sendMessage(batch);
     }
 
     private void callUnary(DirectCommand command) {
-        long tag = command.tag;
-        ClientCall<Command, Result> call = channel.newCall(SeatLogGrpc.getSubmitMethod(), CallOptions.DEFAULT);
+        long tag = command.getTag();
+        switch (command) {
+            case DirectSeatCommand seats ->
+                callUnary(tag, SeatLogGrpc.getSubmitMethod(), seats.buildMessage(), result -> {
+                    // At most one of the three is set.
+                    long detail = result.getExpiresAtMs() + result.getFailedSeat() + result.getRetryAfterMs();
+                    handler.onResult(tag, result.getStatus(), detail, 1);
+                });
+            case DirectCatalogCommand catalog ->
+                callUnary(
+                        tag,
+                        CatalogGrpc.getSubmitMethod(),
+                        catalog.buildMessage(),
+                        response ->
+                                handler.onResult(tag, response.getStatus(), CatalogSender.computeDetail(response), 1));
+        }
+    }
+
+    private <Q, R> void callUnary(long tag, MethodDescriptor<Q, R> method, Q request, Consumer<R> onResult) {
+        ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT);
         call.start(
                 new ClientCall.Listener<>() {
-                    private @Nullable Result result;
+                    private @Nullable R result;
 
                     @Override
-                    public void onMessage(Result message) {
+                    public void onMessage(R message) {
                         result = message;
                     }
 
                     @Override
                     public void onClose(io.grpc.Status status, Metadata trailers) {
                         if (result != null) {
-                            // At most one of the three is set.
-                            long detail = result.getExpiresAtMs() + result.getFailedSeat() + result.getRetryAfterMs();
-                            handler.onResult(tag, result.getStatus(), detail, 1);
+                            onResult.accept(result);
                         } else {
                             boolean isInvalid = status.getCode() == io.grpc.Status.Code.INVALID_ARGUMENT;
                             handler.onResult(tag, isInvalid ? Status.INVALID : Status.OUTCOME_UNKNOWN, 0, 1);
@@ -90,30 +121,47 @@ final class GrpcConnection implements DirectConnection {
                 },
                 new Metadata());
         call.request(1);
-        call.sendMessage(command.buildMessage());
+        call.sendMessage(request);
         call.halfClose();
     }
 
-    private ClientCall<CommandBatch, ResultBatch> openStream() {
-        ClientCall<CommandBatch, ResultBatch> call =
-                channel.newCall(SeatLogGrpc.getSubmitStreamMethod(), CallOptions.DEFAULT);
+    private void reportSeatResults(ResultBatch results) {
+        for (int index = 0; index < results.getSequencesCount(); index++) {
+            reportResult(results.getSequences(index), results.getStatuses(index), results.getDetails(index));
+        }
+    }
+
+    private void reportCatalogResults(CatalogResponseBatch results) {
+        for (int index = 0; index < results.getSequencesCount(); index++) {
+            reportResult(
+                    results.getSequences(index),
+                    results.getStatuses(index),
+                    CatalogSender.computeDetail(results.getResponses(index)));
+        }
+    }
+
+    private void reportResult(long sequence, Status status, long detail) {
+        long tag = tagsBySequence.remove(sequence);
+        if (tag != NO_TAG) {
+            handler.onResult(tag, status, detail, 1);
+        }
+    }
+
+    private <Q, R> ClientCall<Q, R> openStream(MethodDescriptor<Q, R> method, Consumer<R> onResults) {
+        ClientCall<Q, R> call = channel.newCall(method, CallOptions.DEFAULT);
         call.start(
                 new ClientCall.Listener<>() {
                     @Override
-                    public void onMessage(ResultBatch results) {
-                        for (int index = 0; index < results.getSequencesCount(); index++) {
-                            long tag = tagsBySequence.remove(results.getSequences(index));
-                            if (tag != NO_TAG) {
-                                handler.onResult(tag, results.getStatuses(index), results.getDetails(index), 1);
-                            }
-                        }
+                    public void onMessage(R results) {
+                        onResults.accept(results);
                     }
 
                     @Override
                     public void onClose(io.grpc.Status status, Metadata trailers) {
                         tagsBySequence.forEachLong((_, tag) -> handler.onResult(tag, Status.OUTCOME_UNKNOWN, 0, 1));
                         tagsBySequence.clear();
-                        stream = null;
+                        seatStream = null;
+                        catalogStream = null;
                     }
                 },
                 new Metadata());

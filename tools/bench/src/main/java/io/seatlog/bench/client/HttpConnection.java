@@ -1,5 +1,7 @@
 package io.seatlog.bench.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,6 +12,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.seatlog.api.CatalogResponse;
 import io.seatlog.api.ResponseMarker;
 import io.seatlog.api.Status;
 import io.seatlog.client.ResultHandler;
@@ -32,7 +35,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
 
     private final Connector connector;
     private final ResultHandler handler;
-    private final Queue<Long> pendingTags = new ArrayDeque<>();
+    private final Queue<DirectCommand> pendingCommands = new ArrayDeque<>();
     private final ChannelFuture connectFuture;
     private final Channel channel;
 
@@ -58,10 +61,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     public void sendCommands(List<DirectCommand> commands) {
         for (DirectCommand command : commands) {
             if (channel.isActive()) {
-                pendingTags.add(command.tag);
+                pendingCommands.add(command);
                 var _ = channel.write(connector.createHttpRequest(command), channel.voidPromise());
             } else {
-                handler.onResult(command.tag, Status.NO_QUORUM, 0, 0);
+                handler.onResult(command.getTag(), Status.NO_QUORUM, 0, 0);
             }
         }
         channel.flush();
@@ -69,25 +72,34 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+        DirectCommand command = pendingCommands.remove();
         if (!response.headers().contains(ResponseMarker.NAME)) {
-            handler.onResult(pendingTags.remove(), Status.OUTCOME_UNKNOWN, 0, 1);
+            handler.onResult(command.getTag(), Status.OUTCOME_UNKNOWN, 0, 1);
+            return;
+        }
+        if (response.status().equals(HttpResponseStatus.BAD_REQUEST)) {
+            handler.onResult(command.getTag(), Status.INVALID, 0, 1);
+            return;
+        }
+        if (command instanceof DirectCatalogCommand) {
+            CatalogResponse body =
+                    DirectCatalogCommand.parseResponse(response.content().toString(UTF_8));
+            handler.onResult(command.getTag(), body.getStatus(), CatalogSender.computeDetail(body), 1);
             return;
         }
         JsonNode result = MAPPER.readTree(ByteBufUtil.getBytes(response.content()));
-        Status status = response.status().equals(HttpResponseStatus.BAD_REQUEST)
-                ? Status.INVALID
-                : Status.valueOf(result.path("status").stringValue());
+        Status status = Status.valueOf(result.path("status").stringValue());
         // At most one of the three is present.
         long detail = result.path("expiresAtMs").asLong(0)
                 + result.path("failedSeat").asLong(0)
                 + result.path("retryAfterMs").asLong(0);
-        handler.onResult(pendingTags.remove(), status, detail, 1);
+        handler.onResult(command.getTag(), status, detail, 1);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        for (Long tag = pendingTags.poll(); tag != null; tag = pendingTags.poll()) {
-            handler.onResult(tag, Status.OUTCOME_UNKNOWN, 0, 1);
+        while (!pendingCommands.isEmpty()) {
+            handler.onResult(pendingCommands.remove().getTag(), Status.OUTCOME_UNKNOWN, 0, 1);
         }
     }
 

@@ -55,7 +55,7 @@ final class LoopSendQueue {
         for (int sentCount = 0; sentCount < MAX_COMMANDS_PER_TURN && !entries.isEmpty(); ) {
             Entry entry = entries.remove();
             if (clockNanos.getAsLong() - entry.addedNanos > MAX_WAIT.toNanos()) {
-                entry.commands.forEach(command -> handler.onResult(command.tag, Status.OVERLOADED, 0, 0));
+                entry.commands.forEach(command -> handler.onResult(command.getTag(), Status.OVERLOADED, 0, 0));
             } else {
                 entry.connection.sendCommands(entry.commands);
                 sentCount += entry.commands.size();

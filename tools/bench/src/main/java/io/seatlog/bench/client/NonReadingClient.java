@@ -41,10 +41,10 @@ public final class NonReadingClient implements AutoCloseable {
     private final Connector connector;
     private final EventLoopGroup loopGroup = Connector.createEventLoops(1);
     private final EventLoop loop = loopGroup.next();
-    private final List<DirectCommand> commands = IntStream.range(0, STREAM_COMMANDS_PER_TICK)
+    private final List<DirectSeatCommand> commands = IntStream.range(0, STREAM_COMMANDS_PER_TICK)
             .mapToObj(NonReadingClient::createExpiredCommand)
             .toList();
-    private final CommandBatch batch = DirectCommand.buildBatch(0, commands);
+    private final CommandBatch batch = DirectSeatCommand.buildBatch(0, commands);
     private final List<Stream> streams = new ArrayList<>();
     private final List<Channel> httpChannels = new ArrayList<>();
     private final AtomicInteger disconnectCount = new AtomicInteger();
@@ -56,14 +56,14 @@ public final class NonReadingClient implements AutoCloseable {
         ticker = loop.scheduleAtFixedRate(this::runTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    private static DirectCommand createExpiredCommand(int index) {
+    private static DirectSeatCommand createExpiredCommand(int index) {
         var request = new SeatRequest();
         request.operation = Operation.RELEASE;
         request.seats[0] = index;
         request.seatCount = 1;
         request.owner = Long.MAX_VALUE;
         // A UUIDv7 of 1970.
-        return new DirectCommand(0, new UUID(0x7000, Long.MIN_VALUE | index), request);
+        return new DirectSeatCommand(0, new UUID(0x7000, Long.MIN_VALUE | index), request);
     }
 
     /** Returns how many of its connections the replica has closed or refused. */
@@ -83,7 +83,7 @@ public final class NonReadingClient implements AutoCloseable {
         }
         for (Channel channel : httpChannels) {
             if (channel.isActive() && channel.isWritable()) {
-                for (DirectCommand command : commands.subList(0, HTTP_COMMANDS_PER_TICK)) {
+                for (DirectSeatCommand command : commands.subList(0, HTTP_COMMANDS_PER_TICK)) {
                     var _ = channel.write(connector.createHttpRequest(command));
                 }
                 channel.flush();

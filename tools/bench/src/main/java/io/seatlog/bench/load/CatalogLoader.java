@@ -8,6 +8,7 @@ import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.catalog.CatalogCommand.ArchiveEvent;
 import io.seatlog.catalog.CatalogCommand.CreateEvent;
 import io.seatlog.catalog.CatalogCommand.ImportCarts;
+import io.seatlog.catalog.CatalogCommand.OpenEvent;
 import io.seatlog.catalog.CatalogCommand.ReadEvent;
 import io.seatlog.catalog.CatalogLimits;
 import io.seatlog.catalog.EventState;
@@ -39,6 +40,9 @@ public final class CatalogLoader implements AutoCloseable {
     private static final int MAX_IMPORTS_IN_FLIGHT = 1_000;
     private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+
+    private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(200);
+    private static final long FIRST_LOCK_EVENT_ID = 1L << 52;
 
     private record Reply(long tag, CatalogResponse response) {}
 
@@ -108,6 +112,35 @@ public final class CatalogLoader implements AutoCloseable {
                                 .allMatch(status ->
                                         status == Status.OK || (isRepeat && status == Status.ALREADY_PURCHASED)));
         return catalog;
+    }
+
+    /**
+     * Like {@link #loadCatalog}, for one of several generators. The first to create the run's own event loads the catalog, and the
+     * others wait. That event's opening time names the loader's region, and after the loading the number of the run.
+     */
+    public PlatformCatalog loadSharedCatalog(int eventCount, long startUnixMillis, int region)
+            throws IOException, InterruptedException {
+        long lockId = FIRST_LOCK_EVENT_ID + startUnixMillis;
+        long ownOpeningMs = CatalogLimits.MAX_TIME_MS - region;
+        executeCommand(
+                new CreateEvent(lockId, EventState.CLOSED, ownOpeningMs, 0, 0, 0, List.of(Section.createGeneral(1))));
+        CatalogResponse lock = executeCommand(new ReadEvent(lockId));
+        if (lock.getVersion() == 1 && lock.getOpensAtMs() == ownOpeningMs) {
+            PlatformCatalog catalog = loadCatalog(eventCount);
+            long runNumber = catalog.getEventId(0) / PlatformCatalog.EVENT_IDS_PER_RUN;
+            executeCommand(new OpenEvent(lockId, 1, CatalogLimits.MAX_TIME_MS - runNumber));
+            return catalog;
+        }
+        progress.accept("Waiting for another generator to load the catalog");
+        while (lock.getVersion() < 2) {
+            if (System.currentTimeMillis() > startUnixMillis) {
+                throw new IOException(
+                        "--start-at is " + startUnixMillis + ", but no generator had loaded the catalog by then");
+            }
+            Thread.sleep(LOCK_POLL_INTERVAL);
+            lock = executeCommand(new ReadEvent(lockId));
+        }
+        return new PlatformCatalog(eventCount, CatalogLimits.MAX_TIME_MS - lock.getOpensAtMs());
     }
 
     private static Stream<CatalogCommand> streamImports(PlatformCatalog catalog, int rank) {

@@ -101,9 +101,13 @@ public final class PlatformWorkload implements Workload {
         throw new UnsupportedOperationException("the platform workload has no command on numbered seats");
     }
 
+    public int getRegion(long index) {
+        return PoissonArrivals.getRegion(index, regionCount);
+    }
+
     /** @param unixMillis the time in the request ID; it determines only a hold's {@code notAfterMs} */
     public CatalogCommand createCommand(long index, long unixMillis) {
-        int region = PoissonArrivals.getRegion(index, regionCount);
+        int region = getRegion(index);
         long sequence = PoissonArrivals.getSequence(index, regionCount);
         long period = sequence / PERIOD_COMMANDS;
         int position = (int) (sequence % PERIOD_COMMANDS);

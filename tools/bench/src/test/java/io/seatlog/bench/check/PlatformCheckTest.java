@@ -100,7 +100,8 @@ class PlatformCheckTest {
     @ParameterizedTest
     @EnumSource(names = {"HOLD", "EXTEND"})
     void aShortenedHoldIsAViolation(CatalogOperation operation) {
-        assertThat(runWorkload(2, 500, new CatalogBug(Kind.SHORTENED_HOLD, operation)).violationCounts())
+        assertThat(runWorkload(2, 500, new CatalogBug(Kind.SHORTENED_HOLD, operation))
+                        .violationCounts())
                 .containsKey(ViolationKind.WRONG_RESULT);
     }
 

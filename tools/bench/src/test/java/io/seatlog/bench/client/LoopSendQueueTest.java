@@ -62,7 +62,7 @@ class LoopSendQueueTest {
         loop.execute(() -> {
             for (int tag = 0; tag < COMMAND_COUNT; tag++) {
                 queue.addCommands(
-                        Map.of(connection, List.of(new DirectCommand(tag, new UUID(0, tag), new SeatRequest()))));
+                        Map.of(connection, List.of(new DirectSeatCommand(tag, new UUID(0, tag), new SeatRequest()))));
             }
         });
         pending.await();
