@@ -8,9 +8,12 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +44,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** Generates one cluster's certificate authority and replica certificates (ECDSA P-256). Syncs each file, and overwrites none. */
 public final class CertificateAuthority {
     private static final Duration VALIDITY = Duration.ofDays(3650);
+    private static final String SIGNATURE_ALGORITHM = "SHA256withECDSA";
     /** nginx verifies one name for all servers of a group, and no IP address. */
     private static final String SHARED_HOST_NAME = "replica.seatlog.internal";
 
@@ -72,29 +76,55 @@ public final class CertificateAuthority {
         }
     }
 
-    /** Opens the authority that {@link #create} has written into {@code directory}. */
+    /** Opens the authority that {@link #create} has written into {@code directory}. In a rotation, ca.pem has several. */
     public static CertificateAuthority load(UUID clusterId, Path directory) throws IOException {
-        var certificate = readPem(directory.resolve("ca.pem"), X509CertificateHolder.class);
-        var privateKey = readPem(directory.resolve("ca-key.pem"), PrivateKeyInfo.class);
+        Path certificateFile = directory.resolve("ca.pem");
+        Path keyFile = directory.resolve("ca-key.pem");
         var converter = new JcaPEMKeyConverter();
-        var keys = new KeyPair(
-                converter.getPublicKey(certificate.getSubjectPublicKeyInfo()), converter.getPrivateKey(privateKey));
-        var authority = new CertificateAuthority(clusterId, directory, keys);
-        if (!certificate.getSubject().equals(authority.authorityName)) {
-            throw new IllegalArgumentException("%s is the certificate of %s, expected %s"
-                    .formatted(directory.resolve("ca.pem"), certificate.getSubject(), authority.authorityName));
+        PrivateKey privateKey =
+                converter.getPrivateKey(readPem(keyFile, PrivateKeyInfo.class).getFirst());
+        for (X509CertificateHolder certificate : readPem(certificateFile, X509CertificateHolder.class)) {
+            var keys = new KeyPair(converter.getPublicKey(certificate.getSubjectPublicKeyInfo()), privateKey);
+            if (isMatchingPair(keys)) {
+                var authority = new CertificateAuthority(clusterId, directory, keys);
+                if (!certificate.getSubject().equals(authority.authorityName)) {
+                    throw new IllegalArgumentException("%s is the certificate of %s, expected %s"
+                            .formatted(certificateFile, certificate.getSubject(), authority.authorityName));
+                }
+                return authority;
+            }
         }
-        return authority;
+        throw new IllegalArgumentException(
+                "%s is not the key of any certificate in %s; after a rotation, use the key that 'seatlog renew' wrote"
+                        .formatted(keyFile, certificateFile));
     }
 
-    private static <T> T readPem(Path file, Class<T> type) throws IOException {
-        try (var parser = new PEMParser(Files.newBufferedReader(file))) {
-            Object value = parser.readObject();
-            if (!type.isInstance(value)) {
-                throw new IllegalArgumentException(file + " is not as 'seatlog configure' writes it");
-            }
-            return type.cast(value);
+    private static boolean isMatchingPair(KeyPair keys) throws IOException {
+        try {
+            Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
+            signature.initSign(keys.getPrivate());
+            byte[] value = signature.sign();
+            signature.initVerify(keys.getPublic());
+            return signature.verify(value);
+        } catch (InvalidKeyException _) {
+            return false;
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot compare the authority's key with its certificate", e);
         }
+    }
+
+    /** Returns at least one object. */
+    private static <T> List<T> readPem(Path file, Class<T> type) throws IOException {
+        List<T> values = new ArrayList<>();
+        try (var parser = new PEMParser(Files.newBufferedReader(file))) {
+            for (Object value = parser.readObject(); value != null || values.isEmpty(); value = parser.readObject()) {
+                if (!type.isInstance(value)) {
+                    throw new IllegalArgumentException(file + " is not as 'seatlog configure' writes it");
+                }
+                values.add(type.cast(value));
+            }
+        }
+        return values;
     }
 
     /**
@@ -168,7 +198,7 @@ public final class CertificateAuthority {
     private PeerCredentials writeFiles(String name, X509v3CertificateBuilder builder, KeyPair keys)
             throws IOException, OperatorCreationException {
         X509CertificateHolder certificate =
-                builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate()));
+                builder.build(new JcaContentSignerBuilder(SIGNATURE_ALGORITHM).build(authorityKeys.getPrivate()));
         PeerCredentials files = new PeerCredentials(
                 outputDirectory.resolve("ca.pem"),
                 outputDirectory.resolve(name + ".pem"),
