@@ -34,6 +34,9 @@ public final class Executor {
     private static final long EXPIRY_INTERVAL_MICROS = 50_000;
     private static final int MAX_INSTANCES_PER_WATERMARK = 64;
 
+    /** The instance store keeps a backlog until a {@link ExecutorOutput.Progress} covers it. */
+    private static final long MAX_UNREPORTED_COMMANDS = 50_000;
+
     /** Large results can fill the table between two expiries. */
     private static final long MAX_UNMEASURED_RESULT_BYTES = 1 << 20;
 
@@ -72,6 +75,7 @@ public final class Executor {
     private long deduplicationBytes;
     private long measuredCommandCount;
     private long executedCommandCount;
+    private long reportedCommandCount;
     private int instancesSinceWatermark;
     private long sampledWatermark;
     private long sampledCommandCount;
@@ -187,6 +191,11 @@ public final class Executor {
                     timestamp -> executedCommands.containsKey(new InstanceId(config.self(), timestamp)));
             queueJoiner.watchNewAttempts(_ -> false);
         }
+        reportProgress();
+    }
+
+    private void reportProgress() {
+        reportedCommandCount = executedCommandCount;
         output.accept(new ExecutorOutput.Progress(
                 watermark,
                 executedCommandCount,
@@ -269,6 +278,9 @@ public final class Executor {
         orderCommands(node, null);
         if (++instancesSinceWatermark >= MAX_INSTANCES_PER_WATERMARK) {
             advanceWatermark();
+            if (executedCommandCount - reportedCommandCount >= MAX_UNREPORTED_COMMANDS) {
+                reportProgress();
+            }
         }
     }
 

@@ -81,6 +81,28 @@ class ExecutorScaleTest {
         assertExecutedAscending();
     }
 
+    @Test
+    void reportsProgressWithinALongBacklog() {
+        List<Long> watermarks = new ArrayList<>();
+        var executor = new Executor(
+                new Settings().createConfig(0), new HistoryStateMachine(), new ExecutionListener() {}, output -> {
+                    if (output instanceof ExecutorOutput.Progress latest) {
+                        watermarks.add(latest.watermark());
+                    }
+                });
+        for (DecidedInstance instance : createInstances(
+                index -> new long[] {index}, (index, _) -> getId(index).timestamp() - 1)) {
+            executor.addInput(new ExecutorInput.Proposed(instance.proposal()));
+            executor.addInput(instance.getDecision());
+        }
+        executor.addInput(new ExecutorInput.Known(TimestampVector.create(REPLICA_COUNT, _ -> LAST_TIMESTAMP)));
+
+        executor.executeReadyInstances();
+
+        assertThat(watermarks).isSorted().endsWith(LAST_TIMESTAMP);
+        assertThat(watermarks.getFirst()).isBetween(1L, LAST_TIMESTAMP * 2 / 3);
+    }
+
     /** Votes on simultaneous bursts make every instance cover all others, so almost every edge is pruned. */
     @ParameterizedTest
     @EnumSource(names = {"DESCENDING", "SHUFFLED"})

@@ -36,10 +36,7 @@ class IncrementalCheckpointTest extends Scenario {
 
     @BeforeEach
     void fillState() {
-        startCluster(new Settings()
-                .enableEagerCompaction()
-                .setSnapshotIntervalMicros(2 * SECOND)
-                .setMaxStoreBytes(200_000));
+        startCluster(createSettings().setMaxStoreBytes(200_000));
         cluster.replicas.forEach(replica -> replica.createStateMachine = IncrementalHistories::new);
         restartReplicas(R0, R1, R2, R3, R4);
         runUntilServing(R0, R1, R2, R3, R4);
@@ -123,6 +120,33 @@ class IncrementalCheckpointTest extends Scenario {
         assertEqualStates(R4);
     }
 
+    /** The restore and the backlog would take long enough for the peers to drop the next instances. */
+    @Test
+    void longRebuildUnderLoadInstallsOnlyARecentCheckpoint() {
+        getReplica(R4).config = createSettings()
+                .setMaxStoreBytes(1 << 30)
+                .setMaxSavedTableBytes(0)
+                .createConfig(R4);
+        for (int source : List.of(R0, R1, R2, R3)) {
+            getReplica(source).config =
+                    createSettings().setMaxStoreBytes(1 << 30).createConfig(source);
+            restartReplicas(source);
+            runUntilServing(source);
+        }
+        restartWithEmptyDisk(R4);
+        long startMicros = cluster.getTime();
+        for (int step = 0; step < 300 && getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL) == 0; step++) {
+            runLoad(4 * COMMAND_INTERVAL, IncrementalCheckpointTest::isPack);
+            deliverOnePack();
+        }
+
+        assertThat(cluster.getTime() - startMicros).isGreaterThan(25 * SECOND);
+        assertThat(getReplica(R4).getMetric(Metric.SNAPSHOTS_INSTALLED_TOTAL)).isOne();
+        assertThat(getReplica(R4).readSavedCheckpoint().checkpoint().getWatermark())
+                .isGreaterThan(startMicros + 20 * SECOND);
+        assertEqualStates(R4);
+    }
+
     @Test
     void sourceServesNoDamagedChunkAndReplacesIt() {
         List<Integer> sources = List.of(R0, R1, R2, R3);
@@ -166,6 +190,10 @@ class IncrementalCheckpointTest extends Scenario {
         runUntilServing(R4);
 
         assertThat(getReplica(R4).stateMachine.listNames(wrongKey)).containsExactly("first");
+    }
+
+    private static Settings createSettings() {
+        return new Settings().enableEagerCompaction().setSnapshotIntervalMicros(2 * SECOND);
     }
 
     private RecordLog getRecords(int replica) {

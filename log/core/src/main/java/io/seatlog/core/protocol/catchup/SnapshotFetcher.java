@@ -71,6 +71,9 @@ public final class SnapshotFetcher {
     /** A source must capture its changes and write its table before the first part. Its table's size reflects both. */
     private static final long CAPTURE_BYTES_PER_MICRO = 50;
 
+    /** After a longer transfer under load, fetching the changes since is faster than executing their commands. */
+    private static final long MAX_INSTALLED_AGE = 20_000_000;
+
     /** A restart of this replica loses the parts of about this long. */
     private static final long COMMIT_INTERVAL = 1_000_000;
 
@@ -112,6 +115,10 @@ public final class SnapshotFetcher {
 
     private long previousMissingBytes = Long.MAX_VALUE;
     private boolean isMostlyRecords;
+
+    /** The duration of the last transfer if it was complete but not installed, or Long.MAX_VALUE. */
+    private long skippedDuration = Long.MAX_VALUE;
+
     private long committedAt;
     private long startedAt;
     private long progressAt;
@@ -258,7 +265,7 @@ public final class SnapshotFetcher {
         }
     }
 
-    /** Returns the checkpoint once it is complete. No other transfer starts until {@link #finishInstallation}. */
+    /** Returns the checkpoint once it is complete and recent. No other transfer starts until {@link #finishInstallation}. */
     public @Nullable Checkpoint onPart(int sender, SnapshotPart part) {
         if (part.partIndex() == SnapshotSender.UNKNOWN_SNAPSHOT_INDEX) {
             if (sender == source && part.snapshotId() == snapshotId) {
@@ -306,8 +313,18 @@ public final class SnapshotFetcher {
         failureTimes.clear();
         timeoutFactor = 1;
         timedOutMask = 0;
-        isInstalling = true;
-        return checkpoint;
+        isInstalling = !needsAnotherRound(checkpoint);
+        skippedDuration = isInstalling ? Long.MAX_VALUE : progressAt - startedAt;
+        return isInstalling ? checkpoint : null;
+    }
+
+    /** Each round must be shorter by a third, so that the rounds end. A small table shows that few commands are missing. */
+    private boolean needsAnotherRound(Checkpoint checkpoint) {
+        long duration = progressAt - startedAt;
+        return isMostlyRecords
+                && Chunk.sumBytes(checkpoint.parts()) > heap.maxSavedTableBytes()
+                && duration > MAX_INSTALLED_AGE
+                && duration < skippedDuration / 3 * 2;
     }
 
     public void onDownloadPlanned(CheckpointEvent.DownloadPlanned planned) {
