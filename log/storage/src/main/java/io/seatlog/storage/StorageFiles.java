@@ -8,7 +8,7 @@ public final class StorageFiles {
     static final String WAL_PREFIX = "wal-";
     static final String SEGMENT_PREFIX = WAL_PREFIX + "segment-";
     static final String SNAPSHOT_PREFIX = "snapshot-";
-    static final String SNAPSHOT_DATA = SNAPSHOT_PREFIX + "data";
+    public static final String SNAPSHOT_DATA = SNAPSHOT_PREFIX + "data";
 
     private static final Pattern MANIFEST_NAME = Pattern.compile("(wal|snapshot)-manifest-[01]");
     private static final Pattern DATA_NAME = Pattern.compile("wal-segment-(0|[1-9][0-9]{0,8})|snapshot-data");

@@ -7,6 +7,7 @@ import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.SeatServer;
 import io.seatlog.server.heap.SoftHeapLimit;
 import io.seatlog.server.metrics.BuildInfo;
+import io.seatlog.storage.StorageFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -32,6 +33,11 @@ import picocli.CommandLine.Option;
 final class ServerCommand implements Callable<Integer> {
     /** A hung thread must not outlast SIGTERM. The systemd unit sends SIGKILL after 30 s. */
     private static final int STOP_TIMEOUT_SECONDS = 20;
+
+    /** Both are typical of a catalog that is half sold. */
+    private static final long HEAP_BYTES_PER_SEAT = 20;
+
+    private static final long HEAP_BYTES_PER_CHECKPOINT_BYTE = 2;
 
     private volatile @Nullable SeatServer startedServer;
 
@@ -73,7 +79,8 @@ final class ServerCommand implements Callable<Integer> {
             config = config.withReplicas(replicas);
         }
         logIdentity(config, name);
-        SoftHeapLimit.startAdjusting();
+        long seatCount = config.getSeatCount() + config.getCatalogSeats();
+        SoftHeapLimit.startAdjusting(() -> estimateStateBytes(seatCount));
 
         Files.createDirectories(replica.dataDirectory);
         if (confirmation.isGiven) {
@@ -92,6 +99,15 @@ final class ServerCommand implements Callable<Integer> {
             confirmation.recordStart(replica.dataDirectory);
             server.awaitTermination();
         }
+    }
+
+    /** The file also grows while a peer's checkpoint arrives. It can hold much more than the state, such as stored results. */
+    private long estimateStateBytes(long seatCount) {
+        long fileBytes = replica.dataDirectory
+                .resolve(StorageFiles.SNAPSHOT_DATA)
+                .toFile()
+                .length();
+        return Math.min(HEAP_BYTES_PER_CHECKPOINT_BYTE * fileBytes, HEAP_BYTES_PER_SEAT * seatCount);
     }
 
     /** The other log lines name peers by member ID. */

@@ -30,6 +30,8 @@ public final class HeapPrefaulter {
     private static final long SAFE_LEAD_BYTES = 128L << 20;
 
     private static final int MAX_THREAD_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+    private static final int MAX_STATE_THREAD_COUNT =
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 12);
     private static final Optional<HeapFile> FILE = findFile();
 
     private static final OperatingSystemMXBean OPERATING_SYSTEM =
@@ -51,6 +53,20 @@ public final class HeapPrefaulter {
 
     /** Populates the first {@code targetBytes} of the heap, or returns early once {@code isCancelled} is true. */
     public static void prefaultHeap(long targetBytes, BooleanSupplier isCancelled) {
+        prefaultHeap(targetBytes, MAX_THREAD_COUNT, isCancelled);
+    }
+
+    /** Populates the heap for a state that it must hold soon, with at most half of the free memory. */
+    static void prefaultState(long stateBytes) {
+        if (needsStep(stateBytes)) {
+            prefaultHeap(
+                    Math.min(stateBytes, Runtime.getRuntime().totalMemory() + readFreeBytes() / 2),
+                    MAX_STATE_THREAD_COUNT,
+                    () -> false);
+        }
+    }
+
+    private static void prefaultHeap(long targetBytes, int threadCount, BooleanSupplier isCancelled) {
         if (!needsStep(targetBytes)) {
             return;
         }
@@ -58,7 +74,7 @@ public final class HeapPrefaulter {
                         .daemon()
                         .name("heap-prefault")
                         .start(() -> populateSteps(targetBytes, isCancelled)))
-                .limit(MAX_THREAD_COUNT)
+                .limit(threadCount)
                 .toList();
         threads.forEach(Uninterruptibles::joinUninterruptibly);
     }

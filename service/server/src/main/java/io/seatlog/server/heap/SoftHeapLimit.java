@@ -18,6 +18,10 @@ public final class SoftHeapLimit {
     private static final String OPTION_NAME = "SoftMaxHeapSize";
     private static final long MIN_MARGIN_BYTES = 640L << 20;
     private static final int LIVE_BYTES_PER_MARGIN_BYTE = 5;
+
+    /** A large state is primitive arrays that change in place, so a collection costs little more for it. */
+    private static final long MAX_MARGIN_BYTES = 1280L << 20;
+
     private static final Duration ALLOCATING_INTERVAL = Duration.ofMillis(50);
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -25,10 +29,13 @@ public final class SoftHeapLimit {
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     private final LiveDataSampler liveData;
     private final long minMarginBytes;
+    private final LongSupplier estimateStateBytes;
     private final boolean isAdjustable;
     private long limitBytes;
+    private long stateBytes;
 
-    private SoftHeapLimit(MemoryPoolMXBean oldGeneration, long minMarginBytes) {
+    private SoftHeapLimit(MemoryPoolMXBean oldGeneration, long minMarginBytes, LongSupplier estimateStateBytes) {
+        this.estimateStateBytes = estimateStateBytes;
         GarbageCollectorMXBean majorCycles = ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
                 .findAny()
@@ -49,9 +56,21 @@ public final class SoftHeapLimit {
 
     /** Like {@link #startAdjusting()}, and keeps at least {@code minMarginBytes} above the live data. */
     public static void startAdjusting(long minMarginBytes) {
+        startAdjusting(minMarginBytes, () -> 0);
+    }
+
+    /**
+     * Like {@link #startAdjusting()}, and prepares the heap for a state that is about to be restored. A restore outruns the usual
+     * prefaulting: it would wait for ZGC's serial commits, and leave the state in small pages.
+     */
+    public static void startAdjusting(LongSupplier estimateStateBytes) {
+        startAdjusting(0, estimateStateBytes);
+    }
+
+    private static void startAdjusting(long minMarginBytes, LongSupplier estimateStateBytes) {
         ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getName().equals("ZGC Old Generation"))
-                .map(pool -> new SoftHeapLimit(pool, minMarginBytes))
+                .map(pool -> new SoftHeapLimit(pool, minMarginBytes, estimateStateBytes))
                 .forEach(limit ->
                         Thread.ofPlatform().daemon().name("soft-heap-limit").start(limit::runAdjustments));
     }
@@ -62,6 +81,7 @@ public final class SoftHeapLimit {
         long previousFreeBytes = 0;
         while (true) {
             adjustLimit();
+            HeapPrefaulter.prefaultState(stateBytes);
             if (!HeapPrefaulter.advanceLead(limitBytes)) {
                 long freeBytes = Runtime.getRuntime().freeMemory();
                 LockSupport.parkNanos((freeBytes == previousFreeBytes ? IDLE_INTERVAL : ALLOCATING_INTERVAL).toNanos());
@@ -71,8 +91,9 @@ public final class SoftHeapLimit {
     }
 
     private void adjustLimit() {
+        stateBytes = estimateStateBytes.getAsLong();
         long newLimitBytes = computeLimitBytes(
-                liveData.getLiveBytes() + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
+                Math.max(liveData.getLiveBytes(), stateBytes) + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
                 Runtime.getRuntime().maxMemory());
         if (isAdjustable && newLimitBytes != limitBytes) {
             limitBytes = newLimitBytes;
@@ -81,7 +102,7 @@ public final class SoftHeapLimit {
     }
 
     static long computeLimitBytes(long liveBytes, long maxHeapBytes) {
-        long marginBytes = Math.max(MIN_MARGIN_BYTES, liveBytes / LIVE_BYTES_PER_MARGIN_BYTE);
+        long marginBytes = Math.clamp(liveBytes / LIVE_BYTES_PER_MARGIN_BYTE, MIN_MARGIN_BYTES, MAX_MARGIN_BYTES);
         return Math.min(maxHeapBytes, Math.max(HeapPreTouch.WORKING_HEAP_BYTES, liveBytes + marginBytes));
     }
 

@@ -24,7 +24,7 @@ class SoftHeapLimitTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2000, 8000, 2640", "5000, 8000, 6000", "7000, 8000, 8000", "0, 256, 256"})
+    @CsvSource({"2000, 8000, 2640", "5000, 8000, 6000", "7000, 8000, 8000", "12000, 20000, 13280", "0, 256, 256"})
     void limitIsAMarginAboveTheLiveDataWithinTheMaximumHeap(long liveMib, long maxHeapMib, long expectedMib) {
         assertThat(SoftHeapLimit.computeLimitBytes(liveMib << 20, maxHeapMib << 20))
                 .isEqualTo(expectedMib << 20);
