@@ -1,6 +1,7 @@
 package io.seatlog.reader;
 
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.command.Batch;
@@ -72,7 +73,7 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
     // This object's lock guards these.
     private List<Submission> unsentSubmissions = new ArrayList<>();
     private long nextSendNanos = System.nanoTime();
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     // Only the executor uses these.
     private final Set<VoterClients> retiredClients = new HashSet<>();
@@ -139,7 +140,8 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
 
     @Override
     public LogStatus getStatus() {
-        return clock.getStatus();
+        LogStatus status = clock.getStatus();
+        return isClosed ? new LogStatus(LogStatus.State.STOPPING, List.of(), status.metrics()) : status;
     }
 
     private void sendSubmissions() {
@@ -183,7 +185,7 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
         }
     }
 
-    /** Answers the pending commands. */
+    /** Refuses new commands, and waits for the answers to the admitted ones. */
     @Override
     public void close() {
         synchronized (this) {
@@ -191,12 +193,16 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
                 return;
             }
             isClosed = true;
-            executor.execute(() -> {
-                sendSubmissions();
-                clients.close();
-                List.copyOf(retiredClients).forEach(this::closeRetiredClients);
-            });
         }
+        long startNanos = System.nanoTime();
+        while (!submissionsById.isEmpty() && System.nanoTime() - startNanos < REQUEST_TIMEOUT.toNanos()) {
+            Uninterruptibles.sleepUninterruptibly(MIN_SEND_INTERVAL);
+        }
+        executor.execute(() -> {
+            sendSubmissions();
+            clients.close();
+            List.copyOf(retiredClients).forEach(this::closeRetiredClients);
+        });
         executor.close();
     }
 

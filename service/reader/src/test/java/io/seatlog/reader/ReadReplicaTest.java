@@ -9,6 +9,7 @@ import io.seatlog.api.Seat;
 import io.seatlog.catalog.CatalogCommand;
 import io.seatlog.client.CatalogBatchClient;
 import io.seatlog.client.Change;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.FeedQuery;
@@ -16,10 +17,16 @@ import io.seatlog.client.FeedSubscription;
 import io.seatlog.client.RequestIds;
 import io.seatlog.client.SeatClient;
 import io.seatlog.client.Statuses;
+import io.seatlog.command.BatchBuilder;
+import io.seatlog.command.ByteWriter;
+import io.seatlog.command.LogStatus;
+import io.seatlog.command.Outcome;
 import io.seatlog.config.ReplicaConfig;
 import io.seatlog.mapping.RequestMapper;
 import io.seatlog.mapping.ResponseMapper;
 import io.seatlog.model.RandomCommands;
+import io.seatlog.seats.SeatCommands;
+import io.seatlog.seats.SeatOperation;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -32,6 +39,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -246,6 +254,36 @@ class ReadReplicaTest {
                     .isGreaterThanOrEqualTo(horizonMillis);
             assertThat(cluster.sendGet(port, "/metrics").body()).contains("seatlog_reader_loads_total 2.0");
         }
+    }
+
+    @Test
+    void stoppingReaderAnswersItsAdmittedCommands() throws Exception {
+        var clock = new ReaderClock(1, System::currentTimeMillis, System::nanoTime);
+        var voters = new Voters(cluster.config.replicas(), cluster.config.getMaxFailures());
+        var log = new ForwardingLog(voters, () -> ClientCredentials.PLAINTEXT, clock);
+        List<Outcome> outcomes = new CopyOnWriteArrayList<>();
+        Runnable submitHold = () -> {
+            var payload = new ByteWriter(16);
+            SeatCommands.writePayload(payload, SeatOperation.HOLD, 9, 1_000);
+            UUID id = RequestIds.createRequestId();
+            var batch = new BatchBuilder();
+            batch.addCommand(id.getMostSignificantBits(), id.getLeastSignificantBits(), new long[] {800}, 1, payload);
+            log.submit(batch.build(), results -> outcomes.add(results.getOutcome(0)));
+        };
+        for (int attempt = 0; attempt < 100 && !outcomes.contains(Outcome.EXECUTED); attempt++) {
+            submitHold.run();
+            while (outcomes.size() <= attempt) {
+                Thread.sleep(10);
+            }
+        }
+        outcomes.clear();
+
+        submitHold.run();
+        log.close();
+        submitHold.run();
+
+        assertThat(outcomes).containsExactly(Outcome.EXECUTED, Outcome.NO_QUORUM);
+        assertThat(log.getStatus().state()).isEqualTo(LogStatus.State.STOPPING);
     }
 
     private static String formatHold(UUID requestId, int seat) {
