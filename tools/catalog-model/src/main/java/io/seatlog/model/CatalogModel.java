@@ -199,7 +199,7 @@ public final class CatalogModel {
     }
 
     private void startHold(ModelCart cart) {
-        cart.listFirstLines().forEach(line -> line.event.holds.addHold(cart, line));
+        cart.listFirstLines().forEach(line -> line.event.holds.addHold(cart, line, null));
         limits.addHold(cart);
     }
 
@@ -437,9 +437,14 @@ public final class CatalogModel {
             cart.lines = lines;
             cart.listEvents().forEach(event -> event.soldCartCount++);
         } else {
-            endHold(cart);
+            List<Line> oldLines = cart.lines;
+            limits.removeHold(cart);
             cart.lines = lines;
-            startHold(cart);
+            for (Line line : cart.listFirstLines()) {
+                line.event.holds.addHold(cart, line, ModelCart.findFirstLine(oldLines, line.event));
+            }
+            oldLines.forEach(line -> line.event.holds.removeHold(line));
+            limits.addHold(cart);
         }
     }
 

@@ -80,6 +80,10 @@ final class ModelCart {
     }
 
     private @Nullable Line findFirstLine(ModelEvent event) {
+        return findFirstLine(lines, event);
+    }
+
+    static @Nullable Line findFirstLine(List<Line> lines, ModelEvent event) {
         for (int index = 0; index < lines.size(); index++) {
             if (lines.get(index).event == event) {
                 return lines.get(index);

@@ -13,12 +13,16 @@ final class ModelHolds {
         return count;
     }
 
-    /** Searches from the end, where most new deadlines belong. */
-    void addHold(ModelCart cart, Line line) {
+    /**
+     * Searches from the end, where most new deadlines belong.
+     *
+     * @param replacedLine a node with the same deadline, which saves the search
+     */
+    void addHold(ModelCart cart, Line line, @Nullable Line replacedLine) {
         line.heldCart = cart;
         line.deadlineMs = cart.deadlineMs;
-        Line previous = last;
-        Line next = null;
+        Line previous = replacedLine == null ? last : replacedLine;
+        Line next = replacedLine == null ? null : replacedLine.next;
         while (previous != null && previous.deadlineMs > line.deadlineMs) {
             next = previous;
             previous = previous.previous;
