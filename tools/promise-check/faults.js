@@ -2,6 +2,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { createBackup } from './backup.js';
 import { createOutdatedCopy, emptyDirectory, expectService, flipBits, recordInterval } from './fault-steps.js';
 import { ANSWER_BOUND_MS, FAST_CLOCK_LEAD_MS } from './history.js';
+import { MEMBER_FAULTS } from './member-faults.js';
 import { REBOOT_FAULTS } from './reboot-faults.js';
 import { throttleLaggard } from './slow-laggard.js';
 
@@ -233,6 +234,7 @@ export const SHORT_FAULTS = {
     await expectService(context, replicas);
   },
   ...REBOOT_FAULTS,
+  ...MEMBER_FAULTS,
 };
 
 /** The additional faults take minutes each, and run only by name. @type {Record<string, Fault>} */

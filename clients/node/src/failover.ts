@@ -1,6 +1,7 @@
 import { type Attempt, classifyAttempt, type HttpCall } from "./attempt.js";
 import { CursorExpiredError, InvalidRequestError, type SeatlogError } from "./errors.js";
-import { Replica } from "./replica.js";
+import { MemberList } from "./members.js";
+import type { Replica } from "./replica.js";
 
 export interface ClientOptions {
   /** The replicas' HTTP URLs, nearest first. List a load balancer twice to hedge through it. */
@@ -31,7 +32,7 @@ interface Target {
 
 /** Sends a request to one replica after the other, until one answers. */
 export class Failover {
-  readonly #replicas: readonly Replica[];
+  readonly #members: MemberList;
   readonly #token: ClientOptions["token"];
   readonly #timeoutMs: number;
   readonly #hedgeDelayMs: number;
@@ -42,8 +43,8 @@ export class Failover {
     for (const [name, value] of Object.entries({ timeoutMs, hedgeDelayMs })) {
       if (!(value > 0 && value < 2 ** 31)) throw new RangeError(`${name} is ${value}; expected 1 to 2^31 - 1`);
     }
-    this.#replicas = endpoints.map((endpoint) => new Replica(endpoint, ca));
-    const plaintext = this.#replicas.find(
+    this.#members = new MemberList(endpoints, ca);
+    const plaintext = this.#members.replicas.find(
       ({ url }) => url.protocol === "http:" && !/^(localhost|127(\.\d+){3}|\[::1])$/.test(url.hostname),
     );
     if (token !== undefined && plaintext) {
@@ -60,6 +61,8 @@ export class Failover {
     const waitMs = call.waitMs ?? 0;
     const deadlineMs = performance.now() + this.#timeoutMs + waitMs;
     const targets = this.#rankTargets();
+    // A malformed answer changes nothing, and the next query follows anyway.
+    if (targets[0]) this.#members.queryIfDue(targets[0].replica, headers).catch(() => undefined);
     const completed: [Target, Attempt<T>][] = [];
     let notifyCompletion = () => {};
     let hedgeAtMs = 0;
@@ -125,7 +128,7 @@ export class Failover {
 
   #rankTargets(): Target[] {
     const nowMs = performance.now();
-    return this.#replicas
+    return this.#members.replicas
       .toSorted((first, second) => Number(first.suspectedUntilMs > nowMs) - Number(second.suspectedUntilMs > nowMs))
       .map((replica) => ({ replica, isPending: false, notBeforeMs: 0, remainingRefusals: MAX_REFUSALS_PER_REPLICA }));
   }
@@ -137,6 +140,7 @@ export class Failover {
       throw new TypeError("token must be one line of printable ASCII characters without spaces");
     }
     return {
+      ...this.#members.epochHeaders,
       ...(token !== undefined && { authorization: `Bearer ${token}` }),
       ...(call.body !== undefined && { "content-type": "application/json" }),
     };
@@ -144,7 +148,7 @@ export class Failover {
 
   close(): void {
     this.#isClosed = true;
-    for (const replica of this.#replicas) replica.close();
+    this.#members.close();
   }
 }
 

@@ -4,6 +4,7 @@ import { createServer, type Server, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { afterEach, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import {
   AccessDeniedError,
   CursorExpiredError,
@@ -17,6 +18,7 @@ type Script = (response: ServerResponse, requestId: string) => void;
 const HOLD = { seats: [1], owner: 1, ttlMs: 1000 };
 const servers: Server[] = [];
 let receivedBodies: string[] = [];
+let answerMembersQuery = (response: ServerResponse): unknown => response.writeHead(404).end();
 
 function createScript(statusCode: number, body: object, isMarked = true): Script {
   return (response, requestId) =>
@@ -37,6 +39,7 @@ async function connectClient(scripts: (Script | undefined)[], timeoutMs = 20_000
   const endpoints = [];
   for (const script of scripts) {
     const server = createServer((request, response) => {
+      if (request.url === "/v1/members") return void answerMembersQuery(response);
       void text(request).then((body) => {
         receivedBodies.push(body);
         script?.(response, /"requestId":"(.*?)"/.exec(body)?.[1] ?? "");
@@ -125,4 +128,29 @@ void test("rejects a rounded ID, and a token without TLS", async () => {
     /owner is 9007199254740992/,
   );
   assert.throws(() => new SeatlogClient({ endpoints: ["http://seats.example"], token: "secret" }), /expected https/);
+});
+
+void test("moves from a removed member to its successor, and names the epoch there", async (context) => {
+  let minEpoch: unknown;
+  await connectClient([
+    (response, requestId) => {
+      minEpoch = response.req.headers["seatlog-min-epoch"];
+      execute(response, requestId);
+    },
+  ]);
+  const client = await connectClient([createScript(503, { status: "NO_QUORUM", retryAfterMs: 1 })]);
+  const [successor, self] = servers.map((server, index) => ({
+    id: 1 - index,
+    host: "127.0.0.1",
+    httpPort: (server.address() as AddressInfo).port,
+  }));
+  const previousAnswer = answerMembersQuery;
+  context.after(() => (answerMembersQuery = previousAnswer));
+  answerMembersQuery = (response) => {
+    createScript(200, { clusterId: "c", epoch: 3, self, members: [successor] })(response, "");
+  };
+
+  for (let count = 0; count < 200 && (await client.holdSeats(HOLD)).status !== "OK"; count++) await sleep(50);
+
+  assert.equal(minEpoch, "c/3");
 });

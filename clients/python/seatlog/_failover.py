@@ -12,6 +12,7 @@ from os import PathLike
 from typing import TypeVar
 
 from seatlog._attempt import Answer, Attempt, HttpCall, NoAnswer, Refusal, classify_attempt
+from seatlog._members import MemberList
 from seatlog._replica import Replica
 from seatlog.errors import CursorExpiredError, InvalidRequestError, SeatlogError
 
@@ -99,8 +100,8 @@ class Failover:
             if not 0 < value < math.inf:
                 raise ValueError(f"{name} is {value}; expected a positive number")
         tls_context = ssl.create_default_context(cafile=ca_file)
-        self._replicas = [Replica(endpoint, tls_context) for endpoint in endpoints]
-        for url in (replica.url for replica in self._replicas):
+        self._members = MemberList(endpoints, tls_context)
+        for url in (replica.url for replica in self._members.replicas):
             if token is not None and url.scheme == "http" and not _LOOPBACK_HOST.fullmatch(str(url.hostname)):
                 raise ValueError(f"endpoint is {url.geturl()!r}; expected https or loopback, because there is a token")
         self._token = token
@@ -110,7 +111,9 @@ class Failover:
     def send_call(self, call: HttpCall[T]) -> Answer[T] | Refusal | NoAnswer:
         headers = self._create_headers(call)
         deadline_s = time.monotonic() + self._timeout_s + call.wait_s
-        state = _CallState(self._replicas, is_command=call.body is not None)
+        state = _CallState(self._members.replicas, is_command=call.body is not None)
+        if first_target := state.find_next_target():
+            self._members.query_if_due(first_target.replica, headers)
         completed: queue.SimpleQueue[tuple[_Target, Attempt[T]]] = queue.SimpleQueue()
         hedge_at_s = 0.0
 
@@ -139,6 +142,7 @@ class Failover:
 
     def _create_headers(self, call: HttpCall[T]) -> dict[str, str]:
         headers = {} if call.body is None else {"content-type": "application/json"}
+        headers.update(self._members.epoch_headers)
         if self._token is not None:
             token = (self._token if isinstance(self._token, str) else self._token()).strip()
             if not re.fullmatch(r"[!-~]+", token):
@@ -147,8 +151,7 @@ class Failover:
         return headers
 
     def close(self) -> None:
-        for replica in self._replicas:
-            replica.close()
+        self._members.close()
 
 
 def _send_attempt(replica: Replica, call: HttpCall[T], headers: Mapping[str, str]) -> Attempt[T]:

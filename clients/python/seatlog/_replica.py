@@ -34,8 +34,7 @@ class Replica:
             raise ValueError(f"endpoint is {endpoint!r}; expected a URL such as https://10.0.0.1:7000")
         # Until this value of time.monotonic(), other replicas are preferred.
         self.suspected_until_s = 0.0
-        self._host = self.url.hostname
-        self._port = self.url.port or (443 if self.url.scheme == "https" else 80)
+        self.address = (self.url.hostname, self.url.port or (443 if self.url.scheme == "https" else 80))
         self._tls_context = tls_context
         self._lock = threading.Lock()
         self._idle_connections: list[http.client.HTTPConnection] = []
@@ -78,9 +77,9 @@ class Replica:
 
     def _open_connection(self, timeout_s: float) -> http.client.HTTPConnection:
         connection = (
-            http.client.HTTPSConnection(self._host, self._port, timeout=timeout_s, context=self._tls_context)
+            http.client.HTTPSConnection(*self.address, timeout=timeout_s, context=self._tls_context)
             if self.url.scheme == "https"
-            else http.client.HTTPConnection(self._host, self._port, timeout=timeout_s)
+            else http.client.HTTPConnection(*self.address, timeout=timeout_s)
         )
         connection.connect()
         return connection

@@ -53,9 +53,17 @@ def hold_seat(client: SeatlogClient) -> Result:
 
 
 class FailoverTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.answer_members_query = create_script(404)
+
     def start_replica(self, script: Script | None, received_bodies: list[bytes]) -> ThreadingHTTPServer:
+        test = self
+
         class Handler(BaseHTTPRequestHandler):
             def handle_request(self) -> None:
+                if self.path == "/v1/members":
+                    test.answer_members_query(self, "")
+                    return
                 body = self.rfile.read(int(self.headers.get("content-length", 0)))
                 received_bodies.append(body)
                 if script:
@@ -85,6 +93,24 @@ class FailoverTest(unittest.TestCase):
             with self.subTest(name):
                 self.assertEqual(self.connect_client(failure, EXECUTE).hold_cart(1, [], owner=1, ttl_ms=1).status, "OK")
                 self.assertEqual(len(set(self.received_bodies)), 1)
+
+    def test_moves_from_a_removed_member_to_its_successor_and_names_the_epoch_there(self) -> None:
+        min_epochs = []
+
+        def execute_and_record(handler: BaseHTTPRequestHandler, request_id: str) -> None:
+            min_epochs.append(handler.headers["seatlog-min-epoch"])
+            EXECUTE(handler, request_id)
+
+        ports = [self.start_replica(script, []).server_port for script in (REFUSE, execute_and_record)]
+        removed, successor = ({"id": index, "host": "127.0.0.1", "httpPort": port} for index, port in enumerate(ports))
+        self.answer_members_query = create_script(200, clusterId="c", epoch=3, self=removed, members=[successor])
+
+        with SeatlogClient([f"http://127.0.0.1:{ports[0]}"]) as client:
+            for _ in range(200):
+                if hold_seat(client).status == "OK":
+                    break
+                time.sleep(0.05)
+        self.assertEqual(min_epochs, ["c/3"])
 
     def test_stays_unknown_although_the_others_refuse_and_reject(self) -> None:
         for name, failure in FAILURES.items():

@@ -477,6 +477,20 @@ paths:
             Cache-Control: {schema: {const: no-store}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Ownership"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/members:
+    get:
+      operationId: getMembers
+      summary: >-
+        List the voters, so that a client can follow a change. A replica answers 503 to any request whose header
+        "Seatlog-Min-Epoch: CLUSTER_ID/EPOCH" names a later epoch than its own.
+      security: [token: [sell], token: [refund], token: [catalog], token: [read], token: [feed], token: [metrics], token: [backup], token: [admin]]
+      responses:
+        "200":
+          description: OK
+          headers:
+            Cache-Control: {schema: {const: no-store}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}
+        default: {$ref: "#/components/responses/Error"}
   /health/ready:
     get:
       operationId: getReadiness
@@ -861,6 +875,23 @@ components:
         changedAtMs: {$ref: "#/components/schemas/TimeMs"}
         cartId: {$ref: "#/components/schemas/Id"}
         expiresAtMs: {$ref: "#/components/schemas/TimeMs"}
+    Members:
+      type: object
+      required: [clusterId, epoch, self, members]
+      properties:
+        clusterId: {type: string}
+        epoch: {type: integer, description: The latest that this replica knows; 0 on a newcomer that knows none.}
+        self: {$ref: "#/components/schemas/Member"}
+        members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+    Member:
+      type: object
+      required: [id, name, host, httpPort, grpcPort]
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        host: {type: string}
+        httpPort: {type: integer}
+        grpcPort: {type: integer}
     Readiness:
       type: object
       required: [state]

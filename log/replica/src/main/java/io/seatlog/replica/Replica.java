@@ -305,6 +305,11 @@ public final class Replica implements CommandLog, AutoCloseable {
         return pipeline.getEpoch();
     }
 
+    /** Like {@link #getEpoch}, but a removed replica returns the epoch that has removed it. */
+    public Epoch getLatestEpoch() {
+        return pipeline.getLatestEpoch();
+    }
+
     /**
      * Ends the current epoch about a second later, and continues with {@code successor}, which comes from {@link
      * Epoch#createSuccessor}. The future completes on the common pool.

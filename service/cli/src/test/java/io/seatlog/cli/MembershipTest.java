@@ -7,14 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import com.google.common.collect.ObjectArrays;
 import io.seatlog.client.Change;
 import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
 import io.seatlog.client.FeedSubscription;
 import io.seatlog.client.RequestIds;
 import io.seatlog.client.SeatClient;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ConfigFile;
+import io.seatlog.config.ReplicaConfig;
+import io.seatlog.config.Setting;
 import io.seatlog.server.SeatServer;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,6 +123,77 @@ class MembershipTest {
         assertThat(runCommand("get", "1", "--timeout", "60s").output()).contains("SOLD");
         // Both of its endpoints have been removed.
         assertThat(earlierClient.refund(42, 1).join().toString()).contains("OK");
+    }
+
+    @Test
+    void clientsAndHistoryOutliveEveryOriginalMember() throws Exception {
+        ClusterConfig first = ClusterConfig.create(PortLayout.assignFreePorts(List.of("sydney")))
+                .withSetting(Setting.SEAT_COUNT, 100);
+        deployment = TestDeployment.createPlaintext(directory);
+        ConfigFile.saveConfig(first, deployment.configFile);
+        requireSuccess(deployment.runInit("sydney"));
+        startServer("sydney", 1);
+        ReplicaConfig sydney = first.getReplica("sydney");
+        var options = new ClientOptions(List.of(new Endpoint(sydney.host(), sydney.grpcPort())))
+                .withRequestTimeout(Duration.ofSeconds(50))
+                .withMaxAttempts(100);
+        earlierClient = new SeatClient(options);
+        requireSuccess(runCommand("hold", "1", "--owner", "42", "--timeout", "60s"));
+        stopServer("sydney");
+        Files.createDirectory(directory.resolve("image"));
+        copyFiles(directory.resolve("sydney"), directory.resolve("image"));
+        startServer("sydney", 1);
+        requireSuccess(runCommand("status", "--wait", "2m"));
+
+        for (String name : List.of("osaka", "lima")) {
+            int port = PortLayout.assignFreePorts(List.of(name)).getFirst().httpPort();
+            List<Object> arguments =
+                    new ArrayList<>(List.of("member", "add", name + "=127.0.0.1", "--base-port", port));
+            arguments.addAll(name.equals("lima") ? List.of("--replace", "sydney") : List.of());
+            requireSuccess(runCommand(arguments.toArray()));
+            startServer(name, 1);
+            requireSuccess(runCommand("status", "--wait", "2m"));
+        }
+        assertThat(earlierClient.purchase(42, 1).join().toString()).contains("OK");
+        stopServer("sydney");
+
+        // A machine from before the growth serves alone, but not a client that knows a later epoch.
+
+        servers.put("image", SeatServer.start(first, "sydney", directory.resolve("image")));
+        assertThat(sendRead(sydney, first.clusterId() + "/1", 200)).contains("HELD");
+        assertThat(sendRead(sydney, first.clusterId() + "/5", 503))
+                .contains("is in epoch 1, but the client knows epoch 5");
+        assertThat(earlierClient.getSeat(1).join().getState().name()).isEqualTo("SOLD");
+        assertThat(runCommand("watch", "--from", "oldest", "--duration", "3s", "--replica", "lima")
+                        .output())
+                .containsIgnoringCase("hold")
+                .containsIgnoringCase("purchase");
+    }
+
+    /** Repeats the request until its response has {@code statusCode}. */
+    private static String sendRead(ReplicaConfig replica, String minEpoch, int statusCode) throws Exception {
+        var request = HttpRequest.newBuilder(
+                        URI.create("http://%s:%d/v1/seats/1".formatted(replica.host(), replica.httpPort())))
+                .header("seatlog-min-epoch", minEpoch)
+                .build();
+        try (var client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            while (true) {
+                HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+                if (response.statusCode() == statusCode) {
+                    return response.body();
+                }
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private static void copyFiles(Path source, Path target) throws IOException {
+        try (var files = Files.newDirectoryStream(source, "{wal,snapshot}*")) {
+            for (Path file : files) {
+                Files.copy(file, target.resolve(file.getFileName()));
+            }
+        }
     }
 
     @Test

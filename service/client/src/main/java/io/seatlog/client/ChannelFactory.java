@@ -1,5 +1,6 @@
 package io.seatlog.client;
 
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -24,9 +25,11 @@ final class ChannelFactory {
     }
 
     /** Creates a channel whose I/O and callbacks all run on {@code loop}. */
-    static ManagedChannel createChannel(Endpoint endpoint, ClientCredentials credentials, EventLoop loop) {
+    static ManagedChannel createChannel(
+            Endpoint endpoint, ClientCredentials credentials, EventLoop loop, ClientInterceptor... interceptors) {
         return credentials
                 .createChannelBuilder(endpoint.host(), endpoint.port())
+                .intercept(interceptors)
                 .eventLoopGroup(loop)
                 .channelType(NioSocketChannel.class)
                 .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)

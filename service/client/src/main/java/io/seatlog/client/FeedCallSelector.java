@@ -2,6 +2,7 @@ package io.seatlog.client;
 
 import io.netty.channel.EventLoopGroup;
 import io.seatlog.api.WatchRequest;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,8 +27,16 @@ final class FeedCallSelector {
 
     FeedCallSelector(ClientOptions options, EventLoopGroup loopGroup) {
         this.options = options;
-        slots = new EndpointSlots(options.endpoints());
+        slots = new EndpointSlots(options.endpoints(), () -> {});
         this.loopGroup = loopGroup;
+    }
+
+    EndpointSlots getSlots() {
+        return slots;
+    }
+
+    void queryMembersIfDue(FeedCall call, Duration interval) {
+        slots.queryMembersIfDue(slots.getEndpoint(call.endpointIndex), call.getChannel(), interval);
     }
 
     int getAttemptCount() {
@@ -50,7 +59,7 @@ final class FeedCallSelector {
         }
         if (call == null) {
             Endpoint endpoint = slots.getEndpoint(endpointIndex);
-            var channel = ChannelFactory.createChannel(endpoint, options.credentials(), loopGroup.next());
+            var channel = ChannelFactory.createChannel(endpoint, options.credentials(), loopGroup.next(), slots);
             call = new FeedCall(endpointIndex, channel, request, callEvents::release);
             callsByEndpoint.put(endpointIndex, call);
         }
@@ -73,9 +82,7 @@ final class FeedCallSelector {
                 .orElse(null);
         if (call != null) {
             callsByEndpoint.remove(call.endpointIndex);
-            if (options.endpoints().size() > 1) {
-                slots.queryMembersIfDue(slots.getEndpoint(call.endpointIndex), call.getChannel());
-            }
+            queryMembersIfDue(call, EndpointSlots.QUERY_INTERVAL_AFTER_FAILURE);
             closeCalls();
         }
         return call;

@@ -111,6 +111,7 @@ public final class FeedSubscription implements AutoCloseable {
             }
             FeedCall currentCall = call;
             if (currentCall != null) {
+                selector.queryMembersIfDue(currentCall, EndpointSlots.QUERY_INTERVAL);
                 try {
                     Changes changes = readChanges(currentCall, waitNanos);
                     if (changes != null) {
@@ -142,12 +143,12 @@ public final class FeedSubscription implements AutoCloseable {
 
     private String describePartialExpiry() {
         return "the cursor has expired on " + expiredEndpoints.cardinality() + " of "
-                + options.endpoints().size() + " replicas, and " + formatEndpoint(expiredEndpoints.nextClearBit(0))
+                + selector.getSlots().getCount() + " replicas, and " + formatEndpoint(expiredEndpoints.nextClearBit(0))
                 + " may still retain it";
     }
 
     private String formatEndpoint(int index) {
-        Endpoint endpoint = options.endpoints().get(index);
+        Endpoint endpoint = selector.getSlots().getEndpoint(index);
         return endpoint.host() + ":" + endpoint.port();
     }
 
@@ -158,7 +159,7 @@ public final class FeedSubscription implements AutoCloseable {
         call = selector.pollRespondingCall();
         if (call != null) {
             lag.startCall(call.getFirstByteNanos());
-            nextEndpointIndex = (call.endpointIndex + 1) % options.endpoints().size();
+            nextEndpointIndex = (call.endpointIndex + 1) % selector.getSlots().getCount();
             return;
         }
         for (FeedCall failed = selector.pollFailedAttempt(); failed != null; failed = selector.pollFailedAttempt()) {
@@ -167,7 +168,7 @@ public final class FeedSubscription implements AutoCloseable {
     }
 
     private void startAttemptIfDue() {
-        int endpointCount = options.endpoints().size();
+        int endpointCount = selector.getSlots().getCount();
         boolean hasUntriedEndpoint = failureCount % endpointCount + selector.getAttemptCount() < endpointCount;
         if (hasUntriedEndpoint && selector.isAttemptDue()) {
             selector.startAttempt(nextEndpointIndex, createRequest());
@@ -228,7 +229,7 @@ public final class FeedSubscription implements AutoCloseable {
     }
 
     private long getLagDeadlineNanos() {
-        return options.endpoints().size() == 1 ? Long.MAX_VALUE : lag.getDeadlineNanos();
+        return selector.getSlots().getCount() == 1 ? Long.MAX_VALUE : lag.getDeadlineNanos();
     }
 
     private void abandonCall(FeedCall currentCall, String description) throws CursorExpiredException {
@@ -260,10 +261,10 @@ public final class FeedSubscription implements AutoCloseable {
             accessDenial = status;
         } else if (ClientCredentials.isCredentialFailure(status)) {
             accessDenial = Status.UNAUTHENTICATED.withDescription(
-                    ClientCredentials.describeFailure(options.endpoints().get(endpointIndex), status));
+                    ClientCredentials.describeFailure(selector.getSlots().getEndpoint(endpointIndex), status));
         }
         expiredEndpoints.set(endpointIndex, status.getCode() == Status.Code.OUT_OF_RANGE);
-        int endpointCount = options.endpoints().size();
+        int endpointCount = selector.getSlots().getCount();
         failureCount++;
         boolean isRoundComplete = failureCount % endpointCount == 0;
         if (needsFailedCommands && !expiredEndpoints.isEmpty() && isRoundComplete) {

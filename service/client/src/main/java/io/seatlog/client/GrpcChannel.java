@@ -13,10 +13,10 @@ import io.grpc.stub.StreamObserver;
 import io.netty.channel.EventLoop;
 import io.seatlog.client.internal.ReplicaChannel;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC channel to one replica, with the emulated delay of its endpoint. Confined to the event loop. */
@@ -26,7 +26,8 @@ final class GrpcChannel implements ReplicaChannel {
     /** A stream takes no further batch while this much waits for the socket or the flow control window. */
     private static final int MAX_UNSENT_BYTES = 4 << 20;
 
-    private final Supplier<Endpoint> getEndpoint;
+    private final EndpointSlots slots;
+    private final int index;
     private final ClientCredentials credentials;
     private final EventLoop loop;
     private final Runnable onStreamClosed;
@@ -35,30 +36,37 @@ final class GrpcChannel implements ReplicaChannel {
     private ManagedChannel channel;
     private boolean credentialFailureLogged;
 
-    /** @param getEndpoint is asked again for each stream */
     GrpcChannel(
-            Supplier<Endpoint> getEndpoint,
+            EndpointSlots slots,
+            int index,
             ClientCredentials credentials,
             EventLoop loop,
             MethodDescriptor<?, ?> streamMethod,
             Runnable onStreamClosed) {
         this.streamMethod = streamMethod.toBuilder(new EncodedMessageMarshaller(), new EncodedMessageMarshaller())
                 .build();
-        this.getEndpoint = getEndpoint;
+        this.slots = slots;
+        this.index = index;
         this.credentials = credentials;
         this.onStreamClosed = onStreamClosed;
-        endpoint = getEndpoint.get();
+        endpoint = slots.getEndpoint(index);
         this.loop = loop;
-        channel = ChannelFactory.createChannel(endpoint, credentials, loop);
+        channel = ChannelFactory.createChannel(endpoint, credentials, loop, slots);
+    }
+
+    /** If a new member has taken this index, closes the calls to the removed one. The client retries them. */
+    void followEndpoint() {
+        if (!slots.getEndpoint(index).equals(endpoint)) {
+            ManagedChannel previous = channel;
+            endpoint = slots.getEndpoint(index);
+            channel = ChannelFactory.createChannel(endpoint, credentials, loop, slots);
+            previous.shutdownNow();
+        }
     }
 
     @Override
     public Stream openStream(StreamListener listener) {
-        if (!getEndpoint.get().equals(endpoint)) {
-            channel.shutdown();
-            endpoint = getEndpoint.get();
-            channel = ChannelFactory.createChannel(endpoint, credentials, loop);
-        }
+
         // Discards gRPC's backoff, which grows to two minutes, and its cached address, which may have moved.
         if (channel.getState(/* requestConnection= */ false) == ConnectivityState.TRANSIENT_FAILURE) {
             channel.enterIdle();
@@ -80,8 +88,8 @@ final class GrpcChannel implements ReplicaChannel {
         return channel.getState(/* requestConnection= */ false) == ConnectivityState.READY;
     }
 
-    void queryMembersIfDue(EndpointSlots slots) {
-        slots.queryMembersIfDue(endpoint, channel);
+    void queryMembersIfDue(Duration interval) {
+        slots.queryMembersIfDue(endpoint, channel, interval);
     }
 
     void closeChannel() {

@@ -9,8 +9,10 @@ import io.seatlog.client.internal.TaskScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -28,23 +30,51 @@ public abstract class StreamingClient implements AutoCloseable {
     private final EventLoopGroup loopGroup = ChannelFactory.createEventLoopGroup();
     private final EventLoop loop = loopGroup.next();
     private final EndpointSlots slots;
-    private final List<GrpcChannel> channels;
+    private final IntFunction<GrpcChannel> createChannel;
+    private final List<GrpcChannel> channels = new CopyOnWriteArrayList<>();
     private boolean closed;
 
+    /** Like {@link #closed}, on the event loop. */
+    private boolean hasStopped;
+
     StreamingClient(ClientOptions options, MethodDescriptor<?, ?> streamMethod) {
-        slots = new EndpointSlots(options.endpoints());
-        channels = IntStream.range(0, options.endpoints().size())
-                .mapToObj(index -> new GrpcChannel(
-                        () -> slots.getEndpoint(index), options.credentials(), loop, streamMethod, this::queryMembers))
-                .toList();
+        slots = new EndpointSlots(options.endpoints(), () -> loop.execute(this::followEndpoints));
+        createChannel = index -> new GrpcChannel(
+                slots,
+                index,
+                options.credentials(),
+                loop,
+                streamMethod,
+                () -> queryMembers(EndpointSlots.QUERY_INTERVAL_AFTER_FAILURE));
+        IntStream.range(0, slots.getCount()).mapToObj(createChannel).forEach(channels::add);
+        Future<?> unused = loop.scheduleWithFixedDelay(this::queryMembersPeriodically, 1, 1, TimeUnit.SECONDS);
     }
 
-    /** A replica that has failed may have been replaced. Any one that is asked can lag, or can have been removed too. */
-    private void queryMembers() {
+    /** A removed replica keeps its stream open, and can be stopped at any moment. */
+    private void queryMembersPeriodically() {
+        boolean hasReadyReplica = getCore().getReplicas().hasReadyReplica();
+        queryMembers(hasReadyReplica ? EndpointSlots.QUERY_INTERVAL : EndpointSlots.QUERY_INTERVAL_AFTER_FAILURE);
+    }
+
+    /** Any replica that is asked can lag, so each query asks another. */
+    private void queryMembers(Duration interval) {
         List<GrpcChannel> connected =
                 channels.stream().filter(GrpcChannel::isConnected).toList();
         if (!connected.isEmpty()) {
-            connected.get(ThreadLocalRandom.current().nextInt(connected.size())).queryMembersIfDue(slots);
+            connected.get(ThreadLocalRandom.current().nextInt(connected.size())).queryMembersIfDue(interval);
+        }
+    }
+
+    private void followEndpoints() {
+        if (hasStopped) {
+            return;
+        }
+        channels.forEach(GrpcChannel::followEndpoint);
+        while (channels.size() < slots.getCount()) {
+            channels.add(createChannel.apply(channels.size()));
+            getCore()
+                    .getReplicas()
+                    .addConnection(slots.getEndpoint(channels.size() - 1), channels.get(channels.size() - 1));
         }
     }
 
@@ -102,6 +132,7 @@ public abstract class StreamingClient implements AutoCloseable {
         closed = true;
         Runnable stopTask = getCore().createStopTask();
         Future<?> stopped = loop.submit(() -> {
+            hasStopped = true;
             stopTask.run();
             channels.forEach(GrpcChannel::closeChannel);
             // The quiet period lets the channels run their last callbacks.

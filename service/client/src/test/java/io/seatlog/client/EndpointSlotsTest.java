@@ -2,54 +2,91 @@ package io.seatlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seatlog.api.members.Epoch;
-import java.util.List;
+import io.seatlog.api.members.EpochStatus;
+import io.seatlog.api.members.Member;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+/** A host is one letter, and its member ID is that letter's offset from a. */
 class EndpointSlotsTest {
     private static final int PORT = 7100;
 
-    private final EndpointSlots slots =
-            new EndpointSlots(List.of(createEndpoint("a"), createEndpoint("b"), createEndpoint("c")));
+    private EndpointSlots slots = createSlots("abc");
 
     @Test
-    void newestMembersReplaceOnlyRemovedOnes() {
-        slots.replaceRemovedMembers(createEndpoint("a"), createEpoch(2, "a", "c", "d", "e"));
+    void newMembersReplaceRemovedOnesAndThenExtendTheList() {
+        applyEpoch('a', 1, "abc");
+        applyEpoch('a', 3, "acde");
 
-        assertThat(listHosts()).containsExactly("a", "e", "c");
+        assertThat(listHosts()).isEqualTo("adce");
     }
 
     @Test
     void olderEpochNeverReplacesANewerOne() {
-        slots.replaceRemovedMembers(createEndpoint("a"), createEpoch(3, "a", "c", "d"));
-        slots.replaceRemovedMembers(createEndpoint("c"), createEpoch(2, "a", "b", "c"));
+        applyEpoch('a', 1, "abc");
+        applyEpoch('a', 3, "acd");
+        applyEpoch('c', 2, "abc");
 
-        assertThat(listHosts()).containsExactly("a", "d", "c");
+        assertThat(listHosts()).isEqualTo("adc");
     }
 
     @Test
     void endpointsOfAProxyStay() {
-        slots.replaceRemovedMembers(createEndpoint("a"), createEpoch(2, "x", "y", "z"));
+        slots.applyStatus(new Endpoint("a", PORT), createStatus('x', 2, "xyz"));
 
-        assertThat(listHosts()).containsExactly("a", "b", "c");
+        assertThat(listHosts()).isEqualTo("abc");
     }
 
-    private List<String> listHosts() {
-        return IntStream.range(0, 3)
+    @Test
+    void outdatedListGetsAllMembersAndKeepsWhatMayBeAReadReplica() {
+        applyEpoch('a', 5, "ade");
+
+        assertThat(listHosts()).isEqualTo("abcde");
+    }
+
+    @Test
+    void singleEndpointGetsOnlyLaterMembersUntilItIsRemoved() {
+        slots = createSlots("b");
+        applyEpoch('b', 3, "abd");
+        assertThat(listHosts()).isEqualTo("b");
+
+        applyEpoch('b', 4, "ad");
+        assertThat(listHosts()).isEqualTo("ad");
+    }
+
+    private void applyEpoch(char source, long number, String hosts) {
+        slots.applyStatus(new Endpoint(String.valueOf(source), PORT), createStatus(source, number, hosts));
+    }
+
+    private String listHosts() {
+        return IntStream.range(0, slots.getCount())
                 .mapToObj(index -> slots.getEndpoint(index).host())
-                .toList();
+                .collect(Collectors.joining());
     }
 
-    private static Endpoint createEndpoint(String host) {
-        return new Endpoint(host, PORT);
+    private static EndpointSlots createSlots(String hosts) {
+        return new EndpointSlots(
+                hosts.chars()
+                        .mapToObj(host -> new Endpoint(Character.toString(host), PORT))
+                        .toList(),
+                () -> {});
     }
 
-    private static Epoch createEpoch(long number, String... hosts) {
-        Epoch.Builder epoch = Epoch.newBuilder().setNumber(number);
-        for (String host : hosts) {
-            epoch.addMembersBuilder().setHost(host).setGrpcPort(PORT);
-        }
-        return epoch.build();
+    private static EpochStatus createStatus(char self, long number, String hosts) {
+        EpochStatus.Builder status = EpochStatus.newBuilder().setSelf(createMember(self));
+        status.getEpochBuilder()
+                .setNumber(number)
+                .addAllMembers(
+                        hosts.chars().mapToObj(EndpointSlotsTest::createMember).toList());
+        return status.build();
+    }
+
+    private static Member createMember(int host) {
+        return Member.newBuilder()
+                .setId(host - 'a')
+                .setHost(Character.toString(host))
+                .setGrpcPort(PORT)
+                .build();
     }
 }

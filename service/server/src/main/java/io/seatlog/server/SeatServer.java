@@ -166,7 +166,10 @@ public final class SeatServer implements AutoCloseable {
         new FixedKeysFile(config, name, dataDirectory).saveValues();
         try {
             var members = new MemberDirectory(config, replica::getEpoch);
-            services.add(MembersService.createService(replica, members, config.getMemberId(name), epochSupport));
+            var membersService = new MembersService(config, name, replica, members, epochSupport);
+            services.add(membersService.createService());
+            List<Route> routes = new ArrayList<>(readSide.listRoutes());
+            routes.add(membersService.createRoute());
             config.emulation()
                     .ifPresent(emulation -> services.add(GrpcService.create(
                             new FaultInjectionService(
@@ -188,7 +191,7 @@ public final class SeatServer implements AutoCloseable {
                     security,
                     config.clusterId());
             var warmup = new Warmup(replica, config, dataDirectory, SeatServer::startNewServer);
-            FrontEnd frontEnd = FrontEnd.start(readSide.guardLog(warmup.getGatedLog()), options, readSide.listRoutes());
+            FrontEnd frontEnd = FrontEnd.start(readSide.guardLog(warmup.getGatedLog()), options, routes);
             warmup.start(replica::announceWarm);
             return new SeatServer(
                     replica, members, warmup, frontEnd, readSide, new SpareHeapMonitor(replica::getStatus));

@@ -138,12 +138,12 @@ public record EpochAdmin(ClientCredentials credentials, Duration queryTimeout) {
     private Answer fetchAnswer(int memberId, ReplicaConfig replica) {
         try (var admin = new AdminConnection(replica, credentials)) {
             EpochStatus status = admin.getEpoch(queryTimeout);
-            return status.getMemberId() == memberId
+            return status.getSelf().getId() == memberId
                     ? new Answer(status, Status.OK)
                     : new Answer(
                             EpochStatus.newBuilder().setEpoch(status.getEpoch()).build(),
                             Status.UNAVAILABLE.withDescription("the address of %s now belongs to member %d"
-                                    .formatted(replica.name(), status.getMemberId())));
+                                    .formatted(replica.name(), status.getSelf().getId())));
         } catch (StatusRuntimeException exception) {
             return new Answer(EpochStatus.getDefaultInstance(), exception.getStatus());
         }

@@ -148,6 +148,11 @@ public final class Pipeline implements CommandLog {
         return protocol.getEpoch();
     }
 
+    /** See {@link ReplicaCore#getLatestEpoch}. */
+    public Epoch getLatestEpoch() {
+        return protocol.getLatestEpoch();
+    }
+
     /** See {@link ReplicaCore#requestChange}. */
     public void requestChange(Epoch successor, Consumer<ChangeResult> listener) {
         protocol.addAction(core -> core.requestChange(successor, listener));

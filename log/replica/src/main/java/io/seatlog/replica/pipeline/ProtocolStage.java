@@ -45,6 +45,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
     private volatile long clusterOffsetMicros;
     private volatile long syncedPosition;
     private volatile Epoch epoch;
+    private volatile Epoch latestEpoch;
     private ReplicaCore core;
     private long coreMonotonicMicros;
 
@@ -140,6 +141,10 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
         return publisher.getStatus();
     }
 
+    Epoch getLatestEpoch() {
+        return latestEpoch;
+    }
+
     Epoch getEpoch() {
         return epoch;
     }
@@ -197,6 +202,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
             onOutput.accept(output);
         }
         ReplicaCore successor = core.advanceEpoch();
+        latestEpoch = successor.getLatestEpoch();
         if (successor != core) {
             core = successor;
             announceEpoch();
@@ -227,6 +233,7 @@ final class ProtocolStage implements Stage<ProtocolStage.Input> {
 
     private void announceEpoch() {
         epoch = core.getConfig().getEpoch();
+        latestEpoch = core.getLatestEpoch();
         if (epoch.number() != Epoch.FIRST_NUMBER) {
             environment.startEpoch(epoch);
         }

@@ -30,7 +30,7 @@ public final class ReplicaConnection {
     private static final long IDLE_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_STREAM_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
-    /** The index in {@link ClientOptions#endpoints}. */
+    /** The index in {@link ClientOptions#endpoints}, or a higher one for a new member. */
     public final int index;
 
     /** This replica's bit in a set of tried replicas. */
@@ -73,6 +73,7 @@ public final class ReplicaConnection {
 
     ReplicaConnection(
             int index,
+            Endpoint endpoint,
             ClientOptions options,
             TaskScheduler scheduler,
             ReplicaChannel channel,
@@ -80,7 +81,7 @@ public final class ReplicaConnection {
             Listener listener) {
         this.index = index;
         this.bit = 1L << index;
-        this.endpoint = options.endpoints().get(index);
+        this.endpoint = endpoint;
         this.scheduler = scheduler;
         this.listener = listener;
         this.channel = channel;

@@ -1,10 +1,12 @@
 package io.seatlog.client.internal;
 
 import io.seatlog.client.ClientOptions;
+import io.seatlog.client.Endpoint;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The connections of one client, and the choice among them. Confined to the event loop. */
@@ -20,10 +22,11 @@ public final class ReplicaSet {
 
     private static final long MAX_MEASUREMENT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    final List<ReplicaConnection> connections;
+    final List<ReplicaConnection> connections = new ArrayList<>();
 
     private final Order order;
     private final long startNanos;
+    private final BiFunction<Endpoint, ReplicaChannel, ReplicaConnection> createConnection;
 
     ReplicaSet(
             ClientOptions options,
@@ -34,10 +37,16 @@ public final class ReplicaSet {
         this.order = order;
         startNanos = scheduler.getTimeNanos();
         var congestion = new CongestionDetector(startNanos);
-        connections = IntStream.range(0, options.endpoints().size())
-                .mapToObj(index ->
-                        new ReplicaConnection(index, options, scheduler, channels.get(index), congestion, listener))
-                .toList();
+        createConnection = (endpoint, channel) ->
+                new ReplicaConnection(connections.size(), endpoint, options, scheduler, channel, congestion, listener);
+        for (int index = 0; index < options.endpoints().size(); index++) {
+            addConnection(options.endpoints().get(index), channels.get(index));
+        }
+    }
+
+    /** Adds a replica with the next index. The next tick connects to it. */
+    public void addConnection(Endpoint endpoint, ReplicaChannel channel) {
+        connections.add(createConnection.apply(endpoint, channel));
     }
 
     /** Returns the best reachable replica, or null if there is none. */
@@ -93,6 +102,10 @@ public final class ReplicaSet {
         return hasReadyUntriedReplica(0)
                 ? null
                 : selectReplica(triedReplicas, nowNanos, ReplicaConnection::canSendDespiteAdvice);
+    }
+
+    public boolean hasReadyReplica() {
+        return hasReadyUntriedReplica(0);
     }
 
     boolean hasUsableReplica(long nowNanos) {

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Caller;
+import io.seatlog.server.connection.EpochCheck;
 import io.seatlog.server.connection.ResponseStream;
 import io.seatlog.server.connection.TransferLimiter;
 import io.seatlog.server.submission.InvalidInputException;
@@ -66,7 +67,10 @@ public final class Router {
     private final List<Template> templates = new ArrayList<>();
     private final Map<Integer, List<Template>> templatesBySegmentCount;
 
-    public Router(List<Route> routes) {
+    private final EpochCheck epochCheck;
+
+    public Router(List<Route> routes, EpochCheck epochCheck) {
+        this.epochCheck = epochCheck;
         Set<String> signatures = new HashSet<>();
         for (Route route : routes) {
             if (!signatures.add(route.method() + " " + route.pathTemplate().replaceAll("\\{\\w+}", "{}"))) {
@@ -86,6 +90,10 @@ public final class Router {
     Match matchRequest(HttpRequest head) {
         String path = new QueryStringDecoder(head.uri()).rawPath();
         String[] segments = path.split("/", -1);
+        String refusal = epochCheck.findRefusal(head.headers().get(EpochCheck.HEADER));
+        if (refusal != null) {
+            return matchError(head, path, Response.createError(HttpResponseStatus.SERVICE_UNAVAILABLE, refusal));
+        }
         HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
         List<String> allowedMethods = new ArrayList<>();
         for (Template template : templatesBySegmentCount.getOrDefault(segments.length, List.of())) {
@@ -105,6 +113,10 @@ public final class Router {
                                 "method is " + quoteText(head.method().name()) + "; expected "
                                         + String.join(" or ", allowedMethods))
                         .withHeader("allow", String.join(", ", allowedMethods));
+        return matchError(head, path, error);
+    }
+
+    private static Match matchError(HttpRequest head, String path, Response error) {
         // Without its query, so that no error about a parameter hides this one.
         return new Match(
                 head.setUri(path),

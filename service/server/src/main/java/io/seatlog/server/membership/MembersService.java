@@ -2,6 +2,7 @@ package io.seatlog.server.membership;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.seatlog.api.members.EpochStatus;
 import io.seatlog.api.members.GetEpochRequest;
 import io.seatlog.api.members.MembersGrpc;
@@ -10,50 +11,70 @@ import io.seatlog.command.Epoch;
 import io.seatlog.command.EpochSupport;
 import io.seatlog.command.Member;
 import io.seatlog.command.Promotion;
+import io.seatlog.config.ClusterConfig;
 import io.seatlog.replica.Replica;
 import io.seatlog.server.access.Access;
 import io.seatlog.server.access.Scope;
 import io.seatlog.server.grpc.GrpcService;
+import io.seatlog.server.http.CachePolicy;
+import io.seatlog.server.http.Response;
+import io.seatlog.server.http.Route;
 import io.seatlog.server.metrics.BuildInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** The gRPC service {@code Members}. */
 public final class MembersService extends MembersGrpc.MembersImplBase {
     private final Replica replica;
     private final MemberDirectory directory;
-    private final int memberId;
     private final EpochSupport support;
+    private final EpochStatus constantStatus;
 
-    private MembersService(Replica replica, MemberDirectory directory, int memberId, EpochSupport support) {
+    public MembersService(
+            ClusterConfig config, String name, Replica replica, MemberDirectory directory, EpochSupport support) {
         this.replica = replica;
         this.directory = directory;
-        this.memberId = memberId;
         this.support = support;
+        constantStatus = EpochStatus.newBuilder()
+                .setVersion(BuildInfo.getVersion())
+                .setMaxClusterVersion(support.getMaxClusterVersion())
+                .setSelf(MemberMessages.encodeMember(config.getMemberId(name), config.getReplica(name)))
+                .setClusterId(config.clusterId().toString())
+                .build();
     }
 
     /** Every client may ask for the members, so that it can connect to them. */
-    public static GrpcService createService(
-            Replica replica, MemberDirectory directory, int memberId, EpochSupport support) {
+    public GrpcService createService() {
         return GrpcService.create(
-                new MembersService(replica, directory, memberId, support),
-                Map.of("GetEpoch", Access.ANY_TOKEN, "ChangeEpoch", Access.allowScopes(Scope.ADMIN)));
+                this, Map.of("GetEpoch", Access.ANY_TOKEN, "ChangeEpoch", Access.allowScopes(Scope.ADMIN)));
+    }
+
+    public Route createRoute() {
+        return Route.createGet(
+                "/v1/members",
+                List.of(),
+                CachePolicy.NO_STORE,
+                Access.ANY_TOKEN,
+                _ -> CompletableFuture.completedFuture(
+                        Response.createJson(HttpResponseStatus.OK, MemberMessages.formatJson(createStatus()))));
     }
 
     @Override
     public void getEpoch(GetEpochRequest request, StreamObserver<EpochStatus> observer) {
-        Epoch epoch = replica.getEpoch();
-        var status = EpochStatus.newBuilder()
+        observer.onNext(createStatus());
+        observer.onCompleted();
+    }
+
+    private EpochStatus createStatus() {
+        Epoch epoch = replica.getLatestEpoch();
+        EpochStatus.Builder status = constantStatus.toBuilder()
                 .setState(replica.getStatus().state().name())
-                .setVersion(BuildInfo.getVersion())
-                .setMaxClusterVersion(support.getMaxClusterVersion())
-                .setMemberId(memberId)
                 .setHistoryMicros(support.getHistoryMicros());
-        if (memberId < epoch.nextMemberId()) {
+        if (status.getSelf().getId() < epoch.nextMemberId()) {
             status.setEpoch(encodeEpoch(epoch));
         }
-        observer.onNext(status.build());
-        observer.onCompleted();
+        return status.build();
     }
 
     @Override
