@@ -31,3 +31,9 @@ have made the token an admin's, even after its revocation. Named tokens therefor
 A status would wait behind the stream's unsent output, and gRPC's call object is not thread-safe against the service's own
 sender. The stream is reset on its event loop instead; the client's next call gets `UNAUTHENTICATED`. Unary calls are tracked
 too, because one executes only when the client half-closes, which it can delay.
+
+## Following the rotation with later features
+
+Rotating the credentials of a running cluster, and then following the other runbooks, found two gaps. `member add` signed with the old `ca-key.pem`
+and reported success, since it took the first certificate of `ca.pem` without comparing it with the key. It now selects the key's certificate, or fails.
+And a running reader kept its old token for forwarded commands, while it stayed ready.
