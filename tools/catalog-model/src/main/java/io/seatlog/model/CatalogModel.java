@@ -31,14 +31,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Computes the result that each catalog command must have, with one object per event and cart. Not thread-safe. */
 public final class CatalogModel {
     private final ModelEvents events;
     private final ModelLimits limits = new ModelLimits();
     private final ModelAllocator allocator;
-    private final ModelPrefetcher prefetcher;
 
     /** The latest cart of each ID. */
     private final Long2ObjectHashMap<ModelCart> cartsById = new Long2ObjectHashMap<>();
@@ -53,12 +51,6 @@ public final class CatalogModel {
     public CatalogModel(long capacitySeats) {
         events = new ModelEvents(capacitySeats);
         allocator = new ModelAllocator(events, limits);
-        prefetcher = new ModelPrefetcher(cartsById, events, limits);
-    }
-
-    /** Makes the next few dozen commands faster. */
-    public void prefetchCommands(List<? extends @Nullable CatalogCommand> commands) {
-        prefetcher.prefetchCommands(commands);
     }
 
     /** @param startMs see {@link io.seatlog.command.Command#getStartMillis} */

@@ -13,11 +13,6 @@ final class ModelHolds {
         return count;
     }
 
-    /** For the {@link ModelPrefetcher}. */
-    long loadEnds() {
-        return first == null || last == null ? 0 : first.deadlineMs + last.deadlineMs;
-    }
-
     /**
      * Searches from the end, where most new deadlines belong.
      *

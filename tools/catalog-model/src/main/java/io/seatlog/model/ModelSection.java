@@ -43,11 +43,6 @@ final class ModelSection {
         return channelsBySeat.getOrDefault(seat, "");
     }
 
-    /** For the {@link ModelPrefetcher}. */
-    long loadSeats() {
-        return (long) layout.capacity() + freeGeneralSaleSeats.length() + rowEnds.length() + channelsBySeat.size();
-    }
-
     int countFreeSeats() {
         return freeGeneralSaleSeats.cardinality()
                 + freeSeats.values().stream().mapToInt(BitSet::cardinality).sum()

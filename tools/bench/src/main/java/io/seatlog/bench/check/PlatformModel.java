@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link CatalogModel} of a platform run. A loaded event or cart enters it when a command first names it, so that its size
@@ -44,10 +43,6 @@ final class PlatformModel {
             }
         }
         return model.executeCommand(command, timestampMillis, startMillis);
-    }
-
-    void prefetchCommands(List<? extends @Nullable CatalogCommand> commands) {
-        model.prefetchCommands(commands);
     }
 
     private void enterEvent(long eventId) {

@@ -11,7 +11,6 @@ import io.seatlog.catalog.CatalogResult;
 import io.seatlog.command.BatchReader;
 import io.seatlog.command.Command;
 import io.seatlog.command.Outcome;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class SequentialReplay {
     /** Commands are counted by timestamp interval, of 2^17 microseconds each. */
     static final int INTERVAL_BITS = 17;
-
-    private static final int WINDOW_ENTRIES = 48;
 
     private final CheckedRun run;
     private final RequestLedger ledger;
@@ -161,8 +158,10 @@ final class SequentialReplay {
     synchronized void executePendingCommands(DecodedInstance instance) {
         int previousPosition = position;
         maxTimestampMicros = Math.max(maxTimestampMicros, instance.getTimestampMicros());
-        for (int start = 0; start < instance.getEntryCount(); start += WINDOW_ENTRIES) {
-            executeWindow(instance, start, Math.min(instance.getEntryCount(), start + WINDOW_ENTRIES));
+        for (int entry = 0; entry < instance.getEntryCount(); entry++) {
+            if (isPending(instance, entry)) {
+                executeCommand(instance, entry);
+            }
         }
         if (position > previousPosition) {
             long interval = instance.getTimestampMicros() >> INTERVAL_BITS;
@@ -170,25 +169,11 @@ final class SequentialReplay {
         }
     }
 
-    private void executeWindow(DecodedInstance instance, int start, int end) {
-        List<@Nullable CatalogCommand> catalogCommands = new ArrayList<>(end - start);
-        for (int entry = start; entry < end; entry++) {
-            catalogCommands.add(instance.decodeCatalogCommand(entry));
-        }
-        if (platformModel != null) {
-            platformModel.prefetchCommands(catalogCommands);
-        }
-        for (int entry = start; entry < end; entry++) {
-            if (isPending(instance, entry)) {
-                executeCommand(instance, entry, catalogCommands.get(entry - start));
-            }
-        }
-    }
-
-    private void executeCommand(DecodedInstance instance, int entry, @Nullable CatalogCommand catalogCommand) {
+    private void executeCommand(DecodedInstance instance, int entry) {
         position = Math.incrementExact(position);
         long index = instance.getLedgerIndex(entry);
         int siteHash = instance.computeSiteHash(entry);
+        CatalogCommand catalogCommand = instance.decodeCatalogCommand(entry);
         if (catalogCommand != null) {
             ledger.recordExecution(index, position, siteHash, executeCatalogCommand(instance, entry, catalogCommand));
             return;
