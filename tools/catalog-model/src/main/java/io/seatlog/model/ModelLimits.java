@@ -62,9 +62,11 @@ final class ModelLimits {
     }
 
     private static int countInGroup(ModelCart cart, long group) {
-        return cart.lines.stream()
-                .mapToInt(line -> line.event.group == group ? line.item.count() : 0)
-                .sum();
+        int count = 0;
+        for (Line line : cart.lines) {
+            count += line.event.group == group ? line.item.count() : 0;
+        }
+        return count;
     }
 
     /** Credits the earliest holds until the owner has at most {@code maxCount} seats in the group. */

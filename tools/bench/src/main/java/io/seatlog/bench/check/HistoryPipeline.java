@@ -20,6 +20,10 @@ final class HistoryPipeline implements AutoCloseable {
     static final long SILENCE_TIMEOUT_MILLIS = 2_000;
 
     static final int QUEUE_BYTES = (int) Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 32);
+
+    /** The catalog's model is slower than the replicas, so it needs a longer backlog. */
+    private static final int CATALOG_QUEUE_BYTES = 2 * (QUEUE_BYTES - 1);
+
     private static final int SLOT_COUNT = 4;
 
     /** A chunk, and reused decoders for its events. */
@@ -34,7 +38,8 @@ final class HistoryPipeline implements AutoCloseable {
 
     private final ReplicaHistory history;
     private final Findings findings;
-    private final Semaphore freeBytes = new Semaphore(QUEUE_BYTES);
+    private final int queueBytes;
+    private final Semaphore freeBytes;
     private final BlockingQueue<HistoryChunk> chunks = new LinkedBlockingQueue<>();
     private final BlockingQueue<Slot> freeSlots = new LinkedBlockingQueue<>();
     private final BlockingQueue<Slot> decodedSlots = new LinkedBlockingQueue<>();
@@ -45,6 +50,8 @@ final class HistoryPipeline implements AutoCloseable {
     HistoryPipeline(ReplicaHistory history, Findings findings) {
         this.history = history;
         this.findings = findings;
+        queueBytes = history.hasCatalogModel() ? CATALOG_QUEUE_BYTES : QUEUE_BYTES;
+        freeBytes = new Semaphore(queueBytes);
         Stream.generate(Slot::new).limit(SLOT_COUNT).forEach(freeSlots::add);
         threads = List.of(
                 startThread("decode", this::decodeChunk),
@@ -63,7 +70,7 @@ final class HistoryPipeline implements AutoCloseable {
     }
 
     boolean hasQueuedChunks() {
-        return freeBytes.availablePermits() < QUEUE_BYTES;
+        return freeBytes.availablePermits() < queueBytes;
     }
 
     long getLastProgressNanos() {

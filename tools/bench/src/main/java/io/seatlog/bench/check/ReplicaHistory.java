@@ -69,6 +69,10 @@ final class ReplicaHistory {
         return contiguous && delivering;
     }
 
+    boolean hasCatalogModel() {
+        return replay.hasCatalogModel();
+    }
+
     boolean isStateCompared() {
         return stateCompared;
     }

@@ -72,6 +72,10 @@ final class SequentialReplay {
         initialized = page.getLast();
     }
 
+    boolean hasCatalogModel() {
+        return platformModel != null;
+    }
+
     boolean isInitialized() {
         return initialized;
     }
