@@ -20,7 +20,12 @@ final class ReaderCertificateCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--config", required = true, paramLabel = "F", description = "The cluster.toml, or its directory.")
+    @Option(
+            names = "--config",
+            required = true,
+            paramLabel = "F",
+            defaultValue = "${env:SEATLOG_CONFIG}",
+            description = "The cluster.toml, or its directory. Default: the environment variable SEATLOG_CONFIG.")
     private Path configFile;
 
     @Parameters(

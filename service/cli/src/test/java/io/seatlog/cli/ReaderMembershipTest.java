@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import io.seatlog.api.SeatState;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.ClientOptions;
 import io.seatlog.client.Endpoint;
 import io.seatlog.client.SeatClient;
+import io.seatlog.cluster.AdminConnection;
 import io.seatlog.cluster.ClusterCredentials;
 import io.seatlog.cluster.PortLayout;
 import io.seatlog.config.ConfigFile;
@@ -17,6 +19,7 @@ import io.seatlog.server.SeatServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -48,7 +51,7 @@ class ReaderMembershipTest {
     }
 
     @Test
-    void readerOutlivesTheReplacementOfEveryVoter() throws Exception {
+    void readerOutlivesTheReplacementOfItsTokenAndEveryVoter() throws Exception {
         deployment = TestDeployment.createWithTls(directory);
         deployment.initializeReplicas();
         for (String name : TestDeployment.NAMES) {
@@ -60,6 +63,7 @@ class ReaderMembershipTest {
 
         try (ReadReplica reader = startReader()) {
             sellSeat(reader, 1);
+            rotateToken(reader);
             for (String name : TestDeployment.NAMES) {
                 replaceVoter(name, "new-" + name);
             }
@@ -68,6 +72,39 @@ class ReaderMembershipTest {
         try (ReadReplica restarted = startReader()) {
             sellSeat(restarted, 3);
         }
+    }
+
+    /** Once the reader follows with the new token, not even the first command may be refused. */
+    private void rotateToken(ReadReplica reader) throws IOException, InterruptedException {
+        ClientCredentials previous = ClusterCredentials.loadCredentials(deployment.config);
+        Files.writeString(directory.resolve("security/client-token"), "b".repeat(64) + "\n");
+        for (ReplicaConfig voter : deployment.config.replicas()) {
+            try (var connection = new AdminConnection(voter, previous)) {
+                while (connection.fetchStatus(TIMEOUT).isPresent()) {
+                    Thread.sleep(20);
+                }
+            }
+        }
+        // The reader stops 4 s after the last change that it could confirm with the previous token.
+        long minMillis = System.currentTimeMillis() + 5_000;
+        try (var client = new SeatClient(createClientOptions(reader))) {
+            while (client.getSeatMap(0, 1)
+                            .handle((map, _) -> map == null ? 0 : map.getAsOf().toEpochMilli())
+                            .join()
+                    < minMillis) {
+                Thread.sleep(100);
+            }
+        }
+        try (var client = new SeatClient(createClientOptions(reader).withMaxAttempts(1))) {
+            assertThat(client.hold(42, TIMEOUT, 9).join().toString()).contains("OK");
+        }
+    }
+
+    private ClientOptions createClientOptions(ReadReplica reader) throws IOException {
+        return new ClientOptions(List.of(new Endpoint(ReplicaConfig.DEFAULT_HOST, reader.getGrpcPort())))
+                .withCredentials(ClusterCredentials.loadCredentials(deployment.config))
+                .withRequestTimeout(TIMEOUT)
+                .withMaxAttempts(100);
     }
 
     private void replaceVoter(String name, String newName) throws IOException {
@@ -82,12 +119,7 @@ class ReaderMembershipTest {
 
     /** Sells {@code seat} through the reader, and waits until its map shows that and every lower seat from 1 as sold. */
     private void sellSeat(ReadReplica reader, int seat) throws IOException, InterruptedException {
-        ClientOptions options = new ClientOptions(
-                        List.of(new Endpoint(ReplicaConfig.DEFAULT_HOST, reader.getGrpcPort())))
-                .withCredentials(ClusterCredentials.loadCredentials(deployment.config))
-                .withRequestTimeout(TIMEOUT)
-                .withMaxAttempts(100);
-        try (var client = new SeatClient(options)) {
+        try (var client = new SeatClient(createClientOptions(reader))) {
             assertThat(client.hold(42, TIMEOUT, seat).join().toString()).contains("OK");
             assertThat(client.purchase(42, seat).join().toString()).contains("OK");
             for (int soldSeat = seat; soldSeat > 0; soldSeat--) {

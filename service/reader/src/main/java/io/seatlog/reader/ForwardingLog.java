@@ -101,6 +101,14 @@ final class ForwardingLog implements CommandLog, AutoCloseable {
         }
     }
 
+    /** Loads the credentials again, so that no command has to fail with rotated ones first. */
+    synchronized void reloadCredentials() {
+        if (!isClosed) {
+            isAccessDenied = true;
+            executor.execute(this::sendSubmissions);
+        }
+    }
+
     private VoterClients connectClients() throws IOException {
         List<Endpoint> endpoints = voters.replicas().stream()
                 .map(voter -> new Endpoint(voter.host(), voter.grpcPort()))

@@ -122,7 +122,11 @@ public final class ReadReplica implements AutoCloseable {
             String address = HostAndPort.fromParts(options.httpAddress().getHostString(), frontEnd.getHttpPort())
                     .toString();
             var poller = new VoterPoller(
-                    voters, verifier, credentials, () -> describeReader(options.name(), address, clock));
+                    voters,
+                    verifier,
+                    credentials,
+                    () -> describeReader(options.name(), address, clock),
+                    log::reloadCredentials);
             resources.register(poller::close);
             voters.addListener(poller::setVoters);
             var follower = new FeedFollower(

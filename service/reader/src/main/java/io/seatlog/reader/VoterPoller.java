@@ -10,6 +10,7 @@ import io.seatlog.api.members.MembersGrpc;
 import io.seatlog.api.readers.GetFeedDigestsRequest;
 import io.seatlog.api.readers.ReaderStatus;
 import io.seatlog.api.readers.ReadersGrpc;
+import io.seatlog.client.ClientCredentials;
 import io.seatlog.client.Endpoint;
 import io.seatlog.command.LogStatus;
 import io.seatlog.config.ReplicaConfig;
@@ -52,6 +53,7 @@ final class VoterPoller implements AutoCloseable {
     private final ChangeVerifier verifier;
     private final CredentialSource credentials;
     private final Supplier<ReaderStatus> getStatus;
+    private final Runnable onAccessDenied;
     private final Map<ReplicaConfig, Thread> threads = new HashMap<>();
     private final Map<ReplicaConfig, Contact> contacts = new HashMap<>();
     private boolean isClosed;
@@ -60,11 +62,13 @@ final class VoterPoller implements AutoCloseable {
             VoterDirectory directory,
             ChangeVerifier verifier,
             CredentialSource credentials,
-            Supplier<ReaderStatus> getStatus) {
+            Supplier<ReaderStatus> getStatus,
+            Runnable onAccessDenied) {
         this.directory = directory;
         this.verifier = verifier;
         this.credentials = credentials;
         this.getStatus = getStatus;
+        this.onAccessDenied = onAccessDenied;
     }
 
     synchronized void setVoters(Voters voters) {
@@ -148,6 +152,9 @@ final class VoterPoller implements AutoCloseable {
                         voter,
                         new Contact(
                                 null, 0, isTimeout ? "no answer" : status.getCode() + " " + status.getDescription()));
+                if (ClientCredentials.isCredentialFailure(status)) {
+                    onAccessDenied.run();
+                }
                 timeoutCount += isTimeout ? 1 : MAX_TIMEOUTS_PER_CONNECTION;
             }
         }
