@@ -28,3 +28,6 @@ On a real cluster (three replicas with emulated delays, on cores shared with oth
 sent only about 10,000 carts/s: a single slow round cut the rate from 49,000 to 19,000. It now takes two slow rounds in a row, and a cut is by a fifth.
 That gave about 46,000 carts/s over 22 s, and 278,000 in the model. With a tolerated delay of 200 ms instead of 20, the same cluster took 1,700,000 carts at
 80,000 to 300,000/s, so the pacer was the limit, not the cluster. `--min-rate` exists for that case. Not yet measured: an idle machine, and the effect on concurrent sales.
+
+An initial load should need no option. The import now reads one replica's count of executed commands each second, and tolerates 200 ms while that count has no commands but its own.
+Checking the files takes about 1 s per million carts.

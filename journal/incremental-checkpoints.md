@@ -56,10 +56,7 @@ The comparison has not been repeated with that change.
 
 Also wrong: I expected the transfer's timeouts to carry over. They relied on a large first part, and that is now a small manifest.
 
-## Not done
+## Later
 
-Restoring a catalog of 2,060,000 carts from 89 MB of chunks took 3.4 to 4.3 s of CPU on shared cores, on one thread. At that rate, 100,000,000 carts take three
-minutes. A laggard that reuses its own checkpoint also restores twice: at its start, and after the transfer.
-
-Request IDs are still written twice, which is about 30 of the 64 bytes. A longer interval does not help below the retry window of 60 s.
-The table could be rebuilt from the log's proposals and a stored result per command.
+Restoring a catalog of 2,060,000 carts took 3.4 to 4.3 s on one thread, which is three minutes for 100,000,000. Blocks now have shards, which restore in parallel; see [the runs at full size](full-size-runs.md).
+A laggard that reuses its own checkpoint still restores twice: at its start, and after the transfer. Request IDs are [written once](request-ids-once.md).
