@@ -4,15 +4,20 @@ import static io.seatlog.catalog.state.PrefetchList.WINDOW_SIZE;
 
 import io.seatlog.catalog.CartState;
 import io.seatlog.catalog.CatalogKeys;
+import io.seatlog.command.CorruptedStateException;
 import java.util.stream.IntStream;
 
 /**
- * Derives the taken seats and the owners' indexes from the restored carts. For the sold carts, each thread scans all cells and takes
- * only its own events or buckets, which needs no lock.
+ * Derives the taken seats and the owners' indexes from the restored carts. For the sold carts, each thread takes only its own events
+ * or buckets, which needs no lock. One scan assigns the cells to threads, so that no thread reads the cells of the others.
  */
 final class IndexRebuilder {
-    private static final int MAX_THREAD_COUNT = 8;
+    private static final int MAX_THREAD_COUNT = 16;
     private static final int MIN_SLOTS_PER_THREAD = 50_000;
+    private static final byte NO_THREAD = -1;
+
+    /** For a cart with several items. */
+    private static final byte ALL_THREADS = MAX_THREAD_COUNT;
 
     private final CatalogTables tables;
     private final CartStore store;
@@ -36,32 +41,64 @@ final class IndexRebuilder {
                 tables.carts.store.getLastSlot() / MIN_SLOTS_PER_THREAD,
                 1,
                 Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())));
+        byte[] seatThreads = new byte[tables.carts.store.getLastSlot() + 1];
+        byte[] ownerThreads = new byte[seatThreads.length];
         IntStream.range(0, threadCount)
                 .parallel()
-                .forEach(index -> new IndexRebuilder(tables, threadCount, index).restoreSoldSeats(occupancy));
-        IntStream.range(0, threadCount)
+                .forEach(
+                        index -> new IndexRebuilder(tables, threadCount, index).assignSlots(seatThreads, ownerThreads));
+        int seatedCount = IntStream.range(0, threadCount)
                 .parallel()
-                .forEach(index -> new IndexRebuilder(tables, threadCount, index).indexSoldCarts());
-        new IndexRebuilder(tables, 1, 0).restoreUnsoldCarts(occupancy, limits, cleaner);
+                .map(index -> new IndexRebuilder(tables, threadCount, index).restoreSoldSeats(occupancy, seatThreads))
+                .sum();
+        int indexedCount = IntStream.range(0, threadCount)
+                .parallel()
+                .map(index -> new IndexRebuilder(tables, threadCount, index).indexSoldCarts(ownerThreads))
+                .sum();
+        if (seatedCount != indexedCount) {
+            throw new CorruptedStateException("the assignment of restored carts to threads");
+        }
+        new IndexRebuilder(tables, 1, 0).restoreUnsoldCarts(occupancy, limits, cleaner, seatThreads);
+    }
+
+    /** Fills this thread's range of both arrays. */
+    private void assignSlots(byte[] seatThreads, byte[] ownerThreads) {
+        int rangeSize = Math.ceilDiv(cells.getLastSlot(), threadMask + 1);
+        int endSlot = Math.min(seatThreads.length, 1 + (threadIndex + 1) * rangeSize);
+        for (int slot = 1 + threadIndex * rangeSize; slot < endSlot; slot++) {
+            if (cells.peekWasSold(slot)) {
+                seatThreads[slot] = cells.peekItemCount(slot) > 1
+                        ? ALL_THREADS
+                        : (byte) selectEventThread(cells.peekFirstItem(slot));
+                ownerThreads[slot] = (byte) selectOwnerThread(slot);
+            } else {
+                seatThreads[slot] = NO_THREAD;
+                ownerThreads[slot] = NO_THREAD;
+            }
+        }
     }
 
     /** Neighbouring events share cache lines, so they belong to the same thread. */
-    private boolean isOwnEvent(long item) {
-        return (PackedItem.getEventSlot(item) >>> 2 & threadMask) == threadIndex;
+    private int selectEventThread(long item) {
+        return PackedItem.getEventSlot(item) >>> 2 & threadMask;
     }
 
-    private void restoreSoldSeats(Occupancy occupancy) {
+    private int selectOwnerThread(int slot) {
+        return store.soldByOwner.getPageIndex(hashOwner(slot)) & threadMask;
+    }
+
+    /** Returns the number of carts whose first item belongs to this thread. */
+    private int restoreSoldSeats(Occupancy occupancy, byte[] threads) {
+        int cartCount = 0;
         var prefetcher = new EventPrefetcher(tables.events, prefetchList);
         int lastSlot = cells.getLastSlot();
         for (int slot = 1; slot <= lastSlot; ) {
             int count = 0;
             for (; slot <= lastSlot && count < WINDOW_SIZE; slot++) {
                 slots[count] = slot;
-                count += cells.peekWasSold(slot)
-                                && (cells.peekItemCount(slot) > 1 || isOwnEvent(cells.peekFirstItem(slot)))
-                        ? 1
-                        : 0;
+                count += threads[slot] == threadIndex || threads[slot] == ALL_THREADS ? 1 : 0;
             }
+            prefetchCells(count);
             for (int index = 0; index < count; index++) {
                 long item = cells.peekFirstItem(slots[index]);
                 prefetcher.addOffset(PackedItem.getEventSlot(item), PackedItem.getOffset(item), true);
@@ -71,25 +108,35 @@ final class IndexRebuilder {
             for (int index = 0; index < count; index++) {
                 cells.loadCart(slots[index], cart);
                 for (int itemIndex = 0; itemIndex < cart.itemCount; itemIndex++) {
-                    if (isOwnEvent(cart.items[itemIndex])) {
+                    if (selectEventThread(cart.items[itemIndex]) == threadIndex) {
                         occupancy.restoreItem(cart, itemIndex);
+                        cartCount += itemIndex == 0 ? 1 : 0;
                     }
                 }
             }
         }
+        return cartCount;
     }
 
-    private void indexSoldCarts() {
+    private void prefetchCells(int count) {
+        for (int index = 0; index < count; index++) {
+            cells.prefetchCell(prefetchList, slots[index]);
+        }
+        prefetchList.loadWords();
+    }
+
+    /** Returns the number of carts. */
+    private int indexSoldCarts(byte[] threads) {
+        int cartCount = 0;
         OwnerIndex owners = store.soldByOwner;
         int lastSlot = cells.getLastSlot();
         for (int slot = 1; slot <= lastSlot; ) {
             int count = 0;
             for (; slot <= lastSlot && count < WINDOW_SIZE; slot++) {
                 slots[count] = slot;
-                count += cells.peekWasSold(slot) && (owners.getPageIndex(hashOwner(slot)) & threadMask) == threadIndex
-                        ? 1
-                        : 0;
+                count += threads[slot] == threadIndex ? 1 : 0;
             }
+            prefetchCells(count);
             for (int index = 0; index < count; index++) {
                 owners.prefetchBucket(prefetchList, hashOwner(slots[index]));
             }
@@ -101,18 +148,20 @@ final class IndexRebuilder {
             for (int index = 0; index < count; index++) {
                 cells.verifyState(slots[index]);
                 owners.addCart(cells.peekOwner(slots[index]), cells.peekCartId(slots[index]), slots[index]);
+                cartCount += selectOwnerThread(slots[index]) == threadIndex ? 1 : 0;
             }
         }
+        return cartCount;
     }
 
     private int hashOwner(int slot) {
         return CatalogKeys.hashId(cells.peekOwner(slot));
     }
 
-    private void restoreUnsoldCarts(Occupancy occupancy, TicketLimits limits, Cleaner cleaner) {
+    private void restoreUnsoldCarts(Occupancy occupancy, TicketLimits limits, Cleaner cleaner, byte[] threads) {
         int lastSlot = cells.getLastSlot();
         for (int slot = 1; slot <= lastSlot; slot++) {
-            if (cells.peekWasSold(slot) || !cells.loadCart(slot, cart)) {
+            if (threads[slot] != NO_THREAD || !cells.loadCart(slot, cart)) {
                 continue;
             }
             if (cart.state == CartState.HELD) {
