@@ -1,11 +1,13 @@
 package io.seatlog.server.heap;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.ThreadMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
@@ -22,6 +24,11 @@ public final class SoftHeapLimit {
     /** A large state is primitive arrays that change in place, so a collection costs little more for it. */
     private static final long MAX_MARGIN_BYTES = 1280L << 20;
 
+    /** A collection costs about the same however much garbage it finds, so the margin lasts this long at any load. */
+    private static final long MARGIN_SECONDS = 3;
+
+    private static final long MAX_ALLOCATION_MARGIN_BYTES = 3L << 30;
+
     private static final Duration ALLOCATING_INTERVAL = Duration.ofMillis(50);
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
 
@@ -31,8 +38,13 @@ public final class SoftHeapLimit {
     private final long minMarginBytes;
     private final LongSupplier estimateStateBytes;
     private final boolean isAdjustable;
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private long limitBytes;
     private long stateBytes;
+    private long sampledNanos = System.nanoTime();
+    private long sampledAllocatedBytes = threads.getTotalThreadAllocatedBytes();
+    private long previousBytesPerSecond;
+    private long sustainedBytesPerSecond;
 
     private SoftHeapLimit(MemoryPoolMXBean oldGeneration, long minMarginBytes, LongSupplier estimateStateBytes) {
         this.estimateStateBytes = estimateStateBytes;
@@ -91,9 +103,11 @@ public final class SoftHeapLimit {
     }
 
     private void adjustLimit() {
+        sampleAllocationRate();
         stateBytes = estimateStateBytes.getAsLong();
         long newLimitBytes = computeLimitBytes(
                 Math.max(liveData.getLiveBytes(), stateBytes) + Math.max(0, minMarginBytes - MIN_MARGIN_BYTES),
+                sustainedBytesPerSecond,
                 Runtime.getRuntime().maxMemory());
         if (isAdjustable && newLimitBytes != limitBytes) {
             limitBytes = newLimitBytes;
@@ -101,8 +115,23 @@ public final class SoftHeapLimit {
         }
     }
 
-    static long computeLimitBytes(long liveBytes, long maxHeapBytes) {
-        long marginBytes = Math.clamp(liveBytes / LIVE_BYTES_PER_MARGIN_BYTE, MIN_MARGIN_BYTES, MAX_MARGIN_BYTES);
+    /** The heap never shrinks, so a short burst, such as a restore, must not count. */
+    private void sampleAllocationRate() {
+        long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - sampledNanos);
+        if (elapsedSeconds >= MARGIN_SECONDS) {
+            long allocatedBytes = threads.getTotalThreadAllocatedBytes();
+            long bytesPerSecond = (allocatedBytes - sampledAllocatedBytes) / elapsedSeconds;
+            sustainedBytesPerSecond = Math.min(bytesPerSecond, previousBytesPerSecond);
+            previousBytesPerSecond = bytesPerSecond;
+            sampledAllocatedBytes = allocatedBytes;
+            sampledNanos = System.nanoTime();
+        }
+    }
+
+    static long computeLimitBytes(long liveBytes, long allocatedBytesPerSecond, long maxHeapBytes) {
+        long marginBytes = Math.max(
+                Math.clamp(allocatedBytesPerSecond * MARGIN_SECONDS, MIN_MARGIN_BYTES, MAX_ALLOCATION_MARGIN_BYTES),
+                Math.min(liveBytes / LIVE_BYTES_PER_MARGIN_BYTE, MAX_MARGIN_BYTES));
         return Math.min(maxHeapBytes, Math.max(HeapPreTouch.WORKING_HEAP_BYTES, liveBytes + marginBytes));
     }
 
