@@ -28,7 +28,7 @@ class WorkerTest implements Stage<LongSupplier> {
         worker.start();
         workerThread = stepThreads.take();
         while (workerThread.getState() != Thread.State.TIMED_WAITING) {
-            Thread.yield();
+            Thread.sleep(1);
         }
     }
 
