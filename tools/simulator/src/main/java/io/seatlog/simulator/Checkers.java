@@ -15,6 +15,7 @@ final class Checkers {
     final ExecutionChecker executions;
     final ClusterTimeChecker times;
     final DiskLosses diskLosses;
+    final SimulatedFeeds feeds;
     final BugInjector bugInjector;
     private final List<RejoinChecker> rejoinCheckers = new ArrayList<>();
     private final Context context;
@@ -26,6 +27,7 @@ final class Checkers {
         history = new History(context);
         consensus = new ConsensusChecker(context.scenario().thresholds());
         executions = new ExecutionChecker(context, history, bug);
+        feeds = new SimulatedFeeds(context, coverage);
         diskLosses = new DiskLosses(context);
         bugInjector = new BugInjector(bug, context.scenario().getReplicaCount(), consensus, history);
         for (int index = 0; index < context.scenario().getReplicaCount(); index++) {

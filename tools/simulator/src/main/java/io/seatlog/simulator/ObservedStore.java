@@ -75,6 +75,7 @@ final class ObservedStore implements DurableStore {
             }
             return event;
         }
+        checkers.feeds.checkSave(machine.index, checkpoint.getWatermark());
         RecordLog records = checkers.bugInjector.rewriteRecords(checkpoint.records());
         checkers.coverage.addCount(
                 Coverage.Event.INCREMENTAL_CHECKPOINT, records.deltas().size() > 1 ? 1 : 0);

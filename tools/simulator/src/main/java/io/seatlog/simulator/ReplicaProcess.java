@@ -3,6 +3,7 @@ package io.seatlog.simulator;
 import io.seatlog.catalog.state.Inventory;
 import io.seatlog.command.Batch;
 import io.seatlog.command.CommandLog;
+import io.seatlog.command.ExecutionListener;
 import io.seatlog.command.LogStatus;
 import io.seatlog.command.Metric;
 import io.seatlog.command.Results;
@@ -102,7 +103,13 @@ final class ReplicaProcess implements Environment, History.Target {
         roundTripMeter = new RoundTripMeter(scenario.getReplicaCount(), machine.getWallMicros());
         transport = createTransport();
         pipeline = new Pipeline(
-                this, config, core, new ObservedStore(checkers, machine, storage), stateMachine, executionView);
+                this,
+                config,
+                core,
+                new ObservedStore(checkers, machine, storage),
+                stateMachine,
+                ExecutionListener.combineListeners(
+                        executionView, checkers.feeds.startFeed(machine.index, this::isStopped)));
         threads.forEach(SimulatedThread::wakeUp);
         checkers.onStarted(machine.index);
     }

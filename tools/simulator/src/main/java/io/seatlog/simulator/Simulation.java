@@ -70,6 +70,13 @@ final class Simulation {
         return simulation.runChecked(seed, simulation::runPhases);
     }
 
+    /** Like {@link #runSeed}, with {@link SimulatedFeeds}. */
+    static Result runFeedSeed(long seed, @Nullable Consumer<String> printer) {
+        Simulation simulation = drawSimulation(seed, PlantedBug.NONE, printer);
+        simulation.cluster.checkers.feeds.enableFeeds();
+        return simulation.runChecked(seed, simulation::runPhases);
+    }
+
     private static Simulation drawSimulation(long seed, PlantedBug bug, @Nullable Consumer<String> printer) {
         var random = new SeededRandom(seed);
         var scheduler = new Scheduler();

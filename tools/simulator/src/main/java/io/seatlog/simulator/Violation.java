@@ -37,6 +37,8 @@ final class Violation extends RuntimeException {
         CONVERGENCE,
         RESULT_COMPARISON,
         BOUNDED_STATE,
+        /** No replica gives up its log for changes that its feed lacks. */
+        HISTORY,
         /** An epoch has one successor, that of its lowest committed seal, and nothing after its end applies. */
         SEAL,
         /** Only members take part in an epoch, with all their votes, and only once the previous one can be retired. */
