@@ -1,44 +1,30 @@
 package io.seatlog.client;
 
-import io.seatlog.api.ChangeBatch;
 import java.time.Duration;
 import java.util.List;
 
-/**
- * Reads each replica's successful changes from the oldest to the present. It reports the rate, and a sum of the request
- * IDs that must be equal on all replicas of an idle cluster. Arguments: the gRPC ports on the loopback address.
- */
+/** Reads a replica's successful changes from the oldest to the present, three times. Argument: its gRPC port on the loopback address. */
 public final class CatchUpBenchmark {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
     private CatchUpBenchmark() {}
 
-    public static void main(String[] ports) throws Exception {
+    public static void main(String[] arguments) throws Exception {
         long endMicros = System.currentTimeMillis() * 1000;
-        for (String port : ports) {
-            var options = new ClientOptions(List.of(new Endpoint("127.0.0.1", Integer.parseInt(port))));
-            try (var feed =
-                    new FeedSubscription(options, FeedQuery.startAtOldest().withoutFailedCommands())) {
-                long cursorMicros = feed.pollChanges(Duration.ofMinutes(10))
-                        .orElseThrow()
-                        .batches()
-                        .get(0)
-                        .getCursorMicros();
+        var options = new ClientOptions(List.of(new Endpoint("127.0.0.1", Integer.parseInt(arguments[0]))));
+        FeedQuery query = FeedQuery.startAtOldest().withoutFailedCommands().withCartColumns();
+        for (int pass = 0; pass < 3; pass++) {
+            try (var feed = new FeedSubscription(options, query)) {
+                Changes changes = feed.pollChanges(TIMEOUT).orElseThrow();
                 long startNanos = System.nanoTime();
                 long changeCount = 0;
-                long requestIdSum = 0;
-                while (cursorMicros < endMicros) {
-                    Changes changes = feed.pollChanges(Duration.ofMinutes(10)).orElseThrow();
+                while (changes.batches().get(changes.batches().size() - 1).getCursorMicros() < endMicros) {
+                    changes = feed.pollChanges(TIMEOUT).orElseThrow();
                     changeCount += changes.getCommandCount();
-                    for (ChangeBatch batch : changes.batches()) {
-                        var requestIds = batch.getRequestIds().asReadOnlyByteBuffer();
-                        while (requestIds.hasRemaining()) {
-                            requestIdSum += requestIds.getLong();
-                        }
-                        cursorMicros = batch.getCursorMicros();
-                    }
                 }
                 System.out.printf(
-                        "%s: %d changes, sum %x, %.0f per second%n",
-                        port, changeCount, requestIdSum, changeCount * 1e9 / (System.nanoTime() - startNanos));
+                        "%,d changes at %,.0f per second%n",
+                        changeCount, changeCount * 1e9 / (System.nanoTime() - startNanos));
             }
         }
     }
