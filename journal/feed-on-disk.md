@@ -7,6 +7,8 @@ rolling restart missed 582 confirmed sales. The log cannot serve history: it has
 
 ## Decisions
 
+The first and third rows were [replaced later](feed-history-in-snapshots.md).
+
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | When may a snapshot replace the last one? | Once the feed is durable through its *horizon*, on this disk or on f+1 peers. It waits without a timeout. | Holding only the truncation: a replay also needs the old snapshot. The watermark instead of the horizon: the ranks between them cannot be computed after a restart. A timeout: the same stall would lose the same range everywhere. |
@@ -25,8 +27,6 @@ compressor. A catalog command is stored without its keys, which its payload dete
 
 ## Remaining risks
 
-- While a laggard's vote is needed, only two replicas execute. Until it has copied the range, that range has two feeds and no third copy.
-- A log that exceeds the heap is executed before the start, and its snapshot then waits only 10 s for the feed.
 - Nothing reads old segments in the background, so damage is found by the first consumer.
 
 ## Measurements

@@ -158,6 +158,9 @@ class FeedHistoryTest {
                     .startsWith("OK");
             assertThat(CliResult.runCommand("get", 1, "--config", configFile).output())
                     .contains("SOLD");
+            assertThat(CliResult.runCommand("owner", 1, "--config", configFile, "--timeout", "60s")
+                            .exitCode())
+                    .isEqualTo(ExitCode.CURSOR_EXPIRED);
             JsonNode event = readJson(URI.create(
                     "http://127.0.0.1:" + config.replicas().getFirst().httpPort() + "/v1/events/7"));
             assertThat(event.path("state").asString()).isEqualTo("OPEN");

@@ -15,7 +15,6 @@ import java.io.ByteArrayOutputStream;
 import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -31,17 +30,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the class {@code SeatCopy} of docs/feed.md on real replicas, and compares it with {@code get}. */
+/** Runs examples/seat-copy on real replicas, and compares it with {@code get}. */
 @Timeout(180)
 @Tag("slow")
 class SeatCopyTest {
-    private static final String IMPORTS = """
-            import io.seatlog.api.Seat;
-            import io.seatlog.api.SeatState;
-            import io.seatlog.client.*;
-            import java.util.*;
-            import java.util.concurrent.*;
-            """;
+    private static final Path SOURCE_FILE = Path.of("../../examples/seat-copy/SeatCopy.java");
     private static final int SEAT_COUNT = 60;
     private static final int FIRST_RANDOM_SEAT = 10;
     private static final Duration SHORT_TTL = Duration.ofMinutes(10);
@@ -57,15 +50,17 @@ class SeatCopyTest {
     private final AtomicBoolean isLoadRunning = new AtomicBoolean(true);
 
     @BeforeEach
-    void compileDocumentedClass() throws Exception {
-        String block = Manual.readBlocks("feed.md", "java").stream()
-                .filter(text -> text.contains("class SeatCopy"))
-                .findFirst()
-                .orElseThrow();
-        Path sourceFile = Files.writeString(directory.resolve("SeatCopy.java"), IMPORTS + block);
+    void compileExample() throws Exception {
         var messages = new ByteArrayOutputStream();
         String[] arguments = {
-            "--release", "17", "-proc:none", "-cp", System.getProperty("java.class.path"), sourceFile.toString()
+            "--release",
+            "17",
+            "-proc:none",
+            "-cp",
+            System.getProperty("java.class.path"),
+            "-d",
+            directory.toString(),
+            SOURCE_FILE.toString()
         };
         int exitCode = ToolProvider.getSystemJavaCompiler().run(null, messages, messages, arguments);
         assertThat(exitCode).as(messages.toString(UTF_8)).isZero();
