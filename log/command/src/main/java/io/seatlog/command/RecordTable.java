@@ -34,7 +34,7 @@ public interface RecordTable {
         }
     }
 
-    /** Returns a count that is equal on all replicas. A record's partition depends only on its key; an epoch may append partitions. */
+    /** Returns a count that is equal on all replicas. A record's partition depends only on its key; an epoch may raise the count, which causes a full checkpoint. */
     int getPartitionCount();
 
     /** Writes all records of {@code partition}, and keeps their marks. Execution waits, so it should take at most 2 ms. */

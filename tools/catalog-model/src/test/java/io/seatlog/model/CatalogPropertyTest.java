@@ -74,7 +74,7 @@ class CatalogPropertyTest {
     }
 
     @Test
-    void reorderingCleanupAndRestoresChangeNoResult() {
+    void reorderingCleanupGrowthAndRestoresChangeNoResult() {
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             var random = new SplittableRandom(seed);
             List<Step> steps = reorderSteps(drawHistory(seed), random);
@@ -83,6 +83,9 @@ class CatalogPropertyTest {
             for (int index = 0; index < steps.size(); index++) {
                 if (random.nextInt(3) == 0) {
                     catalog.onWatermarkAdvanced(watermarks[index]);
+                }
+                if (random.nextInt(300) == 0) {
+                    catalog.growTables(1L << random.nextInt(16, 23));
                 }
                 if (random.nextInt(150) == 0) {
                     List<byte[]> parts = catalog.captureSnapshot();

@@ -12,7 +12,7 @@ final class CartIndex {
     private static final int SLOT_BITS = 31;
     private static final int MIN_CAPACITY = 4;
 
-    private final long[][] segments;
+    private long[][] segments;
     private final LongAdder allocatedBytes = new LongAdder();
 
     /** @param segmentCount a power of two */
@@ -23,6 +23,26 @@ final class CartIndex {
 
     long getAllocatedBytes() {
         return allocatedBytes.sum();
+    }
+
+    void splitSegments(int segmentCount) {
+        long[][] oldSegments = segments;
+        if (segmentCount == oldSegments.length) {
+            return;
+        }
+        segments = new long[segmentCount][];
+        clearEntries();
+        for (int segmentIndex = 0; segmentIndex < oldSegments.length; segmentIndex++) {
+            long[] segment = oldSegments[segmentIndex];
+            // The heap need not hold both tables.
+            oldSegments[segmentIndex] = new long[0];
+            for (int index = 1; index < segment.length; index++) {
+                long entry = Parity.getLong(segment, index);
+                if (entry != 0) {
+                    addEntry(getHash(entry), getSlot(entry));
+                }
+            }
+        }
     }
 
     private int getSegmentIndex(int hash) {

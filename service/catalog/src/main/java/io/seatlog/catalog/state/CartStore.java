@@ -11,18 +11,26 @@ final class CartStore {
     final CartIndex cartsById;
 
     // Held carts have their own index, so that a limit check need not pass an owner's sold carts.
-    final OwnerIndex heldByOwner;
+    OwnerIndex heldByOwner;
 
     /** Also has the refunded carts. */
-    final OwnerIndex soldByOwner;
+    OwnerIndex soldByOwner;
 
     FreeSlots freeSlots = new FreeSlots();
+    private TableSizes sizes;
 
     CartStore(TableSizes sizes) {
+        this.sizes = sizes;
         cells = new CartCells(sizes.cellPageShift());
         cartsById = new CartIndex(sizes.segmentCount());
         heldByOwner = new OwnerIndex(cells, sizes.heldBucketCount());
         soldByOwner = new OwnerIndex(cells, sizes.soldBucketCount());
+    }
+
+    /** The indexes by owner only get deeper, so they keep their size until the next restore. */
+    void growIndexes(TableSizes newSizes) {
+        sizes = newSizes;
+        cartsById.splitSegments(sizes.segmentCount());
     }
 
     int getLastSlot() {
@@ -107,7 +115,7 @@ final class CartStore {
         cells.clearCells();
         freeSlots = new FreeSlots();
         cartsById.clearEntries();
-        heldByOwner.clearRoots();
-        soldByOwner.clearRoots();
+        heldByOwner = new OwnerIndex(cells, sizes.heldBucketCount());
+        soldByOwner = new OwnerIndex(cells, sizes.soldBucketCount());
     }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class CartTable implements RecordTable {
     final CartStore store;
     private final EventTable events;
-    private final int partitionCount;
+    private int partitionCount;
     private final SlotMarks marks = new SlotMarks();
 
     /** The ID and the creation time of each deleted cart. */
@@ -34,6 +34,11 @@ final class CartTable implements RecordTable {
         this.events = events;
         this.partitionCount = partitionCount;
         this.onClear = onClear;
+    }
+
+    void growTables(TableSizes sizes) {
+        partitionCount = sizes.partitionCount();
+        store.growIndexes(sizes);
     }
 
     long getAllocatedBytes() {

@@ -75,9 +75,14 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
         window = new CommandWindow(prefetcher);
     }
 
-    /** All replicas must call this between the same commands. The hash tables keep their size until the next start. */
+    /** All replicas must call this between the same commands. */
     public synchronized void setCapacity(long capacitySeats) {
         eventExecutor.setCapacity(capacitySeats);
+    }
+
+    /** Sizes the tables for a larger capacity. That takes time in proportion to the carts, and changes the partitions. */
+    public synchronized void growTables(long capacitySeats) {
+        tables.growTables(capacitySeats);
     }
 
     /** For checkers: {@code listener} receives the key of all state that a command reads or writes. */

@@ -8,22 +8,32 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored state of a catalog, sized for its capacity. */
 final class CatalogTables {
-    private static final int CART_PARTITIONS_PER_EVENT_PARTITION = 16;
-
     final LimitGroups groups = new LimitGroups();
     final EventTable events;
     final CartTable carts;
     final LimitCounts counts;
+    private TableSizes sizes;
 
     /** Receives the key of all state that a command uses. */
     @Nullable
     LongConsumer accessListener;
 
     CatalogTables(long capacity, Runnable onRestoreStarted) {
-        TableSizes sizes = TableSizes.computeSizes(capacity);
-        events = new EventTable(groups, Math.ceilDiv(sizes.partitionCount(), CART_PARTITIONS_PER_EVENT_PARTITION));
+        sizes = TableSizes.computeSizes(capacity);
+        events = new EventTable(groups, sizes.getEventPartitionCount());
         carts = new CartTable(new CartStore(sizes), events, sizes.partitionCount(), onRestoreStarted);
         counts = new LimitCounts(groups, sizes.segmentCount());
+    }
+
+    /** Rehashes all carts and counts if {@code capacity} needs more partitions. The next checkpoint is then a full one. */
+    void growTables(long capacity) {
+        TableSizes newSizes = TableSizes.computeSizes(capacity);
+        if (newSizes.partitionCount() > sizes.partitionCount()) {
+            sizes = newSizes;
+            events.setPartitionCount(sizes.getEventPartitionCount());
+            carts.growTables(sizes);
+            counts.splitSegments(sizes.segmentCount());
+        }
     }
 
     /** The carts come first, since their table reports the start of a restore. */

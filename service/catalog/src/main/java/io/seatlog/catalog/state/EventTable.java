@@ -58,9 +58,19 @@ final class EventTable implements RecordTable {
 
     EventTable(LimitGroups groups, int partitionCount) {
         this.groups = groups;
+        setPartitionCount(partitionCount);
+    }
+
+    void setPartitionCount(int partitionCount) {
+        partitions.clear();
         for (int partition = 0; partition < partitionCount; partition++) {
             partitions.add(new ArrayList<>());
         }
+        listEvents().forEach(this::addToPartition);
+    }
+
+    private void addToPartition(Event event) {
+        partitions.get(CatalogKeys.hashId(event.getId()) % partitions.size()).add(event);
     }
 
     List<Event> listEvents() {
@@ -128,7 +138,7 @@ final class EventTable implements RecordTable {
             events[eventCount] = event;
             Parity.setLong(eventIds, eventCount, eventId);
             slots.addSlot(eventId, eventCount);
-            partitions.get(CatalogKeys.hashId(eventId) % partitions.size()).add(event);
+            addToPartition(event);
         }
         return event;
     }

@@ -85,7 +85,9 @@ public final class Inventory implements IncrementalStateMachine {
     @Override
     public void startEpoch(Epoch epoch) {
         seats.startEpoch(epoch);
-        catalog.setCapacity(epoch.capacity().getOrDefault(CAPACITY_KEY, configuredCapacity));
+        long capacitySeats = epoch.capacity().getOrDefault(CAPACITY_KEY, configuredCapacity);
+        catalog.setCapacity(capacitySeats);
+        catalog.growTables(capacitySeats);
     }
 
     @Override

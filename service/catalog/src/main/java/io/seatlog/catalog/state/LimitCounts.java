@@ -23,7 +23,7 @@ final class LimitCounts implements RecordTable {
     private static final int MIN_CAPACITY = 4;
 
     private final LimitGroups groups;
-    private final long[][] segments;
+    private long[][] segments;
 
     /** The owner and the group's slot of each marked entry. */
     private final LongStack changedKeys = new LongStack();
@@ -70,10 +70,7 @@ final class LimitCounts implements RecordTable {
 
     private void changeEntry(long owner, int groupSlot, int heldDifference, int boughtDifference, boolean marks) {
         int partition = getPartition(owner);
-        long[] segment = segments[partition];
-        if (Segments.isFull(Parity.getLong(segment, 0), getCapacity(segment), partition)) {
-            segment = growSegment(partition);
-        }
+        long[] segment = ensureCapacity(partition);
         int position = findPosition(segment, owner, groupSlot);
         long value = Parity.getLong(segment, position + 1);
         long heldCount = getHeldCount(value) + (long) heldDifference;
@@ -165,15 +162,49 @@ final class LimitCounts implements RecordTable {
         }
     }
 
+    void splitSegments(int segmentCount) {
+        long[][] oldSegments = segments;
+        if (segmentCount == oldSegments.length) {
+            return;
+        }
+        segments = new long[segmentCount][];
+        clearSegments();
+        for (int partition = 0; partition < oldSegments.length; partition++) {
+            long[] oldSegment = oldSegments[partition];
+            // The heap need not hold both tables.
+            oldSegments[partition] = new long[0];
+            for (int position = HEADER_WORDS; position < oldSegment.length; position += 2) {
+                long owner = Parity.getLong(oldSegment, position);
+                if (owner != 0) {
+                    long[] segment = ensureCapacity(getPartition(owner));
+                    copyEntry(oldSegment, position, segment);
+                    Parity.addLong(segment, 0, 1);
+                }
+            }
+        }
+    }
+
+    private static void copyEntry(long[] source, int position, long[] target) {
+        int groupSlot = getGroupSlot(Parity.getLong(source, position + 1));
+        System.arraycopy(
+                source, position, target, findPosition(target, Parity.getLong(source, position), groupSlot), 2);
+    }
+
+    /** Returns a segment with a capacity for one more entry. */
+    private long[] ensureCapacity(int partition) {
+        long[] segment = segments[partition];
+        return Segments.isFull(Parity.getLong(segment, 0), getCapacity(segment), partition)
+                ? growSegment(partition)
+                : segment;
+    }
+
     private long[] growSegment(int partition) {
         long[] oldSegment = segments[partition];
         long[] segment = new long[HEADER_WORDS + 4 * getCapacity(oldSegment)];
         segment[0] = oldSegment[0];
         for (int oldPosition = HEADER_WORDS; oldPosition < oldSegment.length; oldPosition += 2) {
-            long owner = Parity.getLong(oldSegment, oldPosition);
-            if (owner != 0) {
-                int groupSlot = getGroupSlot(Parity.getLong(oldSegment, oldPosition + 1));
-                System.arraycopy(oldSegment, oldPosition, segment, findPosition(segment, owner, groupSlot), 2);
+            if (oldSegment[oldPosition] != 0) {
+                copyEntry(oldSegment, oldPosition, segment);
             }
         }
         segments[partition] = segment;
@@ -241,6 +272,10 @@ final class LimitCounts implements RecordTable {
     @Override
     public void clearRecords() {
         changedKeys.clearValues();
+        clearSegments();
+    }
+
+    private void clearSegments() {
         Arrays.setAll(segments, _ -> new long[HEADER_WORDS + 2 * MIN_CAPACITY]);
         allocatedBytes.reset();
     }

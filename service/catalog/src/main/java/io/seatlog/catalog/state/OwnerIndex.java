@@ -29,7 +29,7 @@ final class OwnerIndex {
         this.cells = cells;
         pageShift = Integer.numberOfTrailingZeros(Math.min(bucketCount, MAX_PAGE_BUCKETS));
         pages = new long[bucketCount >>> pageShift][];
-        clearRoots();
+        Arrays.fill(pages, NO_PAGE);
     }
 
     long getAllocatedBytes() {
@@ -152,10 +152,5 @@ final class OwnerIndex {
 
     void prefetchBucket(PrefetchList list, int ownerHash) {
         list.addWord(pages[getPageIndex(ownerHash)], getWordIndex(ownerHash));
-    }
-
-    void clearRoots() {
-        Arrays.fill(pages, NO_PAGE);
-        allocatedBytes.reset();
     }
 }

@@ -3,7 +3,7 @@ package io.seatlog.catalog.state;
 import io.seatlog.catalog.CatalogKeys;
 
 /**
- * The fixed dimensions of a catalog's tables, all powers of two. They affect speed and memory, and no result.
+ * The dimensions of a catalog's tables, all powers of two. They affect speed and memory, and no result.
  *
  * @param partitionCount of the carts in a checkpoint
  * @param segmentCount of each segmented hash table
@@ -13,6 +13,7 @@ record TableSizes(int partitionCount, int segmentCount, int cellPageShift, int h
     private static final int SEATS_PER_PARTITION = 1 << 15;
 
     private static final int MAX_PARTITION_COUNT = 1 << 17;
+    private static final int CART_PARTITIONS_PER_EVENT_PARTITION = 16;
 
     /** Writing a partition scans its whole segment, while the headers of fewer segments stay in the cache. */
     private static final int PARTITIONS_PER_SEGMENT = 16;
@@ -41,6 +42,10 @@ record TableSizes(int partitionCount, int segmentCount, int cellPageShift, int h
                 capacitySeats < MIN_SEATS_FOR_LARGE_PAGES ? SMALL_PAGE_SHIFT : LARGE_PAGE_SHIFT,
                 roundUpToPowerOfTwo(capacitySeats / SEATS_PER_HELD_BUCKET, 2, MAX_HELD_BUCKET_COUNT),
                 roundUpToPowerOfTwo(capacitySeats / SEATS_PER_SOLD_BUCKET, 2, 1 << CatalogKeys.ID_HASH_BITS));
+    }
+
+    int getEventPartitionCount() {
+        return Math.ceilDiv(partitionCount, CART_PARTITIONS_PER_EVENT_PARTITION);
     }
 
     private static int roundUpToPowerOfTwo(long value, int min, int max) {

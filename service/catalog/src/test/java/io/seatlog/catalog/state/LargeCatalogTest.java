@@ -149,6 +149,10 @@ class LargeCatalogTest extends CatalogDriver {
             if (cartId == cartCount * 3 / 4) {
                 parts.addAll(catalog.captureSnapshot());
                 advanceAndClean(DAY_MS);
+                int partitionCount = new RecordChunks(catalog.getRecordTables()).getPartitionCount();
+                catalog.growTables(4 * CAPACITY);
+                assertThat(new RecordChunks(catalog.getRecordTables()).getPartitionCount())
+                        .isGreaterThan(2 * partitionCount);
             }
             changeCart(cartId, 1 + cartId % 30_011, eventCount);
         }
