@@ -10,6 +10,7 @@ import io.grpc.stub.BlockingClientCall;
 import io.seatlog.api.backup.BackupChunk;
 import io.seatlog.api.backup.BackupsGrpc;
 import io.seatlog.api.backup.DownloadRequest;
+import io.seatlog.server.FixedKeysFile;
 import io.seatlog.server.backup.BackupFile;
 import io.seatlog.server.backup.BackupParts;
 import java.io.IOException;
@@ -39,6 +40,10 @@ final class BackupCache implements AutoCloseable {
     private final FileChannel lockFile;
 
     BackupCache(Path directory) throws IOException {
+        checkArgument(
+                Files.notExists(directory.resolve(FixedKeysFile.FILE_NAME)),
+                "%s is a voter's data directory; expected one of the reader's own",
+                directory);
         this.directory = Files.createDirectories(directory);
         lockFile =
                 FileChannel.open(directory.resolve("reader.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -50,7 +55,7 @@ final class BackupCache implements AutoCloseable {
 
     /** Returns a backup with every command that was acknowledged before this call, whose results a quorum has confirmed. */
     BackupParts downloadBackup(Channel voter) throws IOException {
-        try (var leftovers = Files.newDirectoryStream(directory, NEW_FILE_NAME + "*")) {
+        try (var leftovers = Files.newDirectoryStream(Files.createDirectories(directory), NEW_FILE_NAME + "*")) {
             for (Path leftover : leftovers) {
                 Files.delete(leftover);
             }

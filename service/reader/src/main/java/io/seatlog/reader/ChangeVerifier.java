@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -25,6 +26,8 @@ final class ChangeVerifier {
 
     /** The reader applies nothing beyond this many unconfirmed ranges, which are 4 s. */
     static final int MAX_UNCONFIRMED_RANGES = 16;
+
+    private static final Duration MAX_DISPUTE_DURATION = Duration.ofSeconds(10);
 
     /** The ranges about which to ask one voter. */
     record Query(List<AppliedRange> ranges) {
@@ -53,15 +56,22 @@ final class ChangeVerifier {
     private final Supplier<Voters> voters;
     private final Consumer<ChangeBlock> confirmedBlockSink;
     private final Consumer<Boolean> disputeListener;
+    private final LongSupplier readNanos;
     private final Queue<AppliedRange> unconfirmedRanges = new ArrayDeque<>();
     private final Queue<ChangeBlock> unconfirmedBlocks = new ArrayDeque<>();
     private long openRangeAfterMicros;
     private long openRangeDigest;
     private boolean isOutvoted;
+    private boolean isDisputed;
+    private long disputeStartNanos;
 
     /** Both callbacks run under this object's lock. The second gets whether the state must not be served. */
     ChangeVerifier(
-            Supplier<Voters> voters, Consumer<ChangeBlock> confirmedBlockSink, Consumer<Boolean> disputeListener) {
+            Supplier<Voters> voters,
+            Consumer<ChangeBlock> confirmedBlockSink,
+            Consumer<Boolean> disputeListener,
+            LongSupplier readNanos) {
+        this.readNanos = readNanos;
         this.voters = voters;
         this.confirmedBlockSink = confirmedBlockSink;
         this.disputeListener = disputeListener;
@@ -94,9 +104,9 @@ final class ChangeVerifier {
         }
     }
 
-    /** Whether so many voters have other changes that no quorum can confirm these. */
-    synchronized boolean isOutvoted() {
-        return isOutvoted;
+    /** Whether no quorum can confirm these changes, or a dispute lasts so long that a new backup is the faster remedy. */
+    synchronized boolean needsReload() {
+        return isOutvoted || (isDisputed && readNanos.getAsLong() - disputeStartNanos > MAX_DISPUTE_DURATION.toNanos());
     }
 
     /** Returns whether the reader may apply another block. It does not wait for a state that is outvoted. */
@@ -154,7 +164,9 @@ final class ChangeVerifier {
                 .max()
                 .orElse(0);
         isOutvoted = differingCount > current.maxFailures();
-        disputeListener.accept(differingCount > 0);
+        disputeStartNanos = isDisputed ? disputeStartNanos : readNanos.getAsLong();
+        isDisputed = differingCount > 0;
+        disputeListener.accept(isDisputed);
         notifyAll();
     }
 }

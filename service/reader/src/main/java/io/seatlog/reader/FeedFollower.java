@@ -256,11 +256,11 @@ final class FeedFollower {
     private void awaitConfirmation() throws IOException, InterruptedException {
         while (true) {
             boolean hasCapacity = verifier.awaitCapacity(SILENCE_TIMEOUT);
-            if (isCorrupted || verifier.isOutvoted()) {
+            if (isCorrupted || verifier.needsReload()) {
                 discardState();
                 String cause = isCorrupted
                         ? "a read has found damaged memory"
-                        : "no quorum has the changes that it has applied";
+                        : "no quorum confirms the changes that it has applied";
                 LOG.error("The reader loads a new backup, since {}", cause);
                 throw new IOException(cause);
             }

@@ -118,7 +118,10 @@ public final class ReadReplica implements AutoCloseable {
                 feed.getServices().registerMetrics(frontEnd.getMetrics());
             }
             var verifier = new ChangeVerifier(
-                    voters::getVoters, feed == null ? _ -> {} : feed::addConfirmedBlock, clock::setDisputed);
+                    voters::getVoters,
+                    feed == null ? _ -> {} : feed::addConfirmedBlock,
+                    clock::setDisputed,
+                    System::nanoTime);
             String address = HostAndPort.fromParts(options.httpAddress().getHostString(), frontEnd.getHttpPort())
                     .toString();
             var poller = new VoterPoller(

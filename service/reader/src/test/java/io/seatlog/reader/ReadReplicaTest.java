@@ -245,6 +245,7 @@ class ReadReplicaTest {
             cluster.awaitStatusCode(port, path, 200);
             long horizonMillis = System.currentTimeMillis() + 2_000;
             proxy.minHorizonMicros = horizonMillis * 1000;
+            Files.move(directory.resolve("expired"), directory.resolve("lost"));
             proxy.feedFailure.set(Status.OUT_OF_RANGE);
             assertThat(cluster.awaitStatusCode(port, path, 503).body()).contains("loading");
             assertThat(cluster.awaitStatusCode(port, path, 200)
@@ -284,6 +285,12 @@ class ReadReplicaTest {
 
         assertThat(outcomes).containsExactly(Outcome.EXECUTED, Outcome.NO_QUORUM);
         assertThat(log.getStatus().state()).isEqualTo(LogStatus.State.STOPPING);
+    }
+
+    @Test
+    void dataDirectoryOfAVoterIsRefused() {
+        assertThatThrownBy(() -> cluster.startReader(cluster.config.clusterId() + "-a"))
+                .hasMessageContaining("a voter's data directory");
     }
 
     private static String formatHold(UUID requestId, int seat) {

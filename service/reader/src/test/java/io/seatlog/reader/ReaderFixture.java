@@ -94,10 +94,6 @@ final class ReaderFixture implements AutoCloseable {
         return directory.resolve(config.clusterId() + "-" + name);
     }
 
-    SeatServer getVoter(String name) {
-        return Objects.requireNonNull(voters.get(name));
-    }
-
     /** Downloads a backup as a reader does. */
     BackupFile downloadBackup(String voter) throws IOException {
         var endpoint = new Endpoint(

@@ -2,9 +2,13 @@ package io.seatlog.reader;
 
 import static io.seatlog.reader.ReaderFixture.formatSeatPath;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
+import io.seatlog.api.GetStatusRequest;
+import io.seatlog.api.SeatLogGrpc;
+import io.seatlog.client.ClientCredentials;
+import io.seatlog.client.Endpoint;
+import io.seatlog.config.ReplicaConfig;
 import io.seatlog.server.backup.BackupFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -159,19 +163,23 @@ class WrongStateTest {
         }
     }
 
+    /** DisputeTest shows that the metric never passes a wrong result. */
     @Test
-    void backupWithAWrongResultIsNotLoaded(@TempDir Path ownDirectory) throws Exception {
-        try (var diverging = new ReaderFixture(ownDirectory)) {
-            int port = diverging.config.getReplica("b").httpPort();
-            diverging.sellSeat(port, 1);
-            diverging.awaitSale(diverging.config.getReplica("a").httpPort(), 1);
-            // Only on voter a, the seat is free, and so the hold succeeds.
-            byte[][] pages = readField(
-                    diverging.getVoter("a"), "readSide.mapReader.cache.inventory.pages.pages", byte[][].class);
-            pages[0] = new byte[0];
-            diverging.executeCommand(port, "hold", 1, ",\"ttlMs\":600000", "SEAT_UNAVAILABLE");
+    void backupIsCompleteOnlyOnceAQuorumHasItsResults() throws Exception {
+        try (var voter = Connection.create(
+                "a",
+                new Endpoint(
+                        ReplicaConfig.DEFAULT_HOST,
+                        cluster.config.getReplica("a").grpcPort()),
+                ClientCredentials.PLAINTEXT)) {
+            for (int count = 0; count < 3; count++) {
+                long horizonMicros = cluster.downloadBackup("a").header().getHorizonMicros();
 
-            assertThatThrownBy(() -> diverging.downloadBackup("a")).hasMessageContaining("UNAVAILABLE");
+                assertThat(SeatLogGrpc.newBlockingV2Stub(voter.channel())
+                                .getStatus(GetStatusRequest.getDefaultInstance())
+                                .getMetricsOrThrow("confirmed_results_micros"))
+                        .isGreaterThanOrEqualTo(horizonMicros);
+            }
         }
     }
 }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * nothing: it lets the error name the value that differs.
  */
 public final class FixedKeysFile {
-    private static final String FILE_NAME = "fixed-keys";
+    public static final String FILE_NAME = "fixed-keys";
     private static final String NAME_PREFIX = "--name = ";
     private static final Logger LOGGER = LoggerFactory.getLogger(FixedKeysFile.class);
 
