@@ -19,7 +19,7 @@ is truncated only below the oldest instance that they name. A start reads the lo
 - Such a checkpoint is of no use to a peer or a backup. For those, the source writes the whole table, and later only its new chunks. So does the first checkpoint after a start.
   Serving the table from memory would avoid that, but a transfer of minutes would then keep a whole expired table on the heap.
 - The source's first part thus comes later. A laggard used to ask the next peer after 1.2 s, which would now make all of them write their tables at once. It waits 1 s more
-  per 50 MB of the source's table, up to 8 s in all.
+  per 50 MB of the source's table. On a disk with 50 MB/s, a transfer at the reference load thus starts about 25 s later than before; that is computed, not measured.
 
 A table of up to 32 MiB is saved whole, so a small cluster's checkpoint depends on no log.
 

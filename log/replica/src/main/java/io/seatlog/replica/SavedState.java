@@ -3,6 +3,7 @@ package io.seatlog.replica;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.seatlog.applier.CommandApplier;
+import io.seatlog.command.Batch;
 import io.seatlog.command.Epoch;
 import io.seatlog.command.StateMachine;
 import io.seatlog.command.UndeterminedCommand;
@@ -100,25 +101,29 @@ public final class SavedState {
     private static StoredHistory readFiles(Disk disk, ReplicaOptions options) {
         DiskInitializer.checkNotInterrupted(disk);
         var decoder = new EnvelopeDecoder(options.thresholds().replicaCount());
-        var recordsByEpoch = new TreeMap<Long, List<Message>>();
-        WriteAheadLog.read(disk, bytes -> {
-            Envelope record = decoder.decode(bytes);
-            recordsByEpoch
-                    .computeIfAbsent(record.epoch().number(), _ -> new ArrayList<>())
-                    .addAll(record.messages());
-        });
-        List<Message> records = recordsByEpoch.isEmpty()
-                ? List.of()
-                : recordsByEpoch.lastEntry().getValue();
-        CoreConfig config = findOwner(disk, options, records);
+        List<Message> states = new ArrayList<>();
+        WriteAheadLog.read(
+                disk,
+                bytes -> decoder.decode(bytes).messages().stream()
+                        .filter(Message.MembershipState.class::isInstance)
+                        .forEach(states::add));
+        CoreConfig config = findOwner(disk, options, states);
         var replay = new LogReplay(
                 config,
                 openCheckpoints(new SnapshotStore(disk, config.identity())),
                 config.heap().maxStoreBytes(),
                 0);
-        WriteAheadLog.read(disk, config.identity(), replay::replayRecord);
-        replay.checkComplete();
         CheckpointEvent.Saved saved = replay.getSaved();
+        long watermark = saved == null ? 0 : saved.checkpoint().getWatermark();
+        var recordsByEpoch = new TreeMap<Long, List<Message>>();
+        WriteAheadLog.read(disk, config.identity(), bytes -> {
+            replay.replayRecord(bytes);
+            Envelope record = decoder.decode(bytes);
+            List<Message> messages =
+                    recordsByEpoch.computeIfAbsent(record.epoch().number(), _ -> new ArrayList<>());
+            record.messages().forEach(message -> messages.add(dropExecutedCommands(message, watermark)));
+        });
+        replay.checkComplete();
         // The directory is closed before the execution.
         Snapshot snapshot = saved == null
                 ? null
@@ -133,7 +138,22 @@ public final class SavedState {
                 disk,
                 epoch.number(),
                 replay.needsEarlierEpoch() ? "Start and stop its replica, which saves one" : "Leave it out");
-        return new StoredHistory(disk.toString(), epoch.members().size(), snapshot, records);
+        return new StoredHistory(
+                disk.toString(),
+                epoch.members().size(),
+                snapshot,
+                recordsByEpoch.lastEntry().getValue());
+    }
+
+    /** The log can hold a whole retry window of commands that its snapshot reflects. */
+    private static Message dropExecutedCommands(Message message, long watermark) {
+        if (message instanceof Message.Payload(Proposal proposal)
+                && proposal.id().timestamp() <= watermark) {
+            var empty = new Batch(new byte[0], 0, proposal.batch().isFromEarlierRelease(), 0);
+            return new Message.Payload(new Proposal(
+                    proposal.id(), proposal.previousTimestamp(), proposal.initialDeps(), empty, proposal.seal()));
+        }
+        return message;
     }
 
     private static CoreConfig findOwner(Disk disk, ReplicaOptions options, List<Message> records) {

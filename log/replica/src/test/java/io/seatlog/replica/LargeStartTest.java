@@ -3,6 +3,7 @@ package io.seatlog.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
+import io.seatlog.applier.CommandApplier;
 import io.seatlog.command.ByteWriter;
 import io.seatlog.command.Command;
 import io.seatlog.command.ExecutionListener;
@@ -107,6 +108,19 @@ class LargeStartTest {
                     .containsExactlyElementsOf(firstReplies.stream()
                             .map(reply -> Longs.fromByteArray(reply.result()))
                             .toList());
+        }
+    }
+
+    @Test
+    void offlineBackupHasEveryFirstResult() {
+        var state = SavedState.replayLogs(options, List.of(options.dataDirectory()), new Sequence(), false);
+        var applier = new CommandApplier(new Sequence(), options.retryWindow().toMillis() * 1000);
+        applier.restoreSnapshot(state.backup().parts());
+
+        for (Request request : requests) {
+            assertThat(applier.applyBatch(request.encodeBatch(), state.backup().watermarkMicros() + 1, null)
+                            .getOutcome(0))
+                    .isEqualTo(Outcome.DUPLICATE);
         }
     }
 

@@ -405,7 +405,8 @@ public final class SnapshotFetcher {
         long extension = Math.min(
                 Timeouts.TRANSFER_PER_BYTE * (receivedBytes + packBytes), MAX_TIMEOUT_PER_PART * receivedPartCount);
         long timeout = detector.getPeer(source).isInContact(now)
-                ? Math.min(TRANSFER_TIMEOUT + extension + estimateCaptureMicros(), MAX_TRANSFER_TIMEOUT) * timeoutFactor
+                ? Math.min(TRANSFER_TIMEOUT + extension, MAX_TRANSFER_TIMEOUT) * timeoutFactor
+                        + estimateCaptureMicros()
                         + 2 * detector.getSyncDelayMicros()
                 : TRANSFER_TIMEOUT;
         long minTimeout = Math.min((progressAt - startedAt) / DURATION_PER_TIMEOUT, MAX_TRANSFER_TIMEOUT);
