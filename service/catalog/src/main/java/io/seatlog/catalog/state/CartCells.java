@@ -217,6 +217,11 @@ final class CartCells {
         }
     }
 
+    void releaseUnusedPages() {
+        cells.releaseUnusedPages();
+        extensions.releaseUnusedPages();
+    }
+
     void clearCells() {
         cells.clearCells();
         extensions.clearCells();

@@ -169,6 +169,7 @@ public final class Catalog implements IncrementalStateMachine, CatalogView {
     @Override
     public void finishRestore() {
         tables.carts.finishRestore();
+        tables.carts.store.cells.releaseUnusedPages();
         tables.events.finishRestore();
         eventExecutor.restoreReservations();
         cleaner.restartCleanup();

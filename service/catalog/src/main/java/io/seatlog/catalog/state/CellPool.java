@@ -17,10 +17,15 @@ final class CellPool {
     /** ZGC aligns a large array to 4 KiB, and its header takes two words. */
     private static final int PADDING_WORDS = CELL_WORDS - 2;
 
+    /** Each shard of a restore leaves part of a claim unused. With claims of this fraction of the pool, that is at most 3%. */
+    private static final int CLAIM_DIVISOR = 32 * Segments.SHARD_COUNT;
+
+    private static final int MIN_CLAIM_SIZE = 64;
+
     private final int checkedWordCount;
     private final int pageShift;
     private long[][] pages = new long[1][];
-    private int pageCount;
+    private int claimedCount;
 
     /** @param checkedWordCount 6 or 7 */
     CellPool(int checkedWordCount, int pageShift) {
@@ -30,7 +35,7 @@ final class CellPool {
 
     /** Every slot up to this one is used or free. */
     int getLastSlot() {
-        return Math.max(0, (pageCount << pageShift) - 1);
+        return Math.max(0, claimedCount - 1);
     }
 
     long[] getPage(int slot) {
@@ -48,7 +53,7 @@ final class CellPool {
 
     /** Ignores slot 0, and one that is out of range. */
     void prefetchCell(PrefetchList list, int slot) {
-        if (slot != 0 && slot >>> pageShift < pageCount) {
+        if (slot > 0 && slot < claimedCount) {
             list.addWord(getPage(slot), getOffset(slot));
         }
     }
@@ -56,33 +61,45 @@ final class CellPool {
     /** Returns a cell whose links are 0. The caller must write its words and then call {@link #sealCell}. */
     int allocateCell(LongStack freeSlots) {
         if (freeSlots.isEmpty()) {
-            addPage(freeSlots);
+            addFreeCells(freeSlots);
         }
         return (int) freeSlots.popValue();
     }
 
-    /** Allocates outside the monitor, since a new page can take a millisecond. */
-    private void addPage(LongStack freeSlots) {
-        int pageIndex = claimPageIndex();
-        if (pages[pageIndex] == null) {
-            setPage(pageIndex, new long[PADDING_WORDS + (CELL_WORDS << pageShift)]);
+    /** Allocates a whole page outside the monitor, since that can take a millisecond. */
+    private void addFreeCells(LongStack freeSlots) {
+        int firstSlot = claimSlots();
+        if (getPage(firstSlot) == null) {
+            setPage(firstSlot >>> pageShift, createPage());
         }
-        int firstSlot = pageIndex << pageShift;
-        for (int slot = firstSlot + (1 << pageShift) - 1; slot >= Math.max(1, firstSlot); slot--) {
+        for (int slot = firstSlot + computeClaimSize(firstSlot) - 1; slot >= Math.max(1, firstSlot); slot--) {
             freeCell(slot, freeSlots);
         }
     }
 
-    private synchronized int claimPageIndex() {
-        if (pageCount == Integer.MAX_VALUE >>> pageShift) {
-            throw new IllegalStateException("the catalog has no slot after " + getLastSlot());
-        }
-        if (pageCount == pages.length) {
-            long[][] newPages = Arrays.copyOf(pages, 2 * pageCount);
+    /** Returns a power of two that divides {@code firstSlot}. */
+    private int computeClaimSize(int firstSlot) {
+        return Math.clamp(Integer.highestOneBit(firstSlot / CLAIM_DIVISOR), MIN_CLAIM_SIZE, 1 << pageShift);
+    }
+
+    private long[] createPage() {
+        return new long[PADDING_WORDS + (CELL_WORDS << pageShift)];
+    }
+
+    /** Returns the first of the claimed slots. Their page exists, unless they are the whole page. */
+    private synchronized int claimSlots() {
+        int firstSlot = claimedCount;
+        int pageIndex = firstSlot >>> pageShift;
+        claimedCount = Math.addExact(firstSlot, computeClaimSize(firstSlot));
+        if (pageIndex == pages.length) {
+            long[][] newPages = Arrays.copyOf(pages, 2 * pageIndex);
             VarHandle.storeStoreFence();
             pages = newPages;
         }
-        return pageCount++;
+        if (pages[pageIndex] == null && claimedCount - firstSlot < 1 << pageShift) {
+            pages[pageIndex] = createPage();
+        }
+        return firstSlot;
     }
 
     private synchronized void setPage(int pageIndex, long[] page) {
@@ -146,6 +163,11 @@ final class CellPool {
 
     /** Invalidates all slots, also the free ones, and keeps the pages for the next cells. */
     void clearCells() {
-        pageCount = 0;
+        claimedCount = 0;
+    }
+
+    /** Drops the pages that {@link #clearCells} has kept, and that no cell has used since. */
+    void releaseUnusedPages() {
+        Arrays.fill(pages, Math.ceilDiv(claimedCount, 1 << pageShift), pages.length, null);
     }
 }

@@ -136,6 +136,18 @@ class LargeCatalogTest extends CatalogDriver {
         }
     }
 
+    /** Otherwise a full catalog could exceed the table's limit after a restart, which refuses even its archiving. */
+    @Test
+    void aRestoreTakesAboutAsMuchMemoryAsBefore() {
+        expect(OK, new CreateEvent(1, List.of(Section.createGeneral(100_000))));
+        for (long cartId = 1; cartId <= 20_000; cartId++) {
+            buyCart(cartId, cartId, Item.ofCount(1, 0, 1), Item.ofCount(1, 0, 1));
+        }
+        var restored = new Catalog(CAPACITY);
+        restored.restoreSnapshot(catalog.captureSnapshot());
+        assertThat(restored.getExcessBytes()).isLessThan(catalog.getExcessBytes() * 21 / 20);
+    }
+
     @Test
     void aRestoreOnSeveralThreadsGivesTheSameState() {
         int eventCount = 500;
