@@ -75,7 +75,7 @@ On an idle machine, one run of each passed: 1.7 and 4.8 s with the controller, a
 
 ## One window instead
 
-A review proposed one window of admitted but unanswered commands in place of the rate limit, its two token buckets, `ExecutionWindow` and `StormDetector`. It was built with the same gain:
+A review proposed one window of admitted but unanswered commands in place of the rate limit, its two token buckets, `ExecutionWindow` and `StormDetector`. It was built (commit 607a0f33) with the same gain:
 the window is the recent rate times half the commit timeout, plus a step, and retries may use twice that. Each cell is one simulated seed: the slowest answer, the unknown outcomes and the executed share of the capacity.
 
 | Load | Rate limit and windows | One window |

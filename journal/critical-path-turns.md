@@ -43,6 +43,39 @@ Latencies are the medians of the seconds. Each row is one phase, and the unchang
 A millisecond of the turn now costs about one at the p99, instead of three. Of the rest, a commit takes 2.1 ms above the round trip at the median and 6.4 ms at the p99, mostly for
 its two syncs (0.5 and 2.7 ms each). Execution takes 0.7 and 2.3 ms.
 
+The later parts were measured on a busier host (commit 99a071d8), where the same threads took a third longer:
+
+| Change | Without | With |
+|---|---|---|
+| The second epoll instance, at 400,000/s: the transport's cores and wake-ups a second | 0.35; 1,790 | 0.28; 1,070 |
+| The same at 1,000/s | 0.18; 2,350 | 0.12; 880 |
+| A heap margin of 3 s of allocation, and reused arrays, at about 2,200,000/s: the collector's cores. Separate runs | 0.75 to 0.94 | 0.21 |
+
+The shared result messages, the reused arrays and the two decodings that the executor no longer makes have no measurement of their own.
+
+## Distance to the roofline
+
+The estimated floor is 0.35 cores and 0.4 µs per command: 0.51 cores per replica at 400,000/s, without the feed. On the idle host a replica took 1.10, of which the feed had 0.17.
+
+| Threads | Cores at 400,000/s | ns per command near 2,200,000/s | Floor, ns |
+|---|---|---|---|
+| Executor and deduplication | 0.24 | 560 | 150 |
+| Transport | 0.27 | 250 | 100 |
+| Feed | 0.17 | 380 | Not estimated |
+| Front end | 0.14 | 100 | 70 |
+| Log and snapshots | 0.14 | 100 on a RAM disk, or 280 once the log kept 70 s | 40 |
+| Protocol and collector | 0.13 | 140 | 40 |
+
+Going from 4 to 6 ms saves only 0.11 cores, so the turns are no longer most of the cost: the work per command is. At these costs, 4,000,000/s would take over 30 cores for the replicas alone.
+
+A command allocates 490 bytes on each replica, a quarter of them in the feed. The profile is flat: encoded envelopes 8%, the JDK's AES-GCM 10%, protobuf and gRPC 8%, the request table 6%, and 5% each for a received message and its batch.
+The batch and the table entry, which are kept, are 65 bytes. Reaching 100 would need batches that are views of pooled receive buffers, and another cipher.
+
+## What limits the rate
+
+At 2,500,000/s on a RAM disk, about 2,100,000/s executed. No thread was saturated and no socket overflowed: the executor took 0.75 cores, and the transport 0.55. The executor's steps took 4 ms at the median but 110 to 260 ms at the p99,
+and admission slows down above 50 ms. The likely cause is the first touch of memory, since the heap was growing and the prefaulting thread took 0.3 to 0.5 cores. In four runs at 2 to 4 million a second, no replica lagged by more than 1.6 s.
+
 ## What failed, or was not built
 
 - One thread that polls, steps and sends. The steps in the caller's thread remove the same handoffs from the critical path, and gain only 0.03 cores and 0.2 ms. At 2,300,000/s the
