@@ -286,9 +286,11 @@ public final class ChangeFeed implements ExecutionListener, AutoCloseable {
         // A block moves from memory to disk, so this order cannot miss it.
         long floorMicros = recent.getFloorMicros();
         FeedStore store = writer.getStore();
-        // A directory that has not been read may have any range.
+        // A directory that has not been read may have any range, so a peer must not conclude that this replica lacks
+        // it.
         return store == null
-                ? new FeedPeer.Report(ImmutableRangeSet.of(), 0, knownMicros, isBacklogFull)
+                ? new FeedPeer.Report(
+                        ImmutableRangeSet.of(), 0, writer.getFailure() == null ? 0 : knownMicros, isBacklogFull)
                 : new FeedPeer.Report(store.getSegmentMap().getCoverage(), floorMicros, knownMicros, isBacklogFull);
     }
 

@@ -6,6 +6,7 @@ import static io.seatlog.feed.TestFeed.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.seatlog.feed.TestCommands.TestCommand;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -351,6 +354,29 @@ class ChangeFeedTest {
             assertThat(laggard.readSuccessfulIds(40 * SECOND)).isEqualTo(listExpectedIds(41, 50));
             // Otherwise the member that is down could never be replaced.
             assertThat(laggard.feed.getCompleteThroughMicros()).isEqualTo(50 * SECOND);
+        }
+    }
+
+    @Test
+    void feedThatHasNotReadItsDirectoryDoesNotClaimToLackItsHistory() throws Exception {
+        try (TestFeed replica = openFeed("a")) {
+            replica.executeSeconds(1, 2);
+        }
+        var canOpen = new CountDownLatch(1);
+        Supplier<ChangeSchema> schemas = () -> {
+            if (Thread.currentThread().getName().equals("feed-writer")) {
+                Uninterruptibles.awaitUninterruptibly(canOpen);
+            }
+            return new TestCommands();
+        };
+        try (var feed = new ChangeFeed(new FeedOptions(
+                directory.resolve("a"), TestFeed.CLUSTER_ID, schemas, 0, Long.MAX_VALUE, Duration.ofDays(1)))) {
+            feed.onSnapshotRestored(2 * SECOND, 2 * SECOND);
+            waitUntil(() -> feed.getHeadMicros() == 2 * SECOND);
+            assertThat(feed.createReport(0).durableMicros()).isZero();
+
+            canOpen.countDown();
+            waitUntil(() -> feed.createReport(0).durableMicros() == 2 * SECOND);
         }
     }
 
