@@ -111,6 +111,9 @@ final class WatchCommand extends ClientCommand {
         boolean isLast = false;
         for (boolean isFirst = true; !OutputOptions.hasWriteError(writer) && !isLast; isFirst = false) {
             Optional<Changes> changes = isFirst ? pollFirstChanges(feed) : feed.pollChanges(connection.getTimeout());
+            while (changes.isEmpty() && feed.isReplaying()) {
+                changes = feed.pollChanges(connection.getTimeout());
+            }
             if (changes.isEmpty()) {
                 String lastFailure = feed.getLastFailure().lines().findFirst().orElse("");
                 output.printError("the feed has not advanced for "

@@ -56,6 +56,7 @@ public final class FeedSubscription implements AutoCloseable {
     private long retryAtNanos = System.nanoTime();
     private @Nullable Status accessDenial;
     private boolean isPartialExpiryLogged;
+    private boolean isReplaying;
     private String lastFailure = "no replica has answered";
 
     /** Starts at the first {@link #pollChanges}, whose result has a cursor and no commands. */
@@ -100,6 +101,7 @@ public final class FeedSubscription implements AutoCloseable {
         }
         long remainingNanos = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
         long previousNanos = pollClock.getAsLong();
+        isReplaying = false;
         while (true) {
             long waitNanos = Math.min(remainingNanos, MAX_WAIT_NANOS);
             long backoffNanos = retryAtNanos - System.nanoTime();
@@ -129,6 +131,11 @@ public final class FeedSubscription implements AutoCloseable {
                 return Optional.empty();
             }
         }
+    }
+
+    /** Whether a replica has worked on {@link FeedQuery#withExpiries} during the last poll, so that a timeout is no failure. */
+    public boolean isReplaying() {
+        return isReplaying;
     }
 
     /** Returns the cursor of the last changes, or else the one given to the constructor, or else an empty string. */
@@ -206,7 +213,7 @@ public final class FeedSubscription implements AutoCloseable {
                 received = currentCall.pollBatch(0)) {
             if (received.batch().getIsReplaying()) {
                 lag.startCall(received.arrivalNanos());
-                lastFailure = formatEndpoint(currentCall.endpointIndex) + " is still looking for the open holds";
+                isReplaying = true;
                 return null;
             }
             continuedBatches.add(received.batch());

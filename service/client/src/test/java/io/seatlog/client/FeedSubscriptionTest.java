@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -101,6 +102,37 @@ class FeedSubscriptionTest {
             Changes changes = subscription.pollChanges(TIMEOUT).orElseThrow();
             assertThat(changes.batches()).flatMap(ChangeBatch::getOwnersList).containsExactly(2L, 3L);
             assertThat(changes.cursor()).isEqualTo("first and second");
+        }
+    }
+
+    @Test
+    void staysWithAReplicaThatReplaysForLongerThanAttemptTimeout() throws Exception {
+        var isReplayOver = new AtomicBoolean();
+        var callCount = new AtomicInteger();
+        startReplica((cursor, responses) -> {
+            callCount.incrementAndGet();
+            var _ = timer.scheduleWithFixedDelay(
+                    () -> responses.onNext(
+                            isReplayOver.get()
+                                    ? createBatch(1, "replayed")
+                                    : ChangeBatch.newBuilder()
+                                            .setIsReplaying(true)
+                                            .build()),
+                    0,
+                    20,
+                    TimeUnit.MILLISECONDS);
+        });
+        startReplica((cursor, responses) -> {});
+        try (FeedSubscription subscription = openSubscription(Duration.ofSeconds(1))) {
+            while (!subscription.isReplaying()) {
+                assertThat(subscription.pollChanges(Duration.ofMillis(100))).isEmpty();
+            }
+            assertThat(subscription.pollChanges(Duration.ofMillis(1500))).isEmpty();
+            isReplayOver.set(true);
+
+            assertThat(subscription.pollChanges(TIMEOUT).orElseThrow().batches())
+                    .noneMatch(ChangeBatch::getIsReplaying);
+            assertThat(callCount).hasValue(1);
         }
     }
 
