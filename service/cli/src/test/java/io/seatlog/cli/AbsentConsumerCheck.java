@@ -17,6 +17,7 @@ import io.seatlog.cluster.Fault;
 import io.seatlog.cluster.LocalCluster;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Saves a cursor, and runs a load through a rolling restart, a power loss of all replicas and the loss of two disks. It then checks
@@ -107,21 +109,26 @@ public final class AbsentConsumerCheck {
         System.out.println();
         checkState(counts[Outcome.SUCCESSFUL.ordinal()] > outcomes.length / 10, "too few commands have succeeded");
 
+        cluster.awaitWarmup();
         long endMicros = (System.currentTimeMillis() + 2_000) * 1000;
+        // The first two have lost their disks.
         List<Callable<BitSet>> reads = shuffledNames.subList(0, 3).stream()
                 .<Callable<BitSet>>map(name -> () -> checkFeed(name, cursor, endMicros))
                 .toList();
         List<Future<BitSet>> feeds = threads.invokeAll(reads);
+        BitSet indexes = feeds.getFirst().get();
         for (Future<BitSet> feed : feeds) {
-            checkState(feed.get().equals(feeds.getFirst().get()), "the feeds differ in commands with unknown outcomes");
+            checkState(feed.get().equals(indexes), "the feeds differ in commands with unknown outcomes");
         }
-        String name = shuffledNames.getFirst();
-        System.out.printf(
-                "%.1f bytes per change%n",
-                (double) cluster.fetchStatus(name).orElseThrow().getMetricsOrThrow("feed_disk_bytes")
-                        / feeds.getFirst().get().cardinality());
+        System.out.println("each feed has every successful command once, in order");
+        String name = shuffledNames.get(2);
+        try (Stream<Path> files =
+                Files.list(cluster.getConfigFile().resolveSibling(name).resolve("feed"))) {
+            System.out.printf(
+                    "%.1f bytes per change%n",
+                    (double) files.mapToLong(file -> file.toFile().length()).sum() / indexes.cardinality());
+        }
         measureHistories(name, endMicros);
-        System.out.println("passed");
     }
 
     private ClientOptions createOptions(List<String> replicaNames) {

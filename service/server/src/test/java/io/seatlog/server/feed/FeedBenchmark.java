@@ -210,9 +210,9 @@ public final class FeedBenchmark {
             latenciesMillis[index] = (System.nanoTime() - startNanos) / 1e6;
         }
         double firstMillis = latenciesMillis[0];
-        Arrays.sort(latenciesMillis);
+        Arrays.sort(latenciesMillis, 1, latenciesMillis.length);
         System.out.printf(
-                "ownership: first %.1f ms, median %.1f ms, maximum %.1f ms%n",
+                "ownership: first %.1f ms, then median %.1f ms and maximum %.1f ms%n",
                 firstMillis, latenciesMillis[latenciesMillis.length / 2], latenciesMillis[latenciesMillis.length - 1]);
     }
 }
