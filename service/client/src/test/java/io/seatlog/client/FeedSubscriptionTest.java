@@ -111,7 +111,7 @@ class FeedSubscriptionTest {
         var callCount = new AtomicInteger();
         startReplica((cursor, responses) -> {
             callCount.incrementAndGet();
-            var _ = timer.scheduleWithFixedDelay(
+            var unused = timer.scheduleWithFixedDelay(
                     () -> responses.onNext(
                             isReplayOver.get()
                                     ? createBatch(1, "replayed")
