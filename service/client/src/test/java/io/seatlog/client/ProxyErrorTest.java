@@ -87,6 +87,12 @@ class ProxyErrorTest {
             try (var client = new SeatClient(options)) {
                 var seatMap = client.getSeatMap(0, 8);
                 while (failedCallCount.get() == 0) {
+                    // Until the proxy's stream has answered, the replica that is not ready gets the read.
+                    if (seatMap.isDone() && failedCallCount.get() == 0) {
+                        seatMap.join();
+                        next.mapRequestCount.set(0);
+                        seatMap = client.getSeatMap(0, 8);
+                    }
                     Thread.sleep(5);
                 }
                 next.ready = true;
