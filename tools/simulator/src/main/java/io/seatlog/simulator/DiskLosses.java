@@ -65,6 +65,7 @@ final class DiskLosses {
             return false;
         }
         machine.disk.flipRandomBit();
+        machine.hasFlippedBit = true;
         return true;
     }
 

@@ -87,6 +87,8 @@ final class EpochProcess implements Environment, History.Target {
                 context.random().drawLong(),
                 stateMachine,
                 new ObservingListener(config.getEpoch(), () -> readSnapshot(config)));
+        host.checkNoFalseDamage();
+
         inputEpoch = storage.core().getConfig().getEpoch();
         Seal openingSeal = storage.core().getConfig().membership().openingSeal();
         if (openingSeal != null) {

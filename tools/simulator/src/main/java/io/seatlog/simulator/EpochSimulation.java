@@ -97,7 +97,7 @@ final class EpochSimulation {
                 random.drawLogUniform(100 * MILLISECOND, 10 * SECOND),
                 random.chooseValue(20_000L, 256L << 20),
                 random.chooseValue(2048, 65_536),
-                random.chooseValue(1, 10),
+                random.chooseValue(4, 10),
                 random.drawLogUniform(20 * MILLISECOND, 200 * MILLISECOND),
                 random.chooseValue(1, 2, 6),
                 random.chooseValue(MILLISECOND, 20 * MILLISECOND, 125 * MILLISECOND),

@@ -7,6 +7,7 @@ import io.seatlog.core.model.DiskState;
 import io.seatlog.core.model.Lookahead;
 import io.seatlog.replica.PositionMarker;
 import io.seatlog.replica.ReplicaStorage;
+import io.seatlog.storage.Quarantine;
 import io.seatlog.storage.SimulatedDisk;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ abstract class Machine implements PositionMarker {
 
     @Nullable
     Bottleneck bottleneck;
+
+    /** Stays set, since a rollback can bring the damage back. */
+    boolean hasFlippedBit;
 
     private @Nullable Value marker;
 
@@ -63,6 +67,14 @@ abstract class Machine implements PositionMarker {
     @Override
     public void writeValue(Value value) {
         marker = value;
+    }
+
+    /** A replica that rejoins without a cause passes all other checks, but has lost its votes. */
+    void checkNoFalseDamage() {
+        if (!hasFlippedBit && Quarantine.hasDamagedFiles(disk)) {
+            throw new Violation(
+                    Violation.Property.ROLLBACK_DETECTION, "R%d takes an intact disk for a damaged one", index);
+        }
     }
 
     boolean isUnverified() {

@@ -96,6 +96,8 @@ final class ReplicaProcess implements Environment, History.Target {
                 random.drawLong(),
                 stateMachine,
                 checkers.executions.createView(machine.index, () -> readSnapshot(config)));
+        machine.checkNoFalseDamage();
+
         core = storage.core();
         truncationReports = new TruncationReportChecker(machine.index, core);
         executionView = checkers.executions.createView(machine.index, queuedSnapshots::remove);
