@@ -181,9 +181,6 @@ final class FeedFollower {
         isCorrupted = false;
         inventory.getSeats().growSeats(header.getSeatCount());
         var loaded = new StateReplayer(inventory, header.getRetryWindowMs(), header.getWatermarkMicros(), parts);
-        // The voters have checked each change against the capacity, which may have grown since the configuration was
-        // read.
-        inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);
         replayer = loaded;
         verifier.restartAfter(loaded.getCursorMicros());
         horizonMicros = header.getHorizonMicros();

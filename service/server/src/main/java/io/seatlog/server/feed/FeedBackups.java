@@ -98,6 +98,9 @@ public final class FeedBackups {
                         header.toBuilder()
                                 .setHorizonMicros(throughMicros)
                                 .setSeatCount(inventory.getSeats().getSeatCount())
+                                .setCatalogSeats(Math.max(
+                                        BackupFile.getCatalogSeats(header),
+                                        inventory.getCatalog().getTotals().reservedSeats()))
                                 .build(),
                         new Backup(throughMicros, replayer.captureSnapshot())));
     }

@@ -58,6 +58,8 @@ public final class StateReplayer {
         applier = new CommandApplier(inventory, retryWindowMillis * 1000);
         applier.restoreSnapshot(parts);
         inventory.setResultSource(this::takeRecordedResult);
+        // The voters have checked each change against the capacity, which may have grown since the backup.
+        inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);
     }
 
     public long getCursorMicros() {
