@@ -49,6 +49,11 @@ On an otherwise idle 32-core machine, at 400,000 commands/s, the feed added 8.5%
 13.5 million were refused and 323,660 unknown. All five feeds then had the same 11,589,197 changes, by count and by the sum of the request IDs; the load generator had seen 11,543,276
 succeed. They were read at 1.6 to 2.7 million/s. The promise check's absent subscriber passed `empty-and-corrupt`, `kill-all-and-lose-disks` and `reboot-all-and-lose-disks`.
 
+`bin/bench-feed away` has since replaced that mode, and checks every command. At 400,000/s for 600 s, on 12 cores of a machine with a load average above 100:
+63,963,393 commands succeeded, 110 million were refused and 156,730 unknown. Three feeds, two of them rebuilt, had the same 63,990,753 changes. The feed's threads
+took 7.6% and 7.1% of the replicas' CPU time in two samples, at 196,000 and 286,000 executed commands/s. A shorter run read only 0.3 million changes/s,
+presumably because the restarted replicas were still warming up; the check now waits for that.
+
 ## Wrong guesses
 
 - **"Ranking is nearly free, since only early commands enter the table."** A third of the sequencer's samples were probes for absent keys.
