@@ -25,8 +25,7 @@ None of the rejected ones was built; the figures for them are estimates for roun
   (`-DLEAVE_ALONE`). It waits for f+1 continuing members, which costs one message delay. Removed members wait for a notice (`-DREMOVED_LEAVES_EARLY`).
 - **A member without the state must not decide the earlier timestamps as Nop.** Abstentions from a newcomer reach back to 0, and would have let it execute on
   an empty state. The instance store ignores Nops before the epoch's start, so that range is a gap, and catch-up fetches a snapshot.
-- **Newcomers on empty disks count as lost.** From three to five, one more lost disk then exceeds f, and nothing can rejoin. After `init` they
-  are only unverified.
+- **Newcomers on empty disks counted as lost.** From three to five, one more lost disk then exceeded f. They are now [learners](learners.md) first.
 - The model first reported a lost final state after two wipes. That was its own error: a rejoin decides everything up to the highest limit,
   which is past the end.
 - The simulator first told requests apart by a capacity value. That made every change need all members, so no change ran with a member down.

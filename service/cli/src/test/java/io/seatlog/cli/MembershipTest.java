@@ -239,7 +239,8 @@ class MembershipTest {
                 .contains("one of [seat_count, catalog_seats]");
         CliResult tooLarge = runCommand("capacity", "catalog_seats=4000000000");
         assertThat(tooLarge.exitCode()).isEqualTo(ExitCode.REFUSED);
-        assertThat(tooLarge.errors()).containsPattern("objects: the maximum heap is .* set -Xmx to at least");
+        assertThat(tooLarge.errors())
+                .containsPattern("(sydney|tokyo|frankfurt) objects: the maximum heap is .* set -Xmx to at least");
         requireSuccess(runCommand("capacity", "seat_count=" + (newSeat + 1), "catalog_seats=10000001"));
 
         requireSuccess(runCommand("status", "--wait", "2m"));

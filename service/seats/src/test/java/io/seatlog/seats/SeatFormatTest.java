@@ -56,7 +56,7 @@ class SeatFormatTest {
     @Test
     void writesGoldenSnapshot() {
         assertThat(createDriver(2).inventory().captureSnapshot().stream().map(HEX::formatHex))
-                .containsExactly("0001" + "0005" + "02" + "0e548004" + "f87fd389");
+                .containsExactly("0002" + "000005" + "02" + "0e548004" + "04eaec07");
     }
 
     @Test

@@ -84,6 +84,9 @@ public final class FeedBackups {
                 toInstant(header.getHorizonMicros()));
         var inventory = new Inventory(header.getSeatCount(), BackupFile.getCatalogSeats(header));
         var replayer = new StateReplayer(inventory, header.getRetryWindowMs(), header.getWatermarkMicros(), parts);
+        // The feed does not record the epochs in which the capacity has grown, and the members have checked each
+        // change.
+        inventory.getCatalog().setCapacity(Long.MAX_VALUE / 2);
         while (replayer.getCursorMicros() < throughMicros) {
             ChangeBlock block = segments.readBlock(replayer.getCursorMicros());
             if (block == null) {

@@ -165,7 +165,7 @@ public final class ChangeProposer {
         }
         Member member = epoch.getReplica(sender);
         if (!reply.objection().isEmpty()) {
-            finishChange(new ChangeResult.Refused(member.name() + " objects: " + reply.objection()));
+            finishChange(new ChangeResult.Refused(nameReplicas(1 << sender) + " objects: " + reply.objection()));
             return;
         }
         change.repliedMask |= 1 << sender;
@@ -279,10 +279,14 @@ public final class ChangeProposer {
                 : Optional.empty();
     }
 
+    /** Takes the names from the next epoch, since the first stores none. */
     private String nameReplicas(int replicaMask) {
+        Epoch successor = Objects.requireNonNull(change).successor;
         return IntStream.range(0, Integer.SIZE)
                 .filter(index -> (replicaMask >> index & 1) != 0)
-                .mapToObj(index -> epoch.getReplica(index).name())
+                .mapToObj(index -> successor
+                        .getReplica(successor.findReplicaIndex(epoch.getMemberId(index)))
+                        .name())
                 .collect(joining(", "));
     }
 
