@@ -47,12 +47,11 @@ public abstract class StreamingClient implements AutoCloseable {
                 streamMethod,
                 () -> queryMembers(EndpointSlots.QUERY_INTERVAL_AFTER_FAILURE));
         IntStream.range(0, slots.getCount()).mapToObj(createChannel).forEach(channels::add);
-        Future<?> unused = loop.scheduleWithFixedDelay(this::queryMembersPeriodically, 1, 1, TimeUnit.SECONDS);
     }
 
     /** A removed replica keeps its stream open, and can be stopped at any moment. */
-    private void queryMembersPeriodically() {
-        boolean hasReadyReplica = getCore().getReplicas().hasReadyReplica();
+    private void queryMembersPeriodically(ClientCore<?> core) {
+        boolean hasReadyReplica = core.getReplicas().hasReadyReplica();
         queryMembers(hasReadyReplica ? EndpointSlots.QUERY_INTERVAL : EndpointSlots.QUERY_INTERVAL_AFTER_FAILURE);
     }
 
@@ -78,8 +77,10 @@ public abstract class StreamingClient implements AutoCloseable {
         }
     }
 
-    final <C> C createCore(CoreFactory<C> factory) {
-        return factory.createCore(new EventLoopScheduler(loop), new SplittableRandom(), channels);
+    final <C extends ClientCore<?>> C createCore(CoreFactory<C> factory) {
+        C core = factory.createCore(new EventLoopScheduler(loop), new SplittableRandom(), channels);
+        Future<?> unused = loop.scheduleWithFixedDelay(() -> queryMembersPeriodically(core), 1, 1, TimeUnit.SECONDS);
+        return core;
     }
 
     abstract ClientCore<?> getCore();

@@ -13,6 +13,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.seatlog.api.ChangeFeedGrpc;
 import io.seatlog.api.SeatLogGrpc;
 import io.seatlog.api.SeatMapsGrpc;
+import io.seatlog.api.members.MembersGrpc;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -48,7 +49,9 @@ class ProxyErrorTest {
                         if (call.getMethodDescriptor().equals(SeatLogGrpc.getSubmitStreamMethod())) {
                             return next.startCall(call, headers);
                         }
-                        failedCallCount.incrementAndGet();
+                        if (!call.getMethodDescriptor().equals(MembersGrpc.getGetEpochMethod())) {
+                            failedCallCount.incrementAndGet();
+                        }
                         call.close(code.toStatus(), new Metadata());
                         return new ServerCall.Listener<>() {};
                     }
