@@ -491,6 +491,18 @@ paths:
             Cache-Control: {schema: {const: no-store}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Members"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/readers:
+    get:
+      operationId: listReaders
+      summary: List the read replicas that have called this voter within 5 s, by name.
+      security: [token: [sell], token: [refund], token: [catalog], token: [read], token: [feed], token: [metrics], token: [backup], token: [admin]]
+      responses:
+        "200":
+          description: OK
+          headers:
+            Cache-Control: {schema: {const: no-store}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Readers"}}}
+        default: {$ref: "#/components/responses/Error"}
   /health/ready:
     get:
       operationId: getReadiness
@@ -875,6 +887,21 @@ components:
         changedAtMs: {$ref: "#/components/schemas/TimeMs"}
         cartId: {$ref: "#/components/schemas/Id"}
         expiresAtMs: {$ref: "#/components/schemas/TimeMs"}
+    Readers:
+      type: object
+      required: [readers]
+      properties:
+        readers:
+          type: array
+          items:
+            type: object
+            required: [name, address, state, source]
+            properties:
+              name: {type: string}
+              address: {type: string, description: "HOST:PORT on which its HTTP API listens."}
+              state: {enum: [STARTING, CATCHING_UP, SERVING, DISPUTED]}
+              stalenessMs: {type: integer, format: int64, description: "Absent while it has no state."}
+              source: {type: string, description: "The voter or reader whose feed it follows, or empty."}
     Members:
       type: object
       required: [clusterId, epoch, self, members]

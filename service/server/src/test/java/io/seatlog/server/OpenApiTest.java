@@ -126,7 +126,7 @@ class OpenApiTest {
     }
 
     private static boolean isPartOfLivePage(Route route) {
-        return route.pathTemplate().matches("/|/page/.*|/v1/overview|/v1/readers");
+        return route.pathTemplate().matches("/|/page/.*|/v1/overview");
     }
 
     @Test
