@@ -88,10 +88,10 @@ class MembershipTest {
         Files.delete(directory.resolve("security/osaka-key.pem"));
         requireSuccess(runCommand("member", "add", "osaka=127.0.0.1", "--replace", "tokyo", "--base-port", port));
         assertThat(deployment.runInit("sydney").errors()).contains("it would forget its votes");
-        startServer("osaka", 1);
-        requireSuccess(runCommand("status", "--wait", "2m"));
         stopServer("tokyo");
         earlierClient = deployment.openClient(List.of("sydney", "tokyo"));
+        startServer("osaka", 1);
+        requireSuccess(runCommand("status", "--wait", "2m"));
         // The newcomer is now needed for a quorum.
         stopServer("frankfurt");
         CliResult retry = runCommand(
