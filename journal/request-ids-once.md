@@ -13,6 +13,11 @@ of the command, a check value and the result. That was about 30 of the 61 to 65 
 The executor appends each batch's first results to a block, under the instance's ID. A checkpoint has the compressed blocks of the retry window, and the log
 is truncated only below the oldest instance that they name. A start reads the log one more time, and recreates the entries with their fingerprints.
 
+## Measured
+
+The reference workload wrote 37 to 41 bytes per command on one replica, without the feed, in four periods of 20 s. That was one run on a saturated machine, which executed 110,000 to 250,000 commands/s.
+Its longer turns pad the log less, so the figure can be higher on an idle one. In another run, the compressed results took about 1.6 bytes per command.
+
 ## Costs
 
 - The log holds 70 s instead of up to 20 s.

@@ -68,7 +68,8 @@ final class ImportPacer {
 
     /** A sudden queue stops the import within a round trip, long before the round ends. */
     boolean isWindowFull() {
-        return inFlightCartCount > rate * (double) (baseLatencyNanos + 2 * maxQueueDelayNanos) / 1e9;
+        return inFlightCartCount
+                > rate * (double) (baseLatencyNanos + maxQueueDelayNanos + MAX_QUEUE_DELAY_NANOS) / 1e9;
     }
 
     /** Returns the time until the next command may be sent, which is not positive if it is due. */
