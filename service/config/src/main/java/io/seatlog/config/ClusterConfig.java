@@ -81,6 +81,14 @@ public record ClusterConfig(
                 Optional.empty());
     }
 
+    public static int computeDefaultMaxFailures(int replicaCount) {
+        return Thresholds.createDefault(replicaCount).maxFailures();
+    }
+
+    public static int computeDefaultMaxFastPathFailures(int replicaCount) {
+        return Thresholds.createDefault(replicaCount).maxFastPathFailures();
+    }
+
     public ClusterConfig withSetting(Setting setting, long value) {
         var newSettings = new EnumMap<>(settings);
         newSettings.put(setting, value);

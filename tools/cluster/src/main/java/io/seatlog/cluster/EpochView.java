@@ -9,7 +9,6 @@ import io.seatlog.api.members.Member;
 import io.seatlog.api.members.Promotion;
 import io.seatlog.config.ClusterConfig;
 import io.seatlog.config.ReplicaConfig;
-import io.seatlog.core.model.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,8 @@ public record EpochView(Epoch epoch, ClusterConfig config, Map<Integer, Answer> 
 
     /** @param failure OK if {@code status} is the member's answer */
     public record Answer(EpochStatus status, Status failure) {}
+
+    private record Thresholds(int maxFailures, int maxFastPathFailures) {}
 
     /** Returns {@code config} with the members that {@code epoch} has or will promote. The addresses that it already has stay. */
     static ClusterConfig applyEpoch(ClusterConfig config, Epoch epoch) {
@@ -161,8 +162,10 @@ public record EpochView(Epoch epoch, ClusterConfig config, Map<Integer, Answer> 
     /** Another size gets the most tolerant thresholds. */
     private static Thresholds chooseThresholds(int memberCount, Epoch current) {
         return memberCount == current.getMembersCount()
-                ? new Thresholds(memberCount, current.getF(), current.getE())
-                : Thresholds.createDefault(memberCount);
+                ? new Thresholds(current.getF(), current.getE())
+                : new Thresholds(
+                        ClusterConfig.computeDefaultMaxFailures(memberCount),
+                        ClusterConfig.computeDefaultMaxFastPathFailures(memberCount));
     }
 
     private static SortedMap<Integer, ReplicaConfig> readReplicas(ClusterConfig config, Epoch epoch) {
