@@ -74,7 +74,8 @@ The batch and the table entry, which are kept, are 65 bytes. Reaching 100 would 
 ## What limits the rate
 
 At 2,500,000/s on a RAM disk, about 2,100,000/s executed. No thread was saturated and no socket overflowed: the executor took 0.75 cores, and the transport 0.55. The executor's steps took 4 ms at the median but 110 to 260 ms at the p99,
-and admission slows down above 50 ms. The likely cause is the first touch of memory, since the heap was growing and the prefaulting thread took 0.3 to 0.5 cores. In four runs at 2 to 4 million a second, no replica lagged by more than 1.6 s.
+and admission slows down above 50 ms. The guess was the first touch of memory, since the prefaulting thread took 0.3 to 0.5 cores. That was wrong, or not all: after 80 GB had been touched, 2,180,000/s executed on the real disk (commit c9b3676d).
+The stalls are not traced. Checkpoints, which then come every 3 s, and the growth of the request table are the next suspects. In four runs at 2 to 4 million a second, no replica lagged by more than 1.6 s.
 
 ## What failed, or was not built
 

@@ -10,6 +10,7 @@ import io.seatlog.core.testing.Settings;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retry is answered by the execution of another attempt. {@link Attempt} fails a test at any second answer. */
 class JoiningTest extends Scenario {
@@ -42,6 +43,17 @@ class JoiningTest extends Scenario {
 
         settleCluster();
         assertThat(hedges).allMatch(Attempt::isAcknowledged);
+    }
+
+    /** Its own instance can wait for a faulty prefix or a snapshot, beyond the promised 5 s. */
+    @Test
+    @ExpectedToFail(value = "a conflicting request joins no other attempt", withExceptions = AssertionError.class)
+    void otherPayloadIsRejectedAlthoughItsOwnInstanceCannotCommit() {
+        startCluster();
+        Request request = executeAtBothReplicas(createRequest("x", KEY));
+        Proposed conflict = propose(R1, new Request("x", request.createdMicros(), 1, KEY));
+
+        assertThat(conflict.attempt().outcome).isEqualTo(Outcome.REQUEST_ID_CONFLICT);
     }
 
     @Test
