@@ -12,8 +12,12 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Backup and restore](backup-and-restore.md)
 - [The baseline](baseline.md)
 - [Isolated regions and random faults in the benchmark](bench-faults.md)
+- [The benchmarks before 0.5.0](benchmarks-before-0.5.0.md)
 - [Bounded memory beside a slow replica](bounded-memory.md)
+- [Which events the live page lists](busiest-events.md)
 - [The interfaces of the catalog](catalog-api.md)
+- [The speed of the catalog's executor](catalog-executor.md)
+- [Keeping the catalog within the heap](catalog-memory.md)
 - [The catalog's state machine](catalog-state.md)
 - [Catching up](catch-up.md)
 - [Check values for seats and stored results](check-values.md)
@@ -31,14 +35,18 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Learning commits: leases or unanimous votes](commit-learning.md)
 - [Conflict detection for votes](conflict-detection.md)
 - [A congested disk](congested-disk.md)
+- [Turns that skip the critical path](critical-path-turns.md)
 - [Emulating the WAN on datagrams](datagram-emulation.md)
 - [Layout of the deduplication table](deduplication-table.md)
 - [Sending past a slow sync](early-messages.md)
 - [Epochs](epochs.md)
+- [The feed's CPU time, and carts at catch-up speed](feed-cpu-and-cart-columns.md)
 - [A feed cursor that works on any replica](feed-cursor.md)
+- [History that a snapshot skips](feed-history-in-snapshots.md)
 - [The change feed on disk](feed-on-disk.md)
 - [Applying the feed to a backup](feed-replay.md)
 - [Threads and encoding in the front end](front-end-threading.md)
+- [Five replicas of 500 million seats](full-size-runs.md)
 - [Hedging and credits in the client](hedging.md)
 - [Checking a whole run online](history-checker.md)
 - [What a TTL counts from](hold-promise.md)
@@ -50,6 +58,7 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Retries that join another attempt](joining.md)
 - [JVM options for replicas and client commands](jvm-options.md)
 - [Latency in virtual time](latency-simulation.md)
+- [Newcomers that copy first](learners.md)
 - [The log grows while nothing is decided](log-grows-without-decisions.md)
 - [Lookahead and its policy](lookahead.md)
 - [Monitoring shows stale state as current](monitoring-shows-stale-state.md)
@@ -68,14 +77,18 @@ An entry describes the code of its time; [docs/](../docs) describes today's.
 - [Runs of the promise check](promise-check-runs.md)
 - [The comparison with Raft](raft-comparison.md)
 - [Read replicas](read-replicas.md)
+- [The speed of a reader](reader-throughput.md)
+- [How a reader knows that its state is the cluster's](reader-verification.md)
 - [A restart under load, and the first failure](readiness.md)
 - [Who recovers while voters are catching up](recoverer-choice.md)
 - [Recovering 50,000 instances in 2 s](recovery-storm.md)
 - [Relaying around cut links](relaying.md)
+- [Writing each request ID once](request-ids-once.md)
 - [Keeping `requestTimeout` under a backlog](request-timeout.md)
 - [Comparing results between replicas](result-comparison.md)
 - [Reading the seat map without the executor](seat-map.md)
 - [Page size of the seat inventory](seat-pages.md)
+- [Figures from separate machines](separate-machine-figures.md)
 - [The whole system on separate machines](separate-machines.md)
 - [Simulator: what makes random schedules find bugs](simulator-design.md)
 - [Bugs that the simulator found in the core](simulator-findings.md)

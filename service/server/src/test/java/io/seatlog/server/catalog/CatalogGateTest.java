@@ -32,8 +32,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class CatalogGateTest {
     private static final long LIMIT_BYTES = 4 << 20;
     private static final long EVENT = Long.MAX_VALUE;
