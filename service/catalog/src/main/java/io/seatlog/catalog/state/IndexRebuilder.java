@@ -37,10 +37,8 @@ final class IndexRebuilder {
     }
 
     static void rebuildIndexes(CatalogTables tables, Occupancy occupancy, TicketLimits limits, Cleaner cleaner) {
-        int threadCount = Integer.highestOneBit(Math.clamp(
-                tables.carts.store.getLastSlot() / MIN_SLOTS_PER_THREAD,
-                1,
-                Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors())));
+        int threadCount = Integer.highestOneBit(
+                Math.clamp(tables.carts.store.getLastSlot() / MIN_SLOTS_PER_THREAD, 1, MAX_THREAD_COUNT));
         byte[] seatThreads = new byte[tables.carts.store.getLastSlot() + 1];
         byte[] ownerThreads = new byte[seatThreads.length];
         IntStream.range(0, threadCount)
