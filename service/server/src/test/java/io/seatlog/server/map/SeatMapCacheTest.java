@@ -12,6 +12,7 @@ import io.seatlog.seats.SeatState;
 import io.seatlog.seats.StoredSeat;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SeatMapCacheTest {
@@ -72,6 +73,7 @@ class SeatMapCacheTest {
     }
 
     @Test
+    @Tag("slow")
     void neverShowsASeatAsFreeWhileItGoesFromHeldToSold() {
         for (int seat = 0; seat < SEAT_COUNT; seat++) {
             executeCommand(SeatOperation.HOLD, seat, 1000);
@@ -79,7 +81,7 @@ class SeatMapCacheTest {
         var writer = CompletableFuture.runAsync(() -> {
             for (int seat = 0; seat < SEAT_COUNT; seat++) {
                 executeCommand(SeatOperation.PURCHASE, seat, 0);
-                // The next write then copies its page.
+                // Each write then follows a capture, as on an executor that saves a checkpoint.
                 var _ = inventory.captureSnapshot();
             }
         });
